@@ -21,7 +21,7 @@ linters:
         roles:
           files:
             - "${config-path}/internal/serve/{dispatch,worker,route,registrar,uplink}/**"
-            - "${config-path}/internal/control/{controller,observe,reserve,provider,consensus}/**"
+            - "${config-path}/internal/control/{controller,store,edits,presence,fleet,rebuild,realmodel,observe,reserve,provider,consensus}/**"
             - "!${config-path}/internal/serve/worker/oipbackend/**"
             - "!$test"
           deny:
@@ -33,10 +33,10 @@ linters:
             - {pkg: larkspur/internal/control/metrics, desc: a role knows nothing of the edges}
             - {pkg: larkspur/internal/control/profile, desc: a role knows nothing of the edges}
         decisions:
-          files: ["${config-path}/internal/{control/plan,serve/policy,serve/match}/**", "${config-path}/lab/policies/**", "!$test"]
+          files: ["${config-path}/internal/{control/plan,control/place,serve/policy,serve/match}/**", "${config-path}/lab/policies/**", "!$test"]
           list-mode: lax
           deny: [{pkg: larkspur/, desc: decisions use only each other and the shared terms}]
-          allow: [larkspur/internal/control/plan, larkspur/internal/serve/policy, larkspur/internal/serve/match, larkspur/lab/policies,
+          allow: [larkspur/internal/control/plan, larkspur/internal/control/place, larkspur/internal/serve/policy, larkspur/internal/serve/match, larkspur/lab/policies,
                   larkspur/internal/base/catalog, larkspur/internal/base/chart, larkspur/internal/base/wire,
                   larkspur/internal/base/node$, larkspur/internal/base/node/prefetch]
         policies:

@@ -68,7 +68,7 @@ groups:
         annotations:
           summary: "The leader doesn't hear from {{ $labels.dispatcher }}. Restart it, or remove it from the roster."
 
-  # Each version of each model has its own machines, and so is judged by its own rating. The whole cluster is judged too: it
+  # Each version of each model is judged by its own rating. The whole cluster is judged too: it
   # has no models until its first rollout, and its dispatchers can limit them all.
   - name: in-time
     rules:
@@ -85,6 +85,12 @@ groups:
           (
             sum by (job, model, version) (rate(larkspur_model_queries_total{outcome="in_time"}[1m]))
               / sum by (job, model, version) (rate(larkspur_model_queries_total{outcome!="rejected"}[1m])) < 0.99
+            # One miss takes a small model's minute under 99%, so a few misses count only if its half hour is under too.
+            and (
+              sum by (job, model, version) (increase(larkspur_model_queries_total{outcome!~"in_time|rejected"}[1m])) >= 10
+              or sum by (job, model, version) (rate(larkspur_model_queries_total{outcome="in_time"}[30m]))
+                / sum by (job, model, version) (rate(larkspur_model_queries_total{outcome!="rejected"}[30m])) < 0.99
+            )
             unless job_model_version:offered_qps:above_rating
             unless on (job) (job:offered_qps:above_rating and on (job) larkspur_dispatchers_limit_rating == 1)
           ) or on (job) (
@@ -114,6 +120,20 @@ groups:
           summary: >-
             The load{{ with $labels.model }} of {{ . }}/{{ $labels.version }}{{ end }} is above the rating, and the excess is refused.
             Raise the demand or the budget.
+      - alert: LarkspurModelFailsToLoad
+        # A failure is cleared for each further try.
+        expr: max by (job, model, version) (max_over_time(larkspur_model_version_failed_copies[5m]))
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.model }}/{{ $labels.version }} has failed on a shared machine. 'larkspur models' says where and why."
+      - alert: LarkspurModelInTooFewZones
+        expr: |
+          max by (job, model) (larkspur_model_version_zones and larkspur_model_version_weight_ratio > 0)
+            < max by (job, model) (larkspur_model_min_zones)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.model }} serves from fewer zones than its min_zones. Check the pool's zones and memory in 'larkspur status'."
 
   - name: saved-configurations
     rules:

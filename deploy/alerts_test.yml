@@ -289,3 +289,32 @@ tests:
         exp_samples:
           - {labels: '{instance="two years, 29 days left"}', value: 1}
           - {labels: '{instance="a day, 2 hours left"}', value: 1}
+
+  - name: a small model pages for lasting misses, and not for a few
+    interval: 15s
+    input_series:
+      - {series: 'larkspur_model_queries_total{job="j",model="unlucky",version="1",outcome="in_time"}', values: 0+15x120}
+      - {series: 'larkspur_model_queries_total{job="j",model="unlucky",version="1",outcome="missed"}', values: 0+0x110 1+1x9}
+      - {series: 'larkspur_model_queries_total{job="j",model="poor",version="1",outcome="in_time"}', values: 0+15x120}
+      - {series: 'larkspur_model_queries_total{job="j",model="poor",version="1",outcome="missed"}', values: 0+1x120}
+    promql_expr_test:
+      - expr: count by (model) (ALERTS{alertname="LarkspurLateAtRatedLoad",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{model="poor"}', value: 1}]
+
+  - name: a shared model's failed copies and missing zones are named
+    interval: 1m
+    input_series:
+      - {series: 'larkspur_model_min_zones{job="j",model="narrow"}', values: 2+0x15}
+      - {series: 'larkspur_model_version_zones{job="j",model="narrow",version="1"}', values: 1+0x15}
+      - {series: 'larkspur_model_version_weight_ratio{job="j",model="narrow",version="1"}', values: 1+0x15}
+      - {series: 'larkspur_model_min_zones{job="j",model="broken"}', values: 2+0x15}
+      - {series: 'larkspur_model_version_zones{job="j",model="broken",version="1"}', values: 2+0x15}
+      - {series: 'larkspur_model_version_weight_ratio{job="j",model="broken",version="1"}', values: 1+0x15}
+      - {series: 'larkspur_model_version_failed_copies{job="j",model="broken",version="2"}', values: _x11 1 stale}
+    promql_expr_test:
+      - expr: count by (alertname, model) (ALERTS{alertname=~"LarkspurModel.*",alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="LarkspurModelFailsToLoad",model="broken"}', value: 1}
+          - {labels: '{alertname="LarkspurModelInTooFewZones",model="narrow"}', value: 1}

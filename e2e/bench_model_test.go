@@ -19,7 +19,7 @@ import (
 // modelScenario writes a scenario whose machines all name one running server. Its queries are merged, and some are split.
 func (u user) modelScenario(modelURL string, features int) string {
 	u.write("catalog.yaml", fmt.Sprintf(`{name: c, features: %d, types: [{name: cpu, usd_per_hour: 0.05, curve: [[1, 11], [100, 31]],
-start: [/bin/sh, -c, "echo '%s?per_row=*'; exec sleep 600"]}]}`, features, modelURL))
+start: [/bin/sh, -c, "test {model}/{version} = ranker/1 || exit; echo '%s?per_row=*'; exec sleep 600"]}]}`, features, modelURL))
 	return u.write("s.yaml", `{name: s, catalog: catalog.yaml, budget_usd_per_hour: 1, pool: {cpu: 2}, dispatchers: 1, controllers: 1,
 classes: [{name: c, share: 1, deadline: 3s, sizes: [[3, 8], [150, 1]]}], load: [{at: 0s, qps: 60}, {at: 1s, qps: 60}]}`)
 }

@@ -10,32 +10,36 @@ import (
 )
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
-	u := newUrgentUser(t)
-	r, _ := u.benchInTime("testdata/faults.yaml", "--generators=2")
-	if len(r.Events) != 12 || r.SecondsAtRating < 10 || r.Resent == 0 {
-		t.Errorf("%d events, %v s at the rating, %d IDs sent twice", len(r.Events), r.SecondsAtRating, r.Resent)
-	}
-	// A query makes four hops that the noise delays by 3 ms each, and its median is about 14 ms without them.
-	if r.P50 < 20 {
-		t.Errorf("under noise, the median was %v ms", r.P50)
-	}
+	playTwice(t, "testdata/faults.yaml", "native", func(t *testing.T, r *report.Result) {
+		expectMedianWithin(t, r, 60)
+		if len(r.Events) != 12 || r.SecondsAtRating < 10 || r.Resent == 0 {
+			t.Errorf("%d events, %v s at the rating, %d IDs sent twice", len(r.Events), r.SecondsAtRating, r.Resent)
+		}
+		// A query makes four hops that the noise delays by 3 ms each, and its median is about 14 ms without them.
+		if r.P50 < 20 {
+			t.Errorf("under noise, the median was %v ms", r.P50)
+		}
+	}, "--generators=2")
 }
 
 func TestAReclaimWithNoticeLosesNothing(t *testing.T) {
-	_, r := newUrgentUser(t).benchInTime("testdata/reclaim.yaml")
-	if r.SecondsExcused > 0 || r.SecondsAboveRating > 0 || r.InTimeShare < 0.99 {
-		t.Errorf("%v in time, with %v s excused and %v s above the rating", r.InTimeShare, r.SecondsExcused, r.SecondsAboveRating)
-	}
-	if !slices.ContainsFunc(r.Versions, func(v report.Version) bool { return v.Pool["big"] > r.Pool["big"] }) {
-		t.Errorf("nothing replaced the small boxes: %+v", r.Versions)
-	}
+	playTwice(t, "testdata/reclaim.yaml", "native", func(t *testing.T, r *report.Result) {
+		expectMedianWithin(t, r, 60)
+		if r.SecondsExcused > 0 || r.SecondsAboveRating > 0 || r.InTimeShare < 0.99 {
+			t.Errorf("%v in time, with %v s excused and %v s above the rating", r.InTimeShare, r.SecondsExcused, r.SecondsAboveRating)
+		}
+		if !slices.ContainsFunc(r.Versions, func(v report.Version) bool { return v.Pool["big"] > r.Pool["big"] }) {
+			t.Errorf("nothing replaced the small boxes: %+v", r.Versions)
+		}
+	})
 }
 
 func TestOverloadIsRefusedAndPasses(t *testing.T) {
-	r, _ := newUrgentUser(t).benchInTime("testdata/overload.yaml")
-	if r.Overloaded < r.Offered/3 || r.SecondsAboveRating < 10 || r.SecondsAtRating < 10 {
-		t.Errorf("%+v, with %v s above the rating and %v s below", r.Totals, r.SecondsAboveRating, r.SecondsAtRating)
-	}
+	playTwice(t, "testdata/overload.yaml", "native", func(t *testing.T, r *report.Result) {
+		if r.Overloaded < r.Offered/3 || r.SecondsAboveRating < 10 || r.SecondsAtRating < 10 {
+			t.Errorf("%+v, with %v s above the rating and %v s below", r.Totals, r.SecondsAboveRating, r.SecondsAtRating)
+		}
+	})
 }
 
 func TestEachMachineIsAProcessUnlessTheResultSaysOtherwise(t *testing.T) {

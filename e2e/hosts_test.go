@@ -33,7 +33,7 @@ func (u user) startHost(bench, name string, args ...string) *command {
 }
 
 func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
-	u := newUrgentUser(t)
+	u := newUser(t)
 	u.start("certs", u.path("certs")).succeed()
 	var declared strings.Builder
 	declare := func(kind, host string, length time.Duration) {
@@ -45,20 +45,19 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 	if err := os.WriteFile(u.path("faults"), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	bench, addr := u.startUrgent(u.benchArgs("testdata/steady.yaml", "127.0.0.1:0",
+	bench, addr := u.start(u.benchArgs(u.withLongDeadlines("testdata/steady.yaml"), "127.0.0.1:0",
 		"--hosts=4", "--duration=26s", "--outside-faults", u.path("faults"), "--record", u.path("record"))...).awaitAddr()
-	startHost := func(name string, args ...string) *command { return u.startUrgent(u.hostArgs(addr, name, args...)...) }
-	rest := startHost("rest")
-	controllers := startHost("controllers", "--roles=controller")
-	frozen := startHost("frozen", "--roles=dispatcher")
-	startHost("awake", "--roles=dispatcher")
+	rest := u.startHost(addr, "rest")
+	controllers := u.startHost(addr, "controllers", "--roles=controller")
+	frozen := u.startHost(addr, "frozen", "--roles=dispatcher")
+	u.startHost(addr, "awake", "--roles=dispatcher")
 	bench.awaitText("rated")
 	time.Sleep(time.Second)
 
 	declare("kill", "controllers", time.Second)
 	controllers.signal(syscall.SIGKILL)
 	time.Sleep(time.Second)
-	controllers = startHost("controllers", "--roles=controller")
+	controllers = u.startHost(addr, "controllers", "--roles=controller")
 	family := frozen.family() // on a busy host, finding them takes longer than a fault may lag its declaration
 	declare("pause", "frozen", 5*time.Second)
 	signalAll(family, syscall.SIGSTOP)
@@ -66,7 +65,10 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 	signalAll(family, syscall.SIGCONT)
 	u.await("the controllers to start again", func() bool { return len(controllers.family()) == 5 }) // with their agent and its witness
 
-	if r, _ := bench.passedButForStalls(u.path("record")); len(r.Events) != 2 || r.SecondsAtRating < 10 {
+	bench.expectSameVerdict(u.path("record"))
+	r := bench.passed()
+	expectMedianWithin(t, r, 60)
+	if len(r.Events) != 2 || r.SecondsAtRating < 10 {
 		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
 	}
 	for _, h := range []*command{rest, controllers, frozen} {
@@ -74,10 +76,22 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 	}
 }
 
+// These are the faults of the test above, at the scenario's own short deadline. See playTwice.
+func TestPromisesHoldThroughTheSameFaultsInTheSimulator(t *testing.T) {
+	u := newUser(t)
+	scenario := u.write("faults.yaml", u.readScenario("testdata/steady.yaml")+`events:
+  - {at: 1s, kill: {role: controller, count: 3, restart_after: 1s}}
+  - {at: 2s, pause: {role: dispatcher, count: 1, for: 4s}}
+`)
+	if r := u.start("sim", scenario, "--json", "--duration=26s").passed(); len(r.Events) != 2 || r.SecondsAtRating < 10 {
+		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
+	}
+}
+
 func TestAHostOutlivesItsBenchAndItsProcessesDont(t *testing.T) {
 	u := newUser(t)
 	u.start("certs", u.path("certs")).succeed()
-	bench, addr := u.startBench("127.0.0.1:0", "--hosts=1")
+	bench, addr := u.startBench(freeAddr(t), "--hosts=1")
 	h := u.startHost(addr, "only", "--stay")
 	bench.awaitText("rated")
 	bench.signal(syscall.SIGKILL)

@@ -97,7 +97,9 @@ func (o *output) String() string {
 func (u user) start(args ...string) *command {
 	u.Helper()
 	c := &command{user: u, mark: rand.Uint64N(1 << 62), done: make(chan struct{})}
-	c.cmd = exec.Command("prlimit", append([]string{fmt.Sprintf("--locks=%d:", c.mark), "--", cmp.Or(u.release, binary)}, args...)...)
+	// A shell has its background jobs ignore SIGINT. A command would inherit that, and miss one that came before its handler.
+	launch := []string{"--default-signal=INT", "prlimit", fmt.Sprintf("--locks=%d:", c.mark), "--", cmp.Or(u.release, binary)}
+	c.cmd = exec.Command("env", append(launch, args...)...)
 	c.cmd.Env = append([]string{"HOME=" + u.home, "TMPDIR=" + u.home}, u.env...)
 	c.cmd.Stdout, c.cmd.Stderr = &c.stdout, &c.stderr
 	if err := c.cmd.Start(); err != nil {

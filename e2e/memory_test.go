@@ -166,19 +166,26 @@ func gzipped(b []byte) []byte {
 	return out.Bytes()
 }
 
-// These two take all of a small host, so they don't run beside the other tests.
+// The tests of a memory cap take all of a small host, so they don't run beside the other tests.
 func TestDispatcherStaysUnderItsMemoryCap(t *testing.T) {
+	floodWithBadBodies(user{T: t, home: t.TempDir()}, dispatcherCap)
+}
+
+func floodWithBadBodies(u user, capBytes uint64) {
 	const (
 		infer   = pb.GRPCInferenceService_ModelInfer_FullMethodName
 		size    = gateway.MaxBodyBytes - 1000
 		numbers = 4 << 20 // as many as the largest query has
 		senders = 48      // whose bodies alone would fill the cap
-		// A server that refuses a REST body may hang up before its sender has read why. One that a small host has
-		// stalled closes its connections.
-		orFull = "|unavailable: |code = Unavailable|EOF|connection reset|broken pipe|closed"
 	)
-	c := user{T: t, home: t.TempDir()}.startCluster()
-	p := c.capMemory("dispatcher", dispatcherCap)
+	// A server that refuses a REST body may hang up before its sender has read why. One that a small host has
+	// stalled closes its connections.
+	orFull := "|unavailable: |code = Unavailable|EOF|connection reset|broken pipe|closed"
+	if capBytes < dispatcherCap {
+		orFull += "|more memory than this server has"
+	}
+	t, c := u.T, u.startCluster()
+	p := c.capMemory("dispatcher", capBytes)
 	fill := func(piece []byte) []byte { return bytes.Repeat(piece, size/len(piece)) }
 	ranker := func(rest []byte) []byte { return append(field([]byte(gateway.Model), 1), rest...) }
 	tensors, varints := fill(field(nil, 5)), field(make([]byte, size), 5, 5, 3)

@@ -40,20 +40,21 @@ func tensorModel(t *testing.T, width int) (url string) {
 	return server.URL + "/v2/models/m"
 }
 
-func (u user) profileTensors(url string, flags ...string) (path string, c *catalog.Catalog) {
+func (u user) profileTensors(url string, flags ...string) (text string, c *catalog.Catalog) {
 	quick := []string{"profile", url, "--type=cpu", "--usd-per-hour=0.05", "--repeats=2", "--duty=1", "--soak=0"}
-	path = u.write("catalog.yaml", u.start(append(quick, flags...)...).succeed())
-	c, err := catalog.Read(path)
+	text = u.start(append(quick, flags...)...).succeed()
+	c, err := catalog.Read(u.write("profiled.yaml", text))
 	if err != nil {
 		u.Fatal(err)
 	}
-	return path, c
+	return text, c
 }
 
 func TestAPlanCountsTheBytesThatAProfileMeasured(t *testing.T) {
 	u, url := newUser(t), tensorModel(t, 100)
 	for _, declared := range []string{"", "?per_row=x&per_query=history"} {
-		_, c := u.profileTensors(url+declared, "--largest=100")
+		text, c := u.profileTensors(url+declared, "--largest=100")
+		u.write("catalog.yaml", withSteadyTimes(text))
 		if b := c.Bytes; b.Row != 4*(500+100) || b.Request < 4000 || b.Request > 4200 {
 			t.Errorf("with %q, it measured %+v", declared, b)
 		}

@@ -2,11 +2,19 @@ package e2e
 
 import (
 	"encoding/json"
+	"regexp"
 	"strings"
 	"testing"
 
 	"larkspur/lab/mockmodel"
 )
+
+// withSteadyTimes gives each batch of a profiled catalog 1 ms, with no noise. A quick profile takes one stall of its host for the
+// model's own pace, and no pool may then meet a deadline.
+func withSteadyTimes(catalog string) string {
+	catalog = regexp.MustCompile(`\[(\d+), [\d.]+\]`).ReplaceAllString(catalog, "[$1, 1]")
+	return regexp.MustCompile(`(noise_cv|speed_spread): [\d.]+`).ReplaceAllString(catalog, "$1: 0")
+}
 
 func TestAProfiledCatalogNeverGivesSimulatedScores(t *testing.T) {
 	u, server := newUser(t), mockmodel.Start(t, mockmodel.Habits{})
@@ -14,7 +22,7 @@ func TestAProfiledCatalogNeverGivesSimulatedScores(t *testing.T) {
 	if !strings.Contains(profiled, "whole: true") {
 		t.Errorf("without per_row, the catalog is %s", profiled)
 	}
-	catalog := u.write("catalog.yaml", profiled)
+	catalog := u.write("catalog.yaml", withSteadyTimes(profiled))
 	scenario := u.write("s.yaml", `{name: s, catalog: catalog.yaml, budget_usd_per_hour: 1, demand_qps: 5, dispatchers: 1,
 classes: [{name: c, share: 1, deadline: 3s, sizes: [[2, 1]]}], load: [{at: 0s, qps: 5}, {at: 10s, qps: 5}]}`)
 	if r := u.start("sim", scenario, "--json").passed(); r.Checked == 0 {

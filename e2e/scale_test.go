@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 	"time"
 )
@@ -22,4 +23,13 @@ func TestTheFullOverloadBreaksNoPromise(t *testing.T) {
 
 func TestTheFullRunOfFaultsBreaksNoPromise(t *testing.T) {
 	benchAtFullScale(t, "faults", "--duration", "90s")
+}
+
+func TestASharedPoolKeepsPromise2AtTheEndsOfASurge(t *testing.T) {
+	if os.Getenv("LARKSPUR_FULL_SCALE") == "" {
+		t.Skip("set LARKSPUR_FULL_SCALE, and a timeout of 30 minutes")
+	}
+	if out, err := exec.CommandContext(t.Context(), binary, "sim", "market", "--scale", "0.1", "--seed", "303").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
 }

@@ -14,12 +14,7 @@ import (
 
 // startProxy returns a proxy that is ready, and its REST address.
 func (c cluster) startProxy() (*command, string) {
-	free, err := new(net.ListenConfig).Listen(c.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		c.Fatal(err)
-	}
-	addr := free.Addr().String()
-	_ = free.Close()
+	addr := freeAddr(c.T)
 	proxy := c.start("proxy", "--http", addr, "--grpc", "")
 	c.await("the proxy", func() bool {
 		code, _ := statusAndText(http.Get("http://" + addr + "/v2/health/ready")) //nolint:bodyclose // statusAndText closes it

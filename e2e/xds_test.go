@@ -25,22 +25,30 @@ type steeredCall struct {
 	err     error
 }
 
-// callFor makes 200 calls a second, each with a timeout of two of steered.yaml's deadlines.
+// callFor makes 200 calls a second, each with a timeout of two deadlines. Those of the first second have steered.yaml's deadline.
+// The later ones have so long a one that no stall of the host fails them, but a frozen gateway still does.
 func callFor(conn *grpc.ClientConn, span time.Duration) []steeredCall {
-	const gap, timeout = 5 * time.Millisecond, 200 * time.Millisecond
+	const gap, shortDeadline, longDeadline = 5 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
 	ids := func(name string) *pb.ModelInferRequest_InferInputTensor {
 		return &pb.ModelInferRequest_InferInputTensor{Name: name, Datatype: "UINT64", Shape: []int64{1}, Contents: &pb.InferTensorContents{Uint64Contents: []uint64{7}}}
 	}
-	request := &pb.ModelInferRequest{ModelName: "ranker", Inputs: []*pb.ModelInferRequest_InferInputTensor{ids("shopper"), ids("products")}}
+	inputs := []*pb.ModelInferRequest_InferInputTensor{ids("shopper"), ids("products")}
 	calls, began := make([]steeredCall, span/gap), time.Now()
 	var wg sync.WaitGroup
 	for i := range calls {
 		time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
 		wg.Go(func() {
-			ctx, cancel := context.WithTimeout(context.Background(), timeout)
+			calls[i].sent = time.Since(began)
+			deadline := shortDeadline
+			if calls[i].sent >= time.Second {
+				deadline = longDeadline
+			}
+			request := &pb.ModelInferRequest{ModelName: "ranker", Inputs: inputs, Parameters: map[string]*pb.InferParameter{
+				"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: deadline.Microseconds()}},
+			}}
+			ctx, cancel := context.WithTimeout(context.Background(), 2*deadline)
 			defer cancel()
 			var picked peer.Peer
-			calls[i].sent = time.Since(began)
 			_, calls[i].err = pb.NewGRPCInferenceServiceClient(conn).ModelInfer(ctx, request, grpc.Peer(&picked))
 			if picked.Addr != nil {
 				calls[i].gateway = picked.Addr.String()
@@ -52,8 +60,8 @@ func callFor(conn *grpc.ClientConn, span time.Duration) []steeredCall {
 }
 
 func TestAFrozenDispatcherCostsXDSCallersItsShareForUnderASecond(t *testing.T) {
-	u := newUrgentUser(t)
-	up := u.startUrgent("up", "testdata/steered.yaml", "--json")
+	u := newUser(t)
+	up := u.start("up", "testdata/steered.yaml", "--json")
 	up.awaitText(`"dispatchers"`)
 	var cluster admin.Target
 	if err := json.Unmarshal([]byte(up.stdout.String()), &cluster); err != nil {

@@ -7,9 +7,10 @@ if [ ! -x "$packages/bin/python" ]; then
   command -v micromamba >/dev/null || { echo "run.sh needs micromamba: https://mamba.readthedocs.io" >&2; exit 1; }
   micromamba create --quiet --yes --prefix "$packages" --file environment.yml
 fi
-"$packages/bin/ruff" check .
-"$packages/bin/ruff" format --check .
-"$packages/bin/mypy" .
+"$packages/bin/ruff" check --config pyproject.toml . ../common
+"$packages/bin/ruff" format --check --config pyproject.toml . ../common
+"$packages/bin/mypy" . ../common
+export PYTHONPATH=$PWD/../common
 # A release archive has no source, and its binary is at the top.
 [ -d ../../cmd ] || exec "$packages/bin/python" demo.py ../../larkspur
 go build -o ../../bin/larkspur ../../cmd/larkspur

@@ -16,6 +16,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [first-version](first-version.md) | KAIROS on a real cluster is the first baseline | history |
 | [stalls](stalls.md) | What it took to go from 30,000 to 300,000 queries a second on one host | history |
 | [separate-hosts](separate-hosts.md) | The peak on separate hosts, and past it | history |
+| [stock-callers-on-separate-hosts](stock-callers-on-separate-hosts.md) | Stock callers and real zones, on separate hosts | history |
 | [ordinary-hosts](ordinary-hosts.md) | The handling of delay, tried on shared hosts | history |
 | [past-runs](past-runs.md) | The measurements of earlier releases | history |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.4.0 cost in CPU and money | history |
@@ -45,10 +46,12 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [other-workloads](other-workloads.md) | Mixed deadlines, and other workloads that the policy wasn't tuned to | its workloads stand, and [two-policies](two-policies.md) has today's policy |
 | [admission](admission.md) | Admission goes by what is observed, and not by past misses | stands |
 | [learning](learning.md) | A dispatcher learns each machine's speed, noise and knee | stands |
+| [hiccups](hiccups.md) | A slowdown changes a rating or a knee only once it has lasted | stands |
 | [erratic-models](erratic-models.md) | The model of a machine allows for throttled and erratic servers | stands |
 | [whole-queries](whole-queries.md) | Queries that can't be split have a queue of their own | stands |
 | [tenants](tenants.md) | Tenants share whatever is short by their weights | stands |
 | [sharing-machines](sharing-machines.md) | A free slot takes the most urgent version that its machine holds, and a flooded one yields | stands |
+| [one-matcher](one-matcher.md) | Each version on shared machines has the usual policy, and cuts its lists by how crowded they are | stands |
 | [short-answers](short-answers.md) | Lists are cut by the work that waits, and trimmed again before any refusal | stands |
 | [baselines](baselines.md) | The policies that larkspur is compared with are tuned | stands |
 
@@ -76,7 +79,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [registrar-restarts](registrar-restarts.md) | A registrar keeps nothing on disk, and abstains after a start | stands, and [long-id-memory](long-id-memory.md) adds the copy |
 | [registrars-at-scale](registrars-at-scale.md) | One group of three registrars is enough | stands, with the figures of [long-id-memory](long-id-memory.md) |
 | [long-id-memory](long-id-memory.md) | Registrars remember an ID for a minute, and copy each other | stands, but [dating-requests](dating-requests.md#two-waits-in-a-row) adds 50 s, and [changing-members](changing-members.md) lets their list change |
-| [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands |
+| [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands, as [resends](resends.md) amends it |
+| [resends](resends.md) | No design covers every resend, so gateways reset less, and registrars keep expired IDs while they have room | stands |
 
 ## Transport and stock protocols
 
@@ -97,7 +101,9 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [stock-floods](stock-floods.md) | A gateway refuses a flood before it decodes it | stands, but for its rules ([overload](overload.md)) |
 | [overload](overload.md) | A gateway admits what each of its turns writes off | stands |
 | [front-threads](front-threads.md) | Fronts get only the threads that they need | stands |
+| [load-steps](load-steps.md) | Gateways and very fast machines are ready for a sudden load, and small gRPC queries take less CPU | stands |
 | [xds](xds.md) | Dispatchers steer stock gRPC callers, and hold their ejection off while gateways refuse | stands |
+| [market-on-processes](market-on-processes.md) | What kept `bench market` from starting and ending, and what one host carries of it | stands |
 | [protocols](protocols.md) | Dispatchers are planned and rated for the callers' protocol | stands, with the costs of [bytes-and-cores](bytes-and-cores.md), and [xds](xds.md) replaces our gRPC balancer |
 | [error-texts](error-texts.md) | An error's text has at most 1,024 bytes | stands |
 | [damaged-frames](damaged-frames.md) | No signal or damaged frame may make a role panic | stands |
@@ -110,13 +116,20 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [worker-processes](worker-processes.md) | Thousands of worker processes fit on one host | stands |
 | [own-tensors](own-tensors.md) | A query may hold the model's own tensors | stands, but merging now [needs a declaration](bugs/w01-merging-needs-a-declaration.md) |
 | [parameters](parameters.md) | Parameters and request bytes reach the model, and its own come back | stands |
+| [stock-tools](stock-tools.md) | A configuration is pulled on demand, and Triton's example clients were run | stands |
+| [model-views](model-views.md) | Each model's figures at 1,000 models, and a figure for an autoscaler | stands |
 | [model-versions](model-versions.md) | One model version scores all of a query, and nothing is rounded | stands |
 | [rejections](rejections.md) | A failed batch is split until the bad query is alone | stands, but [two-strikes](two-strikes.md) decides whose fault it is |
 | [two-strikes](two-strikes.md) | A query is judged by two tries, and a model's failure is a `model error` | stands |
 | [fatal-queries](fatal-queries.md) | A query that crashes servers may cost two, and never the last | stands |
 | [rollouts](rollouts.md) | Several models and versions share one budget | stands, as [a-thousand-models](a-thousand-models.md) and [sharing-machines](sharing-machines.md) extend it |
 | [a-thousand-models](a-thousand-models.md) | Each pool has a reconciler, the budget is divided once a round, and a version carries only what changed | stands |
-| [placing](placing.md) | Versions are placed on shared machines by ranked needs, and rated for their part of the time | stands |
+| [real-shared-machines](real-shared-machines.md) | Real servers share machines: a backend for each version, blame for crashes, and measured costs | stands |
+| [debuts](debuts.md) | A new version runs on one shared server at a time until it has scored 10 queries | stands |
+| [small-pools-of-real-models](small-pools-of-real-models.md) | What two or three real servers hold, and why their rating is far under their limit | stands |
+| [placing](placing.md) | A model's copies gather in a few home cells, and memory goes where the strain is | stands |
+| [rating-shared-pools](rating-shared-pools.md) | A shared pool is rated from its curves, rented for its memory too, and not counted on while it loads | stands |
+| [catching-up](catching-up.md) | A shared pool grows at a pace, and its rating passes the load only once it carries that | stands |
 | [own-shoppers](own-shoppers.md) | Each experiment draws its own shoppers | stands |
 
 ## Planning and rating
@@ -152,8 +165,11 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [money](money.md) | The budget is kept by fences and expiring requests | superseded by [real-cloud](real-cloud.md) |
 | [real-cloud](real-cloud.md) | The budget is kept by saved requests, tokens and price caps | stands, and [ledger](ledger.md) replaces its rules for recovery |
 | [unsettled-requests](unsettled-requests.md) | A request with no outcome keeps its money | stands, but a restore now drops the requests ([ledger](ledger.md)) |
+| [apply](apply.md) | A file is merged three ways, and brings back nothing that was taken away | stands |
 | [ledger](ledger.md) | A leader rents only on saved proof, and a restore keeps the operator's latest words | stands |
+| [controller-packages](controller-packages.md) | The saved state, the edits and the machines' lives are packages that can't reach the leader | stands |
 | [changing-members](changing-members.md) | Controllers and registrars are added, removed and moved by saved steps, while the cluster serves | stands |
+| [old-members](old-members.md) | Registrars, dispatchers and the cloud record a change of controllers, and a restarted majority or a restore asks them | stands |
 
 ## Running it
 
@@ -162,7 +178,11 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [ec2-provider](ec2-provider.md) | How the EC2 provider launches, names and ends instances | stands |
 | [ec2-tags-and-zones](ec2-tags-and-zones.md) | EC2's limit on tags, and types that a zone lacks | stands |
 | [kubernetes](kubernetes.md) | The roles run as pods, from a Helm chart | stands |
+| [pods](pods.md) | A machine is a Pod, which gets a node only once a receipt names it | stands |
+| [memory-limits](memory-limits.md) | A role's bounds shrink with its memory limit | stands |
 | [thresholds](thresholds.md) | The manual gives the rules, and leaves the control loops' thresholds to this entry | stands |
+| [first-use](first-use.md) | What stopped two models that had only the manual, and what was changed for them | stands |
+| [style](style.md) | Long conditions have names, and the style is counted beside five other codebases | stands |
 | [misses](misses.md) | Each miss is counted by its cause | stands |
 | [tracing](tracing.md) | Traces, and the list of the slowest queries | stands |
 
@@ -180,6 +200,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [checker-clauses](checker-clauses.md) | Four clauses are read strictly | stands |
 | [judging-zones-and-models](judging-zones-and-models.md) | The checker judges bytes, zones and many models | stands |
 | [edges-and-known-issues](edges-and-known-issues.md) | A miss is an edge only if no design removes it | stands |
+| [chance-failures](chance-failures.md) | Scenarios meet short deadlines in the simulator, and long ones on real processes | stands |
 | [audit](audit.md) | A second, independent checker plays faults on real processes | stands |
 | [audit-rerun](audit-rerun.md) | The audit, run again | history |
 | [audit-subsets](audit-subsets.md) | The audit, with subsets and tenants | history |

@@ -22,6 +22,22 @@ REST on four cores was refusing most of its requests, so its plan stays an estim
 The Go client's ratio was 2.4 and 2.7 here, with 3.1 to 3.3 cores in use, and about 2.0 on a quiet host. **The target is missed.** On that host the bare relay's query cost 53 µs on one core and 89 on four, so its own ratio can be at most 2.4.
 We take it that these virtual cores share physical ones, or their caches, but the guest can't see that. I/O loops that owned the sockets could win back the idle tenth to fifth of the four cores, and no more. They weren't built.
 
+## Four dispatchers that share nothing
+
+No design for four cores has less to share than four separate processes. So we ran four copies of the one-core comparison at once, each on its own eight cores of a 32-core host, and added up their bytes.
+These are GB a second at 128 features, at `9056f18e`, in the three runs of six in which the hypervisor withheld least: 1.2, 0.7 and 0.5 cores.
+
+| | one dispatcher on one core | one on four cores | four on one core each | one on four, over one | four, over one |
+| --- | --- | --- | --- | --- | --- |
+| unary gRPC | 1.42, 1.61, 1.72 | 4.04, 4.07, 4.14 | 4.59, 3.86, 4.07 | 2.8, 2.5, 2.4 | 3.2, 2.4, 2.4 |
+| the Go client | 1.95, 2.24, 2.18 | 4.83, 4.46, 4.44 | 3.76, 4.16, 4.79 | 2.5, 2.0, 2.0 | 1.9, 1.9, 2.2 |
+| a bare relay | 1.64, 1.99, 2.20 | 3.78, 4.06, 4.00 | 5.74, 5.08, 4.41 | 2.3, 2.0, 1.8 | 3.5, 2.6, 2.0 |
+
+**One dispatcher on four cores relays about as much as four separate ones, and at least as much as a bare relay on those cores.** A byte costs every program more as this host gets busier: the bare relay's query went from 51 to 67 µs alone, to 72 to 101 beside three others.
+The four copies also have four times the workers, which slows the host further, so this is evidence for a bound and no proof of one. In the other three runs, with 3 to 6 cores withheld, the ratio was 2.4 to 2.8 by gRPC and 1.6 to 1.9 by the Go client.
+
+We had guessed that the callers or the machines were the limit. In the table's runs, twice the machines with 1,000 queries open gave no more bytes than 600 open did, and 300 gave fewer.
+
 ## If a payload skipped the dispatcher
 
 The client would send a descriptor, be told a machine, and send its rows there. That saves the dispatcher's two passes through the kernel: about 60 of its 65 µs a query at 128 features, or 140 of 150 with TLS. It also halves the bytes on the network.

@@ -85,7 +85,9 @@ Two seeded tests run the real code in virtual time. One changes the registrars a
 
 [`moving-house`](../scenarios/extra/moving-house.yaml) replaces all six members at 99% of the rating, and then again with four kills and a paused dispatcher, while 1% of IDs are sent twice. In `sim` at scales 1 and 0.1, and in `bench` at 0.02, every promise held, and only the dispatcher's pause took the share in time below 99%. A registrar's move takes 7 s from its start at scale 0.1, and 8 to 13 s at scale 1, of which 6 s are the wait before any copy.
 
-## What is left
+## What was left
+
+[old-members](old-members.md) has since dealt with the old disks and the old registrars.
 
 - If most controllers of an old roster come back with disks from before their removal, nothing in them shows the change. The leader dials former members each second, which is within their roll call of 4 s. Where it can't reach them, they are a majority with old disks, as in [lost-versions](lost-versions.md).
 - The same goes for a lone controller that has been given company, and returns with both its old disk and its old flags. With new flags it waits for those that they list.

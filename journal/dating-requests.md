@@ -73,6 +73,7 @@ The check advised closing idle connections from before a majority's loss of memo
 - We first kept one ping under way. A client that reads every 30 s then answers one that is 30 s old, and its next request counts as 60 s old. So pings go every second, answered or not.
 - We first began a span at each ping. In a starved gateway every such span is empty, since the client's backlog falls between an answer and the next ping.
 - Without spoiled connections, a request that had waited out our pause got a prediction many deadlines late: the kernel gives merged segments the newest stamp. Bytes that come by HTTP/2 in a pause now arrive at its start.
+- That covered only the first 100 ms after waking. A proxy that was paused for 7 s under unary calls took longer to read what its client had queued, and 44 calls that had waited over two deadlines got predictions. A connection that brings over 16 KB from a pause is now pinged, and its requests count from the pause until it answers, or for 2 s. The cost is that a fresh request ahead of that answer is refused too.
 
 ## A close is an invitation to send again
 
@@ -114,7 +115,7 @@ A stop or an eviction dismisses a connection, and the short limits then apply ag
 
 The last two write before they read anything, so nothing that we send can warn them.
 
-**One reset must stay.** If an unacknowledged answer's hold lapses, the answer must never arrive, and only a reset takes it out of the kernel. A copy that waits behind it is then sent again (`TestKnownIssueACopyBehindAnAnswerWhoseHoldLapsesGetsNoSecondResponse`). Keeping the answer would trade that for a second response to the answer's own ID, which no date prevents. Muting the socket needs privileges, and would hang its caller for 15 minutes after the partition.
+**One reset must stay.** If an unacknowledged answer's hold lapses, the answer must never arrive, and only a reset takes it out of the kernel. A copy that waits behind it is then sent again ([resends.md](resends.md) narrows that, and lifts the 20 minutes). Keeping the answer would trade that for a second response to the answer's own ID, which no date prevents. Muting the socket needs privileges, and would hang its caller for 15 minutes after the partition.
 
 **The tests were too weak to see any of this.** Their first attempts came by REST or gRPC, whose IDs are kept for 185 s, so a copy that was held for 70 s was a duplicate whatever the gateway did. Each held case now ends by showing that the ID is free.
 

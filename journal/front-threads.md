@@ -11,7 +11,7 @@
 **The invariant.** Only one goroutine takes a loop's turns at a time, and the order within a turn is the same wherever it runs. A host watches its guest's epoll set, so a guest costs one more system call in a turn in which it has work.
 A guest's time isn't counted as its host's, so the leader's rating of the dispatcher doesn't depend on where the fronts run.
 
-All fronts start as guests of the dispatcher's loop. Every 10 ms, they get one more thread if one of theirs was over 70% busy. Every 500 ms, they shrink to what would be 40% busy.
+All fronts start as guests of the dispatcher's loop. Every 10 ms, they get one more thread if one of theirs was over 70% busy. Every 500 ms, they shrink to what would be 40% busy. [Later](load-steps.md), a second thread came to need four such reviews in a row, and 40% became 60%.
 
 On four shared cores, one run each, together with [the new shedding](overload.md):
 

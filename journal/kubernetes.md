@@ -67,9 +67,5 @@ The time is made with the tokens, and kept with them. So whatever could found a 
 The image is one layer with no base: 15 MB for amd64. `tools/image` is a module of its own, so the product's module graph and binary gain nothing.
 
 The test runs the manual's shell blocks against a real API server, scheduler and controller manager. A real kubelet or container engine would change the whole host, so a stand-in runs each container as its pod's user, in a read-only copy of the image, with its own address.
-It polls the API server where a kubelet would watch, which needs no informers. It takes 110 s on four cores.
+It first polled the API server, and has watched it since the chart began to [rent Pods](pods.md).
 It enforces no cgroup limit, so the reading of those is tested only on made-up files.
-
-## Left open
-
-A dispatcher that is gone for good stays in the membership until `remove-dispatcher`. A silent member is evidence in the roll call after a loss of disks, so removing one by a timer needs a design of its own. The chart's dispatchers keep their names, so this matters only when their number falls.

@@ -44,7 +44,7 @@ A copy may be sent 5 s after its first attempt. So 3 s of cover takes 8 s of mem
 | 0.9 s | 100.00% | no violation |
 | **3 s** | 97.35% | 96.6% |
 
-One run each. No design gives both ([registrar-restarts.md](registrar-restarts.md)). One response comes before being in time, so it is 3 s, and that case of the audit fails.
+One run each. No design gives both ([registrar-restarts.md](registrar-restarts.md)). One response comes before being in time, so it is 3 s, and that case of the audit failed until [the roster](registrar-restarts.md#the-roster-proves-when-the-last-run-ended) let the outage count towards the 8 s.
 
 ## The table
 

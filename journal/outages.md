@@ -54,3 +54,8 @@ Now nothing is rationed until a pool serves or the cloud has throttled a launch.
 - Zones with different prices aren't alike, so the cheapest may still take a whole type.
 - A plan that the budget leaves short isn't rationed, and may spend the last tokens on small machines.
 - The checker should count the tokens that are spent between the first pool and time 0.
+
+## Machines that boot as their zone is lost
+
+A zone that was lost for a second killed 53 machines that were booting. The leader would have waited until a minute past their boot, but its own zone was lost first. Its successor knew nothing of the outage, counted on them, and met a fixed demand late.
+A machine whose zone has lost all its healthy ones since its launch now gets 10 s past its boot. That cures the schedule. A leader that takes over sooner than that still counts on such machines.

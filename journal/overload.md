@@ -59,6 +59,7 @@ Without TLS the senders are connections, hashed into 64 groups, so one run in ei
 - **The Go client's wide rows** keep 28 to 38% at 1.5 times the load, since reading them is up to half of their cost. Refusing those that had waited, while the dispatcher was full, gained nothing. The client would have to keep the rows back, and that isn't built.
 - In the simulator's `cpu-flood`, a refusal waits for three and a half turns of 3 ms, so 6% take over 15 ms. Sending reservations twice as often made the turns longer, and 8% late.
 - With REST callers that retry three times, two dispatchers on one core kept 4,200 a second through a spike from 3,500 to 7,000, and recovered at once. Before, they kept 100, and took 4 s. From 5,000 to 10,000, **goodput still falls to nothing during the spike,** as before. With the callers on seven cores it returns 1 to 4 s after it, and on three, which they fill, it doesn't.
+  A later profile of that storm had the callers' five cores about 90% busy, and 42% of the dispatchers' core in accepting connections. Goodput returned 5 s after the spike. When other work shared the dispatchers' core, it returned and was lost again.
   Without the door's limit on new connections it hadn't returned after 5 s, in four runs. A short listen queue would make refusing a connection free, but would drop the balancers' probes too, and wasn't built.
 
 ## A flood's bursts, and the burst after a stall
@@ -102,3 +103,5 @@ Each cell is three runs in turn, as the percentage in time. *Half* is `peak --sc
 
 Between the first two, a trial build switched off one thing at a time. The earlier callers, no hurrying, no notice of backlogs, and a thread for each front all left *half* at 40 to 64. Two threads at most for the fronts gave 72 to 81,
 and took the six dispatchers from about 10 cores to 7.9. None of the switches helped the flood. The rest of the gap is unexplained: most of it is answers that are late on the way back, while the callers take up to a core more.
+
+[Later work](load-steps.md) found the causes of the gap in *half*. The flood was not measured again.

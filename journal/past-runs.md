@@ -485,3 +485,49 @@ Each cell is the queries answered in time, as a share of the first pool's rating
 | --- | --- | --- | --- | --- |
 | `peak` | 100% | 105% | 105% | 105% |
 | `rough` | 99% | 100% | 101% | 101% |
+
+## Before the work on load steps
+
+These are three runs each on one quiet 32-core host, as the median and the worst. [load-steps](load-steps.md) has what changed afterwards.
+
+| `larkspur bench` | build | in time | $ a billion | all-in | dispatchers' cores | registrars' cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak --duration 20s` | `6cc189ed` | 99.992% (99.969) | 498.9 (499.6) | 499.5 (500.2) | 3.93 (4.11) | 0.69 (0.79) |
+| | 0.4.0 | 99.989% (99.974) | 498.9 (498.9) | 499.5 (499.5) | 3.58 (3.79) | 0.24 (0.27) |
+| `fast` | `6cc189ed` | 99.39% (99.21) | 55.9 (56.0) | 60.1 (60.2) | 4.61 (4.76) | 0.17 (0.18) |
+| `peak --scale 0.5 --protocol grpc --duration 6s` | `dd1ecb71` | 88.3% (75.8) | 568 (662) | | 7.82 (7.93) | 0.35 (0.36) |
+| | 0.4.0 | 95.2% (91.8) | 527 (548) | | 7.73 (7.74) | 0.16 (0.17) |
+
+`fast` offers 40,000 wide queries a second to two machines, and is rated for 34,079. Each run broke one clause, with 98.4 to 98.9% in its worst 10 s.
+By gRPC, neither build keeps promise 2 at scale 0.5, where the callers take 14 or 15 cores. One pair of runs at `d6b3f653` had 50% against 81% there, and both kept every promise at scale 0.25.
+
+## Last measured for release 0.4.0 or earlier
+
+### On a real cloud's habits
+
+`real-cloud` plays [lagging listings, late calls, rate limits and a moving spot price](../docs/formats.md#a-real-clouds-habits). In `dry-pools`, one of 12 spot pools in 3 [zones](../docs/zones.md) after another runs dry. Every run kept every promise.
+
+| `larkspur` | in time | cost |
+| --- | --- | --- |
+| `sim real-cloud` | 100% until the first kill of workers | at most $649.90 of a budget of $650 |
+| `bench real-cloud --scale 0.1 --duration 480s` | the same | at most $64.87 of $65 |
+| `sim scenarios/extra/dry-pools.yaml --scale 0.1`, seeds 7 and 11 | 100% | 1.7% over the cheapest uninsured pool, in calm times |
+
+### Tenants
+
+In `tenants`, `partner` floods the pool with tiny queries and then with huge ones, and `bulk` has weight 0. `bulk` can pass 100% of the spare, because a cell lends 1% over its rating.
+
+| `larkspur … tenants --scale 0.1` | `web` in time | in its worst 10 s | `bulk`'s part of the spare | machines rented or released | violations |
+| --- | --- | --- | --- | --- | --- |
+| `sim`, seeds 101 to 103 | 100% | 100% | 105 to 107% | 0 | 0 |
+| `bench` on the one host above, seed 106 | 100% | 100% | 105% | 0 | 0 |
+
+### Rollouts
+
+A [rollout](../docs/rollouts.md) and a rollback, at 90% of the rating, with each checked score compared with the version that its answer names. No run broke a promise.
+
+| `larkspur … scenarios/extra/quick-rollout.yaml` | in time | the lowest rating, as a share of the demand |
+| --- | --- | --- |
+| `sim`, seed 22 | 99.9997% | 99.4% |
+| `bench --scale 0.1`, two seeds | 99.996% or more | 100% |
+| `bench --scale 0.05 --protocol grpc`, three runs | 99.994% or more | 96.7 to 98.4% |

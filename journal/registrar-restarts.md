@@ -52,3 +52,30 @@ dispatchers see the same in both, and voting early in the second gives a second 
 | shared memory in place of the file | It is the lease again: a run in another container or on another host leaves no trace in it |
 
 None was built. Five registrars make the case rarer, since three must then be lost together.
+
+## The roster proves when the last run ended
+
+**Problem.** Undated requests got 3 s of cover, so they again waited 8 s after a majority's restart, and `registrar-outages` had 97.4% in time. The 3 s for which that majority was down didn't count, since the two histories above look alike. They differ in one thing: the second has a reserver that is missing afterwards. So a restarted registrar needs the whole list of those to whom its last run can have granted a key.
+
+| option | why not |
+| --- | --- |
+| A refused or closed connection shows that the process had ended | A firewall or a mesh's sidecar gives the same signs for one that runs |
+| A cover of 0.9 s | It passed the audit with 100.00%, and breaks promise 1 |
+| **The last run's own connections are the list** | Built, in `registrar/roster.go`. It lists connections and not names, and needs no controller |
+
+Each frame of votes names the registrar's present *roster*, its size, and the reserver's seat in it. A reserver tells the next run its seat, and how long ago its last votes came. Once every seat has answered, that run knows the last moment at which any of them got a grant.
+
+**Invariant: a key is won only with the grants of all voters, or of a majority that had *introduced* the reserver.** A registrar introduces a newcomer once an introduced member has heard of a roster that includes it, or 5 s after the members last asked for votes. A newcomer that has announced itself to all voters counts as introduced too.
+
+The proof. Say that every seat of one roster reports it as its last, and the new run started under 4.5 s after one of them had asked. Nobody was introduced later: the first way would have given a member a later roster, and there was no time for the second, nor for a run between. So each later win was either a member's, which is before the reported moment, or had all voters' grants. A vote that rests on a roster therefore counts only beside the grant of a survivor, which has the keys of the second kind, and has had no announcement since. The survivor's clock also shows that the reserver didn't sleep through the 4.5 s.
+
+| two of three are down for | undated requests wait after the restart: before | after |
+| --- | --- | --- |
+| no time | 8 s | 8 s |
+| 1 s | 8 s | 7 s |
+| 3 s | 8 s | 6 s |
+| 20 s | 8 s | 8 s |
+
+Those are in virtual time. On real processes `registrar-outages` then had 100.00% in time where promised. The 6 s stay, since the proof uses them.
+
+It costs 33 bytes in each frame of votes, and a hello from each reserver when a roster changes. While a registrar is down, a reserver that connects waits about 0.3 s for its introduction. It waits for up to 5 s if no introduced reserver is left, as when a sole dispatcher restarts. A roster that stood for longer would cover longer outages, and lengthen that wait by as much. The announcement was missing at first. A storm then restarted every dispatcher, cut off one registrar a second later, and no ID was won for 4 s. `TestNoRosterHidesAWinner` plays the hidden dispatcher, as a member and as a newcomer.

@@ -70,7 +70,7 @@ These are one run each in `sim`, with seed 1.
 ## What is left
 
 - The shrinking zone's machines go only when the whole target serves, so they stay through a long climb. That is most of the $18 by which `wide-rows`' machines cost more than its first pool.
-- With `dark-zone`'s surge moved to 30 s, and no lost zone, the worst 10 s at full scale had only 95.9% answered. A pool that never changed had 96.8%, so renting isn't the cause. The cause wasn't found.
+- With `dark-zone`'s surge moved to 30 s, and no lost zone, the worst 10 s at full scale had only 95.9% answered. A pool that never changed had 96.8%, so renting isn't the cause. [Short answers](short-answers.md#many-full-cells) has the cause.
 - The shares are the cluster's, and not each model's.
 - Insuring a pool of about ten machines took 23 s of rehearsals on a busy host.
 - A pool at its budget has no money to overlap with, and doesn't move.

@@ -52,6 +52,22 @@ uneven when one cell has two machines and the next has one. It remains as the fa
 - **Tidying up moved the last machine.** Once one version was left, its machines moved to the first dispatchers, which clients' subsets assume. With a single machine that refused a query or two. The dispatchers
   are reordered instead.
 
+## A shrinking version doesn't wait for the search
+
+The audit's `rollout` was rated at 74% of its machines' limit for up to 14 s. The simulator never showed it, since planning takes no virtual time. A weight moves as far as the new version can carry, so the old version's machines are spare from then on.
+They went only once the planner had found the cheapest mix for the smaller demand. A pool of under 20 machines takes about 0.5 s of CPU to rehearse, and a search takes 3.5 to 4.7 s, as it did in 0.4.0. Beside the cluster on two cores it took 8 to 11 s, and each new weight began it again.
+
+| option | result |
+| --- | --- |
+| Let a new leader release spare machines at once | A wrong guess. One delay matched its 17 s of caution, but a trace of another run showed only the search |
+| Search only among the machines that are held | 2.5 to 4.1 s of CPU. Not kept |
+| Release by arithmetic, as a stopgap rents | Not built. Five machines are rated at 57% of their limit, and two at 20%, so it could fall under the demand |
+| Beside a late search, rehearse pools with 1.2 and then 1.7 times the demand as their limit | The first is too small for a few machines. `rollout` still failed for 7 s, with other work on its cores |
+| Rehearse one pool, which has the demand and the room for bursts that the larger pool has | Kept. `rollout` and `rollout-faults` passed on two cores |
+
+The invariant is that a machine goes only once a rehearsal has shown that the rest hold the demand. It costs one more rehearsal for each late search. The search still has the last word, and starts again from what is left.
+Pools in several zones aren't trimmed, since their rating doesn't say where their machines must be. The weight itself still waits for the new version's rehearsal, so a leader that is starved of CPU can still under-rate a rollout.
+
 ## Left as it is
 
 - With several models, each one's insurance counts on the same spare money, so a reclaim that hits all of them may find it short.

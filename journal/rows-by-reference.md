@@ -75,6 +75,11 @@ Seven tenths of that are system calls: the kernel copies 600 KB in and out, on t
 The wide model is the example's, with 301 features and 100 trees. The search flatters larkspur on a noisy host, since one stall fails a trial of HAProxy's, which sheds nothing. By CPU alone the wide ratio is 0.85 to 0.9.
 One earlier run, with two machines and at a load of 70, gave 0.14: the profiles were half as fast as the machines, and a stall ended the search.
 
+**With wide rows the ratio can't pass about 1.0 while a worker shares the model's core.** In a later run with 200 trees, HAProxy held 677 a second and kept the machines 92% busy. larkspur held 588, which is 0.87 of that, with the machines 89% busy.
+The workers took 8.6% of that time, and nine tenths of theirs was in system calls. With no idle time at all, the ratio would have been 0.99. With no worker it would have been 0.95.
+
+The same run gave 0.67 at 15 products of 301 features: 4,535 against 6,726. The machines were under half busy there. The load had only one core, and so did all our other roles together. We didn't find out which was the limit.
+
 ## What still reads a healthy query
 
 A version with three machines or fewer in a cell hashes up to 10 MB of scored queries a second, for the reason in [two-strikes.md](two-strikes.md). Keeping references and hashing them only after a crash would hold that much memory for each second that is remembered, to save a thousandth of a core.

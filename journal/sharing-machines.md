@@ -76,7 +76,7 @@ Cells matter more than any rule. With 45 accelerators the worst model has 0.998 
 - **One model is served as before.** `sim peak --scale 0.1` printed the same report, with the same number of turns.
   The dispatcher's part of the CPU samples of `sim peak --scale 0.3` rose from 17.4% to 19.4%, over three runs each, and fell to 18.0% once a machine's only holding was stored beside its worker.
 
-Queues, batch sizes, pressure and short answers are the same code for both kinds of machine. The loop that picks a machine, and the test of room, are not: `Policy.serve` leaves work to other types of machine, which needs every machine to hold the version.
+The loop that picked a machine, and the test of room, were separate code for shared machines. [One matcher](one-matcher.md) has replaced them, and has changed some of the rules above.
 
 ## Limits
 

@@ -70,3 +70,11 @@ Its weakness is the start of a burst, which it admits in full and can't take bac
 
 Where every host is frozen for a tenth of the time, with 3 ms more on each hop, promise 2 is missed narrowly: 98.0 to 98.9% are in time in the worst window or group, mostly just after the overload.
 Stalls use most of the 1% there, and the cuts that fade out use the rest. With refusals alone the large pool passes, and the small one fails too. With a fiftieth of the time frozen, every promise holds.
+
+## Many full cells
+
+At full scale, a surge on 47 cells answered only 97.4% in its worst 10 s, and broke the rule that lists are cut first. Most cells refused nothing. A few refused a fifth of their queries.
+A cell passes on a query that it has no room for in full, to any cell that isn't refusing. In a general overload that is the one or two whose average has just dipped, and they got the excess of all the others.
+
+A query that has a short answer now leaves only for a cell whose own callers leave room. The same run answers 99.76%, and sends 0.008 of its bytes across zones instead of 0.028.
+Taking a refused query back would be exact, but its rows would have to be kept, and both cells would count it as offered. I didn't build that.

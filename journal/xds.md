@@ -29,8 +29,13 @@ A heartbeat costs the server 20 µs of encoding and decoding. What it costs the 
 
 What is left: the flag takes up to 0.15 s to reach a caller, so a very slow caller may eject for that long. And a cut path during a flood isn't left until the flood ends.
 
-**Spares.** A caller may eject its whole subset, since a zone may have one gateway. An aggregate cluster then falls to spares that have no detection, and are never the server itself while there is another.
+**Spares.** A caller may eject its whole subset, since a zone may have one gateway. An aggregate cluster then falls to spares that have no detection, and begin with others than the server itself.
 At first they were of the caller's zone if it had any. An independent check then cut off a zone that had a grpcio caller's server and both of its gateways, and every call failed for the whole 18 s. Spares are now outside the server's zone. The price is that such a caller crosses zones, even if its own has a gateway left beyond its subset.
+
+**The server is the last spare.** A test on real processes failed about once in 24 runs on a host that stalled: for 50 ms after one of two dispatchers was killed, the callers had nowhere to send their queries.
+We first suspected the checker, and a stream that opened on a dying connection. The cause was the order of health. The survivor had stood by, so it was not ready until the dead cell's machines reached it. If it looked in that moment, it took itself for cut off, and listed only the silent gateway, as subset and as spares.
+A server can't tell a dead peer from a cut link, but its caller can, since a dead gateway refuses the connection. Ranking a silent gateway last would keep callers at a server that really is cut off. So the order stays, and every list of spares ends with the server itself, at a priority of its own.
+That also covers a caller whose subset and spares die together before the server has noticed. It costs one more entry in a response, and no connection until it is needed.
 
 ## Subsets
 

@@ -34,7 +34,10 @@ func (f *hostsFlags) options(opts play.Options, first plan.Plan) (bench.Options,
 type benchCmd struct {
 	playFlags
 	hostsFlags
-	Generators    int    `placeholder:"N" help:"Run this many load generators. Default: enough for the load."`
+	Generators int `placeholder:"N" help:"Run this many load generators. Default: enough for the load."`
+	// Scatter keeps any one host from holding a whole cell. It is off because a lost host costs the same machines either
+	// way, and between hosts that are joined by tunnels the median result came 3.1 ms late, against 1.1. Turn it on to
+	// stand for a cloud without placement groups. See journal/separate-hosts.md.
 	Scatter       bool   `help:"With --listen: spread every cell's machines over all the hosts."`
 	OutsideFaults string `placeholder:"FILE" help:"A list of the faults that someone else causes, read when the run ends."`
 

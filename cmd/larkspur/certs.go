@@ -38,6 +38,7 @@ func (c *certsCommand) Run() error {
   a node       ca.crt, ROLE.crt, ROLE.key and *.sha256 (a host also needs the worker's)
   a client     ca.crt and client.token
   an operator  ca.crt and operator.*
+A role's certificate is good for any node of that role. --node ROLE/NAME makes one for a single node.
 Keep ca.key to yourself: only --renew and --node need it.
 `, dir)
 	return nil

@@ -100,10 +100,11 @@ func (c *demandCommand) Run(ctx context.Context) error {
 	}
 	// To the API, 0 means the most that the budget buys, which is not what someone who types 0 is after.
 	qps, err := strconv.ParseFloat(c.Rate, 64)
-	if ofVersion && (err != nil || !(qps >= 0) || math.IsInf(qps, 0)) {
+	finite := err == nil && !math.IsInf(qps, 0)
+	if ofVersion && (!finite || !(qps >= 0)) {
 		return c.print(nil, fmt.Errorf("a version's own demand must be a rate of 0 or more, not %q", c.Rate), nil)
 	}
-	if err != nil || !(qps > 0 || ofVersion) || math.IsInf(qps, 0) {
+	if !finite || !(qps > 0 || ofVersion) {
 		return c.print(nil, fmt.Errorf("the demand must be a rate above 0, 'auto' or 'max', not %q", c.Rate), nil)
 	}
 	return c.send(ctx, admin.Change{Model: c.Model, DemandQPS: &qps})

@@ -25,7 +25,8 @@ type cloudCmd struct {
 	Scenario     string  `xor:"scenario" aliases:"settings" placeholder:"FILE" help:"The settings or scenario whose machines it rents. Also --settings."`
 	Scale        float64 `default:"1" placeholder:"F" help:"Multiply the scenario's quotas and rate limits."`
 	ScenarioJSON string  `name:"scenario-json" xor:"scenario" hidden:""`
-	Scatter      bool    `help:"Spread every cell's machines over all the hosts, instead of keeping each cell to a few."`
+	// Scatter is off for the reasons that benchCmd.Scatter gives.
+	Scatter bool `help:"Spread every cell's machines over all the hosts, instead of keeping each cell to a few."`
 	nodeFlags
 }
 

@@ -19,7 +19,9 @@ import (
 	"larkspur/internal/control/controller"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/provider/ec2"
+	"larkspur/internal/control/provider/pods"
 	"larkspur/internal/control/settings"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/policy"
 	"larkspur/lab/play"
 )
@@ -30,16 +32,19 @@ func init() {
 
 type controllerCommand struct {
 	nodeFlags
-	Controllers     []string  `required:"" placeholder:"ADDR" help:"Every controller's address, this one's too, in the same order everywhere. After 'larkspur members' has changed them, only its own must be right, but a lone controller must list no other."`
-	Index           int       `required:"" help:"This controller's place in that list, from 0."`
-	Listen          string    `placeholder:"ADDR" help:"The address to bind. Default: its own in the list."`
-	Admin           string    `default:"127.0.0.1:0" placeholder:"ADDR" help:"The address of the operator API, the metrics and the dashboard."`
-	Dir             string    `required:"" help:"The folder of its log."`
-	Cloud           string    `xor:"cloud" placeholder:"ADDR" help:"The simulated cloud's address. Without it or --ec2-cluster, nothing is rented."`
+	Controllers []string `required:"" placeholder:"ADDR" help:"Every controller's address, this one's too, in the same order everywhere. After 'larkspur members' has changed them, only its own must be right, but a lone controller must list no other."`
+	Index       int      `required:"" help:"This controller's place in that list, from 0."`
+	Listen      string   `placeholder:"ADDR" help:"The address to bind. Default: its own in the list."`
+	Admin       string   `default:"127.0.0.1:0" placeholder:"ADDR" help:"The address of the operator API, the metrics and the dashboard."`
+	Dir         string   `required:"" help:"The folder of its log."`
+	Cloud       string   `xor:"cloud" placeholder:"ADDR" help:"The simulated cloud's address. Without it, --ec2-cluster or --pods-owner, nothing is rented."`
+	// NewCluster lets empty folders become a cluster. It is off because a cluster that has lost all its disks looks the
+	// same, and would start again from its first budget. Turn it on for the first start only. See journal/lost-disks.md.
 	NewCluster      bool      `help:"Start a new cluster if every controller's folder is empty. Pass it at the first start only."`
 	NewClusterUntil time.Time `placeholder:"TIME" help:"Act as with --new-cluster if started before this time, such as 2030-01-31T12:00:00Z. It is safe to leave in place."`
 	memberZoneFlag
 	ec2Flags
+	podsFlags
 
 	// These make version 1, and are ignored once there is one, but for the registrars after a restore.
 	Registrars   []string `required:"" placeholder:"ADDR" help:"For version 1, and after a restore: the registrars' addresses."`
@@ -62,7 +67,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 	if err := checkDialable("--registrars", c.Registrars); err != nil {
 		return err
 	}
-	if err := cmp.Or(c.check(), c.checkZone()); err != nil {
+	if err := cmp.Or(c.check(), c.checkPods(), c.checkZone()); err != nil {
 		return err
 	}
 	// The settings' files may have been edited since they made version 1, so only a founder stops for a mistake in them.
@@ -87,7 +92,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 			loop.Log().Warn("the settings can't make a version 1, which matters only if there is none", "err", opts.NoInitial)
 		}
 		out := json.NewEncoder(roleOut) // a controller carries on if no one reads its lines
-		opts.OnSaved = func(saved *controller.Config) {
+		opts.OnSaved = func(saved *store.Config) {
 			var line any = saved.Version
 			if c.ControlPipe {
 				line = play.Describe(saved)
@@ -105,14 +110,17 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 				loop.Stop()
 			},
 		}
-		if c.Cloud != "" {
+		switch {
+		case c.Cloud != "":
 			opts.Provider = provider.NewClient(loop, c.Cloud)
-		} else if c.EC2Cluster != "" {
+		case c.EC2Cluster != "":
 			opts.NewTag = new(c.ec2Options()).TagsByName()
 			opts.Provider, err = ec2.New(calls, loop, c.ec2Options())
-			if err != nil {
-				return running{}, err
-			}
+		case c.PodsOwner != "":
+			opts.Provider, err = c.newPodsProvider(calls, loop)
+		}
+		if err != nil {
+			return running{}, err
 		}
 		if written, ok := consensus.LastWritten(c.Dir); ok {
 			opts.DiskIdle = time.Since(written)
@@ -160,8 +168,14 @@ func (c *controllerCommand) firstVersion(founding bool) (controller.Options, err
 			return controller.Options{}, err
 		}
 	}
+	if c.PodsOwner != "" {
+		if err := pods.Check(&s.Catalog); err != nil {
+			return controller.Options{}, err
+		}
+	}
 	dispatchers := s.Dispatchers
-	if (c.Cloud != "" || c.EC2Cluster != "") && founding {
+	rents := c.Cloud != "" || c.EC2Cluster != "" || c.PodsOwner != ""
+	if rents && founding {
 		first, err := s.Plan(name)
 		if err != nil {
 			return controller.Options{}, err

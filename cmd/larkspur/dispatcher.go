@@ -11,6 +11,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/health"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/dispatch"
@@ -22,10 +23,6 @@ import (
 func init() {
 	register("dispatcher", groupRole, "Admit queries, and match them to machines.", &dispatcherCmd{})
 }
-
-// softLimitBytes is the Go runtime's soft memory limit. It is above the sum of a dispatcher's own bounds: 256 MiB each for
-// its open queries, the gateway's bodies and answers, and the gateway's open RPCs, and 64 MiB for unread replies.
-const softLimitBytes = 1 << 30
 
 type dispatcherCmd struct {
 	nodeFlags
@@ -51,13 +48,14 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 	if c.Advertise != "" && isWildcard(c.Advertise) {
 		return fmt.Errorf("--advertise: other hosts can't dial %q; give this host's name or address, or leave the flag out", c.Advertise)
 	}
-	warmHeap(96<<20, 96<<20)
-	limitHeap(softLimitBytes)
 	out := json.NewEncoder(roleOut)
 	flushTraces := func() {}
 	defer func() { flushTraces() }()
 	var mustRestart error
+	c.need = gatewayNeed
 	err := c.run(ctx, node.Dispatcher, c.Pace, func(loop *netloop.Loop) (running, error) {
+		warmBytes := memory.Bound(96 << 20)
+		warmHeap(warmBytes, warmBytes)
 		tracer, flush, err := export.Start(ctx, export.Options{
 			Endpoint: c.OTLPEndpoint, MaxPerSecond: c.MaxTraces, Node: c.Name, Version: version(), Log: loop.Log(),
 		})

@@ -23,7 +23,9 @@ type ec2Flags struct {
 }
 
 func (f *ec2Flags) check() error {
-	if (f.EC2Cluster == "") != (f.EC2Template == "") || (f.EC2Cluster == "" && (f.EC2Queue != "" || len(f.EC2Subnets) > 0)) {
+	onlyOne := (f.EC2Cluster == "") != (f.EC2Template == "")
+	hasExtras := f.EC2Queue != "" || len(f.EC2Subnets) > 0
+	if onlyOne || (f.EC2Cluster == "" && hasExtras) {
 		return errors.New("renting from EC2 needs both --ec2-cluster and --ec2-template")
 	}
 	if f.EC2LaunchBurst < 0 || !(f.EC2LaunchRate > 0 && f.EC2LaunchRate <= catalog.MaxMachines) {

@@ -17,6 +17,7 @@ var ballast []byte
 // warmHeap has the system back that many bytes of heap before any load arrives. On a virtual machine a page's first
 // touch can take 100 µs, so a role whose heap grew under load would stall for whole deadlines in its first seconds.
 // The garbage is how many of them it lets fill between collections. The runtime returns those that neither that nor live data needs.
+// Call it once: a second call would free the first ballast, whose cold pages would then be the first to be used.
 func warmHeap(size, garbage int) {
 	ballast = make([]byte, garbage)
 	// If one of its pages has been used before, the runtime clears them all, and the system then backs them.

@@ -11,6 +11,7 @@ import (
 	"runtime"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
@@ -37,6 +38,7 @@ type hostCmd struct {
 	Bench     string      `xor:"for" placeholder:"ADDR" help:"Run the roles and workers that this 'bench --listen' or 'up --listen' places here."`
 	Cores     int         `placeholder:"N" help:"The cores to offer. Default: all."`
 	Roles     []node.Role `enum:"controller,registrar,cloud,dispatcher,client,worker" help:"With --bench: run only these, of ${enum}. Load generators are clients."`
+	Zone      string      `placeholder:"NAME" help:"Run only the nodes and machines of this zone of the catalog. Default: those of any."`
 	Advertise string      `placeholder:"HOST" help:"With --bench: the name by which other hosts reach this one. Default: its host name, or loopback if the bench is there."`
 	Dir       string      `type:"path" placeholder:"DIR" help:"With --bench: where roles keep their disks and logs. Default: in the user's cache folder."`
 	Stay      bool        `help:"With --bench: wait for the next run when one ends."`
@@ -75,9 +77,12 @@ func (c *hostCmd) options() (host.Options, error) {
 	if c.Cores < 0 || c.Pack < 0 {
 		return opts, errors.New("--cores and --pack can't be negative")
 	}
+	if err := catalog.CheckZone(c.Zone); c.Zone != "" && err != nil {
+		return opts, fmt.Errorf("--zone: %w", err)
+	}
 	// The name must outlast a restart, for a host to get its roles and their disks back.
 	c.Name = cmp.Or(c.Name, c.Advertise, hostname)
-	opts.Profile = host.Profile{Cores: cmp.Or(c.Cores, runtime.GOMAXPROCS(0)), Roles: c.Roles}
+	opts.Profile = host.Profile{Cores: cmp.Or(c.Cores, runtime.GOMAXPROCS(0)), Roles: c.Roles, Zone: host.Zone(c.Zone)}
 	opts.Env = append(opts.Env, "LARKSPUR_CREDENTIALS="+cmp.Or(c.Credentials, auth.DefaultDir()), fmt.Sprint("LARKSPUR_ALWAYS_TLS=", c.AlwaysTLS))
 	if c.Cloud != "" {
 		opts.Carry = &host.Carry{Cloud: c.Cloud, Cores: float64(opts.Cores), Pack: c.Pack}

@@ -31,3 +31,13 @@ func TestTheProductImportsNoTestCode(t *testing.T) {
 		t.Errorf("only %d packages were listed", checked)
 	}
 }
+
+// Kubernetes' typed clients would double the binary, and a caller who builds the Go client needs none of Kubernetes.
+func TestKubernetesAddsLittleToTheBinaryAndNothingToTheClient(t *testing.T) {
+	for product, heavy := range map[string]string{"larkspur/cmd/larkspur": "k8s.io/api/", "larkspur/client": "k8s.io/"} {
+		out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", product).Output()
+		if err != nil || strings.Contains(string(out), heavy) {
+			t.Errorf("%s depends on %s, or can't be listed: %v", product, heavy, err)
+		}
+	}
+}

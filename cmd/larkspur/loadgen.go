@@ -24,6 +24,10 @@ func init() {
 // It runs on one core, where a call takes two thirds of the CPU that it does on several.
 const stockGarbageBytes = 128 << 20
 
+// A busy generator of unary calls takes a turn once in 1/unaryPaceDivisor of the shortest deadline, or in maxUnaryPace. Calls that
+// are made together find grpc-go's code in the cache, and share writes. The wait counts against their deadlines.
+const unaryPaceDivisor, maxUnaryPace = 30, 2 * time.Millisecond
+
 type loadgenCmd struct {
 	nodeFlags
 	ScenarioJSON string            `name:"scenario-json" required:""`
@@ -31,13 +35,13 @@ type loadgenCmd struct {
 	Gateway      map[string]string `help:"A dispatcher's name, and its address for the scenario's protocol."`
 	Index        int               `help:"Which generator this is, from 0."`
 	Of           int               `help:"How many generators there are."`
-	ByID         bool              `name:"by-id" help:"Route each query by its ID."`
-	Rows         string            `help:"The file for the rows of a record."`
-	Pace         time.Duration     `default:"${pace}" env:"LARKSPUR_LOADGEN_PACE" help:"The shortest turn under load."`
+	// ByID is playFlags.RouteByID.
+	ByID bool          `name:"by-id" help:"Route each query by its ID."`
+	Rows string        `help:"The file for the rows of a record."`
+	Pace time.Duration `default:"${pace}" env:"LARKSPUR_LOADGEN_PACE" help:"The shortest turn under load."`
 }
 
 func (c *loadgenCmd) Run(ctx context.Context) error {
-	warmHeap(32<<20, 16<<20)
 	s, err := readJSON[scenario.Scenario](c.ScenarioJSON)
 	if err != nil {
 		return err
@@ -61,7 +65,11 @@ func (c *loadgenCmd) Run(ctx context.Context) error {
 func (c *loadgenCmd) generator(loop *netloop.Loop, o load.Options) (*load.Generator, error) {
 	o.Secret = loop.Credentials().Token()
 	if o.Scenario.Protocol == catalog.Native {
+		warmHeap(32<<20, 16<<20)
 		return load.New(loop, o), nil
+	}
+	if o.Scenario.Protocol == catalog.GRPC {
+		loop.Pace(min(o.Scenario.Workload.ShortestDeadline()/unaryPaceDivisor, maxUnaryPace))
 	}
 	runtime.GOMAXPROCS(1)
 	warmHeap(stockGarbageBytes*5/4, stockGarbageBytes*5/4)

@@ -1,19 +1,39 @@
 package main
 
 import (
-	"math"
-	"os"
+	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"larkspur/internal/base/memory"
+	"larkspur/internal/serve/registrar"
 )
 
-// memoryShare returns how many bytes a role may count on: half of the host's, or three quarters of its cgroup's limit if that
-// is less. So a registrar on a host of 10 GB has room for a million IDs a second from Go clients.
-func memoryShare() uint64 {
-	share := uint64(math.MaxUint64)
+// The roles' needs are listed in docs/security.md. The chart checks each Least too, so that a mistake stops the install.
+var (
+	// gatewayNeed is that of a dispatcher or a proxy. Its Heap is above the sum of a dispatcher's main bounds: 256 MiB each for
+	// its open queries, the gateway's bodies and answers, and the gateway's open RPCs, and 64 MiB for unread replies.
+	gatewayNeed   = memory.Need{Least: 512 << 20, Full: 1536 << 20, Heap: 1 << 30}
+	workerNeed    = memory.Need{Least: 128 << 20, Full: 768 << 20}
+	registrarNeed = memory.Need{Least: 2 * registrarBaseBytes} // its one large bound is registrarKeys
+)
+
+// registrarBaseBytes is what a registrar takes with no IDs.
+const registrarBaseBytes = 64 << 20
+
+// registrarKeys returns the most IDs that a registrar holds under a memory limit, given its --max-keys or 0. By default they
+// take no more than half of the host, so one of 10 GB has room for a million IDs a second from Go clients.
+func registrarKeys(asked int, limit int64) (int, error) {
+	fit := int((limit - registrarBaseBytes) / 4 * 3 / registrar.BytesPerKey)
+	if asked > fit {
+		return 0, fmt.Errorf("--max-keys: the memory limit of %d MiB has room for %d IDs", limit>>20, fit)
+	}
+	if asked > 0 {
+		return asked, nil
+	}
 	var host unix.Sysinfo_t
 	if unix.Sysinfo(&host) == nil {
-		share = host.Totalram * uint64(host.Unit) / 2
+		fit = min(fit, int(host.Totalram*uint64(host.Unit)/2/registrar.BytesPerKey))
 	}
-	return min(share, uint64(containerMemory(os.DirFS("/")))/4*3)
+	return min(fit, registrar.MaxKeys), nil
 }

@@ -19,6 +19,7 @@ import (
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/health"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/lab/bench"
@@ -40,7 +41,9 @@ func (f *credentialsFlag) load(role node.Role) (*auth.Credentials, error) {
 type nodeFlags struct {
 	credentialsFlag
 	healthFlag
-	Name         string        `help:"This node's name, unique in its role. Default: the one in its certificate, or else the host's name and the process ID; for a dispatcher with a fixed port, the host's name and its address."`
+	Name string `help:"This node's name, unique in its role. Default: the one in its certificate, or else the host's name and the process ID; for a dispatcher with a fixed port, the host's name and its address."`
+	// AlwaysTLS makes callers on loopback show a token too. It is off because TLS costs about 18% more CPU. Turn it on
+	// behind a local proxy or tunnel, whose callers would otherwise count as local. See journal/event-loop.md.
 	AlwaysTLS    bool          `env:"LARKSPUR_ALWAYS_TLS" help:"Encrypt traffic between nodes on loopback too."`
 	LogLevel     slog.Level    `env:"LARKSPUR_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
 	StopTimeout  time.Duration `default:"3m" help:"The longest that a graceful stop may take. The default covers twice the longest deadline."`
@@ -49,6 +52,7 @@ type nodeFlags struct {
 	WriteCounter string        `hidden:"" placeholder:"FILE" help:"Count socket writes in this file, which a bench's agent reads."`
 
 	usualName string           // a role's own default for Name
+	need      memory.Need      // set by a role whose bounds follow its memory limit
 	writes    *atomic.Uint64   // in WriteCounter
 	faults    *inject.Injector // nil without ControlPipe
 }
@@ -68,6 +72,9 @@ type running struct {
 // run builds a role on a new loop, and runs it until it has stopped. A role may also end itself with loop.Stop.
 // Pace is netloop.Options.Pace.
 func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration, start func(loop *netloop.Loop) (running, error)) error {
+	if err := memory.KeepTo(f.need); err != nil {
+		return err
+	}
 	creds, err := f.load(role)
 	if err != nil {
 		return err
@@ -86,7 +93,6 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 	}
 	log := slog.New(slog.NewTextHandler(roleLog, &slog.HandlerOptions{Level: f.LogLevel})).With("role", role, "node", f.Name)
 	creds.LogReloads(log)
-	keepToContainer()
 	loop, err := netloop.New(netloop.Options{
 		Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace, Writes: f.writes,
 	})

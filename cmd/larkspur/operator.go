@@ -48,11 +48,11 @@ type jsonFlag struct {
 func (f *jsonFlag) print(result any, err error, show func(table)) error {
 	switch {
 	case f.JSON && err != nil:
-		code := 0
+		failure := admin.Error{Message: err.Error()}
 		if refusal, ok := errors.AsType[*admin.Error](err); ok {
-			code = refusal.Code
+			failure.Code, failure.Fields = refusal.Code, refusal.Fields
 		}
-		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(admin.Error{Code: code, Message: err.Error()}))
+		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(failure))
 	case f.JSON:
 		return json.NewEncoder(os.Stdout).Encode(result)
 	case err != nil:

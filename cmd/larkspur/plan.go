@@ -27,8 +27,8 @@ func (c *planCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if opts.Scenario.ModelCount() > 1 {
-		fmt.Fprintln(os.Stderr, "This plan takes no account of the key models: it is for one model.")
+	if len(opts.Scenario.FirstModels) > 1 && opts.Scenario.Request(opts.Policy).Sharing.Models == 0 {
+		fmt.Fprintln(os.Stderr, "This plan is for one model. Without memory_gb, each model gets machines of its own, which cost more.")
 	}
 	quorums := explain.Quorums{Registrars: play.Registrars, Controllers: opts.Scenario.Controllers}
 	summary := explain.New(opts.Scenario.Name, opts.Scenario.Request(opts.Policy), first, quorums)

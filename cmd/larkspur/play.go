@@ -78,7 +78,9 @@ type playFlags struct {
 	Rated        float64       `xor:"load" placeholder:"F" help:"Offer this multiple of the first pool's rating, steadily."`
 	FindCapacity bool          `xor:"load" help:"Search for the highest steady rate that the first pool holds at 99% for 30 s."`
 	Record       string        `placeholder:"FILE" help:"Write a record that 'larkspur check' can judge."`
-	RouteByID    bool          `name:"route-by-id" hidden:"" help:"Have clients send each query to its ID's home."`
+	// RouteByID makes the copies of an ID meet at one dispatcher. It is off because the registrars make that needless, and
+	// it loads the cells less evenly. Turn it on only to compare the two. See journal/routing.md.
+	RouteByID bool `name:"route-by-id" hidden:"" help:"Have clients send each query to its ID's home."`
 	resultFlags
 }
 
@@ -120,7 +122,8 @@ func (f *playFlags) play(perform func(play.Options, plan.Plan) (*play.Outcome, f
 }
 
 func (f *playFlags) options() (play.Options, plan.Plan, error) {
-	if sum := f.QPS + f.Rated; f.Duration < 0 || f.QPS < 0 || f.Rated < 0 || math.IsNaN(sum) || math.IsInf(sum, 0) {
+	negative := f.Duration < 0 || f.QPS < 0 || f.Rated < 0
+	if sum := f.QPS + f.Rated; negative || math.IsNaN(sum) || math.IsInf(sum, 0) {
 		return play.Options{}, plan.Plan{}, errors.New("--duration, --qps and --rated must be finite, and can't be negative")
 	}
 	opts, first, err := f.read(scenario.ReadScaled)

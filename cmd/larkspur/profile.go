@@ -79,8 +79,8 @@ func (c *profileCmd) Run(ctx context.Context) error {
 		return err
 	}
 	model = s.model
-	if doubt := model.Doubt(); doubt != nil {
-		fmt.Fprintln(os.Stderr, "queries go whole, so each takes a call of its own:", doubt)
+	if whyWhole := model.WhyWhole(); whyWhole != nil {
+		fmt.Fprintln(os.Stderr, "queries go whole, so each takes a call of its own:", whyWhole)
 	}
 	if model.GuessesSize() {
 		fmt.Fprintf(os.Stderr, "each query of this model takes a call of its own; timing queries of %d products (--query-size)\n", c.QuerySize)

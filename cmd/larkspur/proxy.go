@@ -55,7 +55,7 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 		}
 		c.Credentials = cmp.Or(c.Credentials, up.Credentials)
 	}
-	limitHeap(softLimitBytes)
+	c.need = gatewayNeed
 	return c.run(ctx, node.Client, 0, func(loop *netloop.Loop) (running, error) {
 		g, err := gateway.Listen(gateway.Options{HTTP: c.HTTP, GRPC: c.GRPC, Version: version()})
 		if err != nil {

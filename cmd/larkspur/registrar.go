@@ -1,13 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"runtime"
 	"runtime/debug"
 
 	"larkspur/internal/base/health"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/registrar"
@@ -20,9 +20,12 @@ func init() {
 type registrarCmd struct {
 	nodeFlags
 	memberZoneFlag
-	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers, controllers and the other registrars."`
+	Listen string `default:"127.0.0.1:0" help:"The address for dispatchers, controllers and the other registrars."`
+	// Fresh spares a new cluster the wait in which a registrar must suppose that it has forgotten some IDs. It is off
+	// because it gains nothing after the cluster's first start, though it is safe at any. Turn it on where a new cluster
+	// should serve at once. See journal/registrar-restarts.md.
 	Fresh   bool   `help:"Vote without the wait of 8 s, if the cluster's first dispatcher joins after this start. It is safe on a restart, and has no effect then."`
-	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at up to 40 bytes each. Memory follows the load up to that. Default: what fits in half of the host's memory, or three quarters of the container's."`
+	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at up to 40 bytes each. Memory follows the load up to that. Default: what fits in half of the host's memory, or about three quarters of the memory limit, which it may never exceed."`
 }
 
 func (c *registrarCmd) Run(ctx context.Context) error {
@@ -34,12 +37,17 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 	}
 	options := registrar.Options{
 		Listen: c.Listen, Zone: c.Zone, MayBeFresh: c.Fresh,
-		MaxKeys:  cmp.Or(int(c.MaxKeys), min(int(memoryShare()/registrar.BytesPerKey), registrar.MaxKeys)),
 		OnVoting: func() { _, _ = fmt.Fprintln(roleOut, `{"voting":true}`) },
 	}
 	runtime.GOMAXPROCS(1)  // it has one goroutine, and the loop waits more cheaply without spare threads
 	debug.SetGCPercent(10) // its heap is nearly all keys, which the collector needn't read
+	c.need = registrarNeed
 	return c.run(ctx, node.Registrar, 0, func(loop *netloop.Loop) (running, error) {
+		keys, err := registrarKeys(int(c.MaxKeys), memory.Limit())
+		if err != nil {
+			return running{}, err
+		}
+		options.MaxKeys = keys
 		s, err := registrar.New(loop, options)
 		if err != nil {
 			return running{}, err

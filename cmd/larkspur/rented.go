@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -12,15 +13,36 @@ import (
 	"larkspur/internal/serve/worker/oipbackend"
 )
 
-// startServer runs the model's server that a type names, and then serves its model. It returns at once, since loading a
-// model can take minutes. The worker ends if the server does.
-func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *catalog.Type, features int, o worker.Options) (stop func(done func())) {
+// realMachine is a worker in front of model servers.
+type realMachine interface {
+	Dispatcher() string
+	Warn(left time.Duration)
+	Stop(done func())
+}
+
+// startServer serves what a machine runs, on the servers that its type starts or names. It returns at once, since loading a
+// model can take minutes. A worker with one model ends if the server that it has started does.
+func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *catalog.Type, runs catalog.ModelID, features int, o worker.Options) (stop func(done func())) {
+	if runs == catalog.SharedModels {
+		c.share(loop, t, features, o)
+		return c.stopServer
+	}
+	names := c.names(c.ModelVersion)
+	if strings.Contains(t.ModelURL, catalog.VersionPlace) {
+		names = names.For(runs, t.ModelURL)
+	}
+	t = new(t.Running(runs))
 	// It first answers its open batches, which tells the dispatcher the queries that the server died under.
 	ended := func(err error) { loop.Post(func() { c.stopServer(func() { c.fail(loop, err) }) }) }
-	names := c.names(cmp.Or(c.ModelVersion, catalog.FirstModel.Version))
+	waiting := func(why error) { loop.Log().Info("waiting for the model's server", "cause", why) }
+	// The server outlasts ctx, to score the last batches of a graceful stop. It ends with this process.
+	ctx = context.WithoutCancel(ctx)
 	c.serve(loop, t, features, o, func() (*oipbackend.Model, error) {
-		// The server outlasts ctx, to score the last batches of a graceful stop. It ends with this process.
-		return oipbackend.StartServer(context.WithoutCancel(ctx), t.Start, names, roleLog, ended)
+		if len(t.Start) == 0 {
+			return oipbackend.Await(ctx, t.ModelURL, names, waiting)
+		}
+		names.Version = cmp.Or(names.Version, catalog.FirstModel.Version)
+		return oipbackend.StartServerAt(ctx, t.Start, t.ModelURL, names, roleLog, ended)
 	})
 	return c.stopServer
 }

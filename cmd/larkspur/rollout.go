@@ -15,55 +15,9 @@ import (
 )
 
 func init() {
-	register("models", groupOperate, "Show each model version's weight, machines and traffic.", &modelsCommand{})
 	register("rollout", groupOperate, "Move a model's queries to a version, by canary, or add a model.", &rolloutCommand{})
 	register("rollback", groupOperate, "Undo a model's latest rollout.", &rollbackCommand{})
 	register("retire", groupOperate, "Release and forget a model, or a version that has no weight.", &retireCommand{})
-}
-
-type modelsCommand struct{ operatorFlags }
-
-func (c *modelsCommand) Run(ctx context.Context) error {
-	list := func(a *admin.Client) ([]telemetry.Model, error) {
-		s, err := a.Status(ctx)
-		return s.Models, err
-	}
-	return call(&c.operatorFlags, list, func(t table, models []telemetry.Model) {
-		if len(models) == 0 {
-			t.row("Nothing has been rolled out, so the cluster serves whatever its machines run. 'larkspur workers' shows that.")
-		} else {
-			showModels(t, models)
-		}
-	})
-}
-
-func showModels(t table, models []telemetry.Model) {
-	t.row("MODEL\tWEIGHT\tGOAL\tDEMAND\tRATING\tQUERIES/S\tIN TIME\tRENTED\tSERVING\tAN HOUR")
-	for _, m := range models {
-		demand := fmt.Sprintf("%.0f", m.DemandQPS)
-		if m.AutoDemand {
-			demand += ", auto"
-		} else if m.DemandQPS == 0 {
-			demand = "max"
-		}
-		t.row("%s\t\t\t%s\t%.0f\t\t\t\t\t", m.Name, demand, m.RatedQPS)
-		for _, v := range m.Versions {
-			inTime, named := "-", "-"
-			if v.OfferedQPS > 0 {
-				inTime = fmt.Sprintf("%.2f%%", 100*v.InTimeQPS/v.OfferedQPS)
-			}
-			if v.DemandQPS > 0 {
-				named = fmt.Sprintf("+%.0f", v.DemandQPS)
-			}
-			t.row("  %s/%s\t%.4g%%\t%.4g%%\t%s\t%.0f\t%.0f\t%s\t%d\t%d\t$%.2f",
-				m.Name, v.Version, 100*v.Weight, 100*v.Goal, named, v.RatedQPS, v.OfferedQPS, inTime, v.Machines, v.Serving, v.USD)
-		}
-	}
-	for _, m := range models {
-		if m.Rollout != nil {
-			t.row("%s", describeRollout(&m))
-		}
-	}
 }
 
 func describeRollout(m *telemetry.Model) string {
@@ -99,20 +53,13 @@ func (f *waitFlags) sendAndWait(ctx context.Context, change admin.Change, model 
 	if err := send(ctx, change); err != nil || !f.Wait || f.DryRun {
 		return err
 	}
-	t, err := f.target()
-	if err != nil {
-		return err
-	}
-	for client, said := admin.NewClient(t), ""; ; time.Sleep(waitEvery) {
-		s, err := client.Status(ctx)
-		if err != nil {
-			return fmt.Errorf("the change is saved, but its progress is unknown: %w", err)
-		}
+	said := ""
+	return f.watch(ctx, func(s telemetry.Status) (bool, error) {
 		i := slices.IndexFunc(s.Models, func(m telemetry.Model) bool {
 			return model == "" || m.Name == model || slices.Contains(m.Aliases, model)
 		})
 		if i < 0 || s.Models[i].Rollout == nil {
-			return errors.New("the version has been retired meanwhile")
+			return false, errors.New("the version has been retired meanwhile")
 		}
 		m := &s.Models[i]
 		if line := describeRollout(m); line != said {
@@ -121,11 +68,32 @@ func (f *waitFlags) sendAndWait(ctx context.Context, change admin.Change, model 
 		}
 		switch phase := rollout.Phase(m.Rollout.Phase); {
 		case change.Rollout != nil && m.Rollout.Version != change.Rollout.Version:
-			return errors.New("another rollout has taken its place")
-		case phase == wanted && m.RatedQPS > 0:
-			return nil
-		case phase != wanted && (phase == rollout.Done || phase == rollout.RolledBack):
-			return errors.New(said)
+			return false, errors.New("another rollout has taken its place")
+		case phase != wanted && hasEnded(m.Rollout.Phase):
+			return false, errors.New(said)
+		default:
+			return phase == wanted && m.RatedQPS > 0, nil
+		}
+	})
+}
+
+func hasEnded(phase string) bool {
+	return rollout.Phase(phase) == rollout.Done || rollout.Phase(phase) == rollout.RolledBack
+}
+
+// watch shows the cluster's status to look, again and again, until that is done or fails.
+func (f *waitFlags) watch(ctx context.Context, look func(telemetry.Status) (done bool, err error)) error {
+	t, err := f.target()
+	if err != nil {
+		return err
+	}
+	for client := admin.NewClient(t); ; time.Sleep(waitEvery) {
+		s, err := client.Status(ctx)
+		if err != nil {
+			return fmt.Errorf("the change is saved, but its progress is unknown: %w", err)
+		}
+		if done, err := look(s); done || err != nil {
+			return err
 		}
 	}
 }

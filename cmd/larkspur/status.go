@@ -55,6 +55,7 @@ func showStatus(t table, s telemetry.Status) {
 	t.row("reserve\t%.1f%% of the rating, for a target of %.6g%% in time; %s",
 		100*s.Reserve.Share, 100*s.Reserve.InTimeTarget, reserve.Phase(s.Reserve.State).Meaning())
 	t.row("load\t%.0f queries/s, of a rating of %.0f", s.Traffic.OfferedQPS, s.RatedQPS)
+	otherModels := keepWorstModels(&s)
 	showOverloads(t, s.Models)
 	if s.MachinesRatedQPS > 0 {
 		t.row("dispatchers\ttoo few for %s: the machines are rated for %.0f queries/s", s.Protocol, s.MachinesRatedQPS)
@@ -68,9 +69,15 @@ func showStatus(t table, s telemetry.Status) {
 		}
 	}
 	t.row("workers\t%s", countWorkers(&s.Workers))
+	if m := s.Memory; m != nil {
+		t.row("memory\t%.1f GB hold models, of %.1f GB", m.UsedGB, m.TotalGB)
+	}
 	if len(s.Models) > 0 {
 		t.row("")
 		showModels(t, s.Models)
+	}
+	if otherModels > 0 {
+		t.row("These are the worst. 'larkspur models' also shows the other %d.", otherModels)
 	}
 	if len(s.Tenants) > 0 {
 		t.row("")
@@ -82,10 +89,14 @@ func showStatus(t table, s telemetry.Status) {
 	showWorkload(t, "declared", s.Workloads.Declared)
 	showWorkload(t, "rated", s.Workloads.Rated)
 	showWorkload(t, "planned", s.Workloads.Planned)
-	t.row("\nTYPE\tPRICE\tIN POOL\tSERVING\tBOOTING\tWARNED\tDRAINING\tTHROTTLED\tWORK")
+	t.row("\nTYPE\tPRICE\tIN POOL\tSERVING\tBOOTING\tWARNED\tDRAINING\tTHROTTLED\tWORK\tYOUR OWN\tWANTED")
 	for _, m := range s.Types {
-		t.row("%s\t$%g\t%d\t%d\t%d\t%d\t%d\t%d\t%.0f%%",
-			m.Name, m.PriceUSD, m.Machines, m.Serving, m.Booting, m.Warned, m.Draining, m.Throttled, 100*m.Share)
+		wanted := "-"
+		if m.Wanted != nil {
+			wanted = fmt.Sprint(*m.Wanted)
+		}
+		t.row("%s\t$%g\t%d\t%d\t%d\t%d\t%d\t%d\t%.0f%%\t%d\t%s",
+			m.Name, m.PriceUSD, m.Machines, m.Serving, m.Booting, m.Warned, m.Draining, m.Throttled, 100*m.Share, m.Own, wanted)
 	}
 	t.row("\nDISPATCHER\tVERSION\tMACHINES\tQUERIES/S\tADDRESS\tHTTP\tGRPC\tCONCURRENCY LIMIT\tDELAY\tJITTER")
 	for _, d := range s.Dispatchers {

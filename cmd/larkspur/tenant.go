@@ -5,7 +5,7 @@ import (
 
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/control/admin"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
 )
 
 func init() {
@@ -50,7 +50,7 @@ type tenantFlags struct {
 	Name string `arg:"" help:"The tenant's name."`
 }
 
-func (f *tenantFlags) change(ctx context.Context, edit controller.TenantEdit, newToken bool) error {
+func (f *tenantFlags) change(ctx context.Context, edit edits.TenantEdit, newToken bool) error {
 	edit.Name = f.Name
 	change := admin.Change{Tenant: &admin.TenantChange{TenantEdit: edit, NewToken: newToken}, DryRun: f.DryRun, BaseVersion: f.BaseVersion}
 	return call(&f.operatorFlags, func(a *admin.Client) (admin.Result, error) { return a.ChangeTenant(ctx, change) }, func(t table, r admin.Result) {
@@ -67,7 +67,7 @@ type tenantAdd struct {
 }
 
 func (c *tenantAdd) Run(ctx context.Context) error {
-	return c.change(ctx, controller.TenantEdit{Add: true, Weight: &c.Weight}, false)
+	return c.change(ctx, edits.TenantEdit{Add: true, Weight: &c.Weight}, false)
 }
 
 type tenantWeight struct {
@@ -76,17 +76,17 @@ type tenantWeight struct {
 }
 
 func (c *tenantWeight) Run(ctx context.Context) error {
-	return c.change(ctx, controller.TenantEdit{Weight: &c.Weight}, false)
+	return c.change(ctx, edits.TenantEdit{Weight: &c.Weight}, false)
 }
 
 type tenantToken struct{ tenantFlags }
 
 func (c *tenantToken) Run(ctx context.Context) error {
-	return c.change(ctx, controller.TenantEdit{}, true)
+	return c.change(ctx, edits.TenantEdit{}, true)
 }
 
 type tenantRevoke struct{ tenantFlags }
 
 func (c *tenantRevoke) Run(ctx context.Context) error {
-	return c.change(ctx, controller.TenantEdit{Revoke: true}, false)
+	return c.change(ctx, edits.TenantEdit{Revoke: true}, false)
 }

@@ -38,7 +38,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 	}
 	// A real model's cluster rents only the types that say how to start it.
 	types := opts.Scenario.Catalog.Types
-	rentsNone := opts.Scenario.Catalog.Real && !slices.ContainsFunc(types, func(t catalog.Type) bool { return len(t.Start) > 0 })
+	rentsNone := opts.Scenario.Catalog.Real && !slices.ContainsFunc(types, func(t catalog.Type) bool { return t.HasServer() })
 	opts.Idle, opts.NoCloud, opts.Scenario.Dispatchers = true, c.NoCloud || rentsNone, first.Dispatchers
 	o, err := c.options(opts, first)
 	if err != nil {

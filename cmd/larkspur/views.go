@@ -46,7 +46,8 @@ type viewsRow struct {
 }
 
 func (c *viewsCommand) Run(ctx context.Context) error {
-	if c.WarmUp < 0 || c.Duration <= 0 || len(c.Dispatchers) == 0 || slices.Min(c.Dispatchers) < 1 {
+	badTimes := c.WarmUp < 0 || c.Duration <= 0
+	if badTimes || len(c.Dispatchers) == 0 || slices.Min(c.Dispatchers) < 1 {
 		return errors.New("--duration and --dispatchers must be above 0, and --warm-up can't be negative")
 	}
 	s, err := scenario.ReadScaled(c.Scenario, c.Scale)

@@ -19,6 +19,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/control/provider"
 	"larkspur/internal/control/provider/ec2"
 	"larkspur/internal/serve/worker"
 	"larkspur/internal/serve/worker/oipbackend"
@@ -51,11 +52,13 @@ type workerCmd struct {
 	Type          string        `help:"This machine's type. Default: the catalog's only one."`
 	Seat          *int          `placeholder:"N" help:"This machine's number within its type. Seats that count from 0 give the dispatchers exactly like shares. Default: the number that ends --name, or else a hash of the name."`
 	EC2Metadata   string        `name:"ec2-metadata" placeholder:"URL" help:"On a rented EC2 instance: its metadata service, whose tags give the name, type, seat and dispatchers."`
+	Pod           bool          `help:"In a rented Pod: take the name, type, seat and model version from its environment, and take SIGTERM for a notice."`
 	OrphanTimeout time.Duration `default:"10m" help:"End a rented machine's worker after this long without a dispatcher. 0 means never."`
 	Model         string        `xor:"backend" placeholder:"URL" help:"The model to serve, such as http://127.0.0.1:8000/v2/models/ranker."`
 	Simulate      bool          `xor:"backend" help:"Simulate the machine instead."`
 	ModelVersion  string        `placeholder:"VERSION" help:"The model's version, if its server names none. Default: 1."`
-	Runs          string        `placeholder:"NAME/VERSION" help:"With --simulate or a start command: the model version to run. Default: the catalog's."`
+	Runs          string        `xor:"runs" placeholder:"NAME/VERSION" help:"With --simulate or a start command: the model version to run. Default: the catalog's."`
+	Shared        bool          `xor:"runs" help:"Hold whichever versions the leader orders, in a cluster whose models share machines. A --model with {model} in it implies this."`
 	TrialShopper  uint64        `default:"1" placeholder:"ID" help:"The shopper in trial batches, which the model must accept. Default: 1."`
 	TrialProduct  uint64        `default:"1" placeholder:"ID" help:"The product in trial batches. Default: 1."`
 	TrialFeatures []float64     `placeholder:"X" help:"That product's features. Default: all 0."`
@@ -66,9 +69,10 @@ type workerCmd struct {
 	Rented   bool   `xor:"backend" hidden:"" help:"Run the one machine that the control pipe boots."`
 	Pack     bool   `xor:"backend" hidden:"" help:"Run the machines that the control pipe boots, each with a socket of its own."`
 
-	server  *oipbackend.Machine // once the model has loaded
-	failure error               // why the worker ended itself
+	server  realMachine // once the model has loaded
+	failure error       // why the worker ended itself
 	notice  reclaimNotice
+	ordered *provider.Runs // what a Pod was rented to run, if not the catalog's version
 }
 
 func (c *workerCmd) Run(ctx context.Context) error {
@@ -83,6 +87,12 @@ func (c *workerCmd) Run(ctx context.Context) error {
 		start = c.startPack
 	case c.Rented:
 		start = c.startRented
+	case c.Pod:
+		startPod, err := c.becomePod()
+		if err != nil {
+			return err
+		}
+		start = startPod
 	case c.EC2Metadata != "":
 		id, err := ec2.ReadIdentity(ctx, c.EC2Metadata)
 		if err != nil {
@@ -91,6 +101,7 @@ func (c *workerCmd) Run(ctx context.Context) error {
 		c.Name, c.Seat, c.Dispatchers = id.Name, &id.Seat, append(c.Dispatchers, id.Dispatchers...)
 		c.Type, c.Runs = catalog.Untagged(id.Type)
 	}
+	c.need = workerNeed
 	err := c.run(ctx, node.Worker, 0, func(loop *netloop.Loop) (running, error) {
 		defer staggerCollections(loop) // not when a rented machine boots, which hundreds do at once
 		if c.EC2Metadata != "" {
@@ -106,8 +117,9 @@ func (c *workerCmd) startRented(ctx context.Context, loop *netloop.Loop) (runnin
 		yieldCPU(c.Yield == "always")
 	}
 	var m *machine.Machine
+	attached := func() bool { return (m != nil && m.Dispatcher() != "") || c.serverAttached() }
 	loop.EachTurn(func() {
-		if c.Announce && ((m != nil && m.Dispatcher() != "") || c.serverAttached()) {
+		if c.Announce && attached() {
 			c.Announce = false
 			_, _ = fmt.Fprintln(roleOut, `{"ready":true}`)
 		}
@@ -125,13 +137,10 @@ func (c *workerCmd) startRented(ctx context.Context, loop *netloop.Loop) (runnin
 		case o.Warn != nil && booted:
 			c.notice.hear(loop, *o.Warn)
 		case o.Boot == nil || booted:
-		case len(o.Boot.Type.Start) > 0 && o.Boot.Runs == catalog.SharedModels:
-			c.failure = errRealShared
-			loop.Stop()
-		case len(o.Boot.Type.Start) > 0:
+		case o.Boot.Type.HasServer():
 			s := o.Boot
 			c.ModelVersion = cmp.Or(s.Runs.Version, c.ModelVersion)
-			booted, stop = true, c.startServer(ctx, loop, &s.Type, s.Features, worker.Options{Seat: s.Seat, Membership: s.Membership, LargestBatch: s.Type.Curve.Max()})
+			booted, stop = true, c.startServer(ctx, loop, &s.Type, cmp.Or(s.Runs, catalog.FirstModel), s.Features, worker.Options{Seat: s.Seat, Membership: s.Membership, LargestBatch: s.Type.Curve.Max()})
 		default:
 			addThreadsForBytes(o.Boot)
 			m = machine.New(loop, *o.Boot)
@@ -151,13 +160,14 @@ func (c *workerCmd) startPack(_ context.Context, loop *netloop.Loop) (running, e
 	}}, nil
 }
 
-var errRealShared = errors.New("only simulated machines can hold several models: take memory_gb out of the catalog's types")
-
 func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, error) {
 	if len(c.Dispatchers) == 0 || c.Catalog == "" {
 		return running{}, errors.New("a worker needs --dispatchers and --catalog")
 	}
 	var runs catalog.ModelID
+	if c.Shared {
+		runs = catalog.SharedModels
+	}
 	if c.Runs != "" {
 		runs = catalog.ParseModelID(c.Runs)
 		if runs.Check() != nil {
@@ -176,7 +186,10 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 	if t == nil {
 		return running{}, fmt.Errorf("--type must be one of %s's: %s", c.Catalog, strings.Join(cat.TypeNames(), ", "))
 	}
-	options := worker.Options{Type: t.Name, Seat: c.seat(), Own: c.EC2Metadata == "", LargestBatch: t.Curve.Max()}
+	if c.ordered != nil {
+		*t, cat.Features = c.ordered.On(*t), c.ordered.Features
+	}
+	options := worker.Options{Type: t.Name, Seat: c.seat(), Own: c.EC2Metadata == "" && !c.Pod, LargestBatch: t.Curve.Max()}
 	for _, addr := range c.Dispatchers {
 		options.Membership.Dispatchers = append(options.Membership.Dispatchers, config.Dispatcher{Name: addr, Addr: addr})
 	}
@@ -193,19 +206,16 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 		c.notice.listen(loop, w.Warn)
 		c.endIfOrphaned(loop, options, func() bool { return w.Dispatcher() != "" })
 		return running{Stop: w.Stop, Health: health.Role{Obstacle: func() string { return unless(w.Dispatcher() != "", unattached) }}}, nil
-	case runs == catalog.SharedModels:
-		return running{}, errRealShared
-	case c.Model == "" && len(t.Start) > 0:
-		stop := c.startServer(ctx, loop, new(t.Running(cmp.Or(runs, cat.First()))), cat.Features, options)
-		return running{Stop: stop, Health: health.Role{Obstacle: c.serverObstacle}}, nil
-	case c.Model == "":
+	case c.Model != "":
+		t.Start, t.ModelURL = nil, c.Model
+		if c.Runs == "" && options.Own && strings.Contains(c.Model, catalog.ModelPlace) {
+			runs = catalog.SharedModels
+		}
+	case !t.HasServer():
 		return running{}, fmt.Errorf("a worker needs --model or --simulate, since type %s has no start command", t.Name)
 	}
-	c.serve(loop, t, cat.Features, options, func() (*oipbackend.Model, error) {
-		waiting := func(why error) { loop.Log().Info("waiting for the model's server", "cause", why) }
-		return oipbackend.Await(context.WithoutCancel(ctx), c.Model, c.names(c.ModelVersion), waiting)
-	})
-	return running{Stop: c.stopServer, Health: health.Role{Obstacle: c.serverObstacle}}, nil
+	stop := c.startServer(ctx, loop, t, cmp.Or(runs, cat.First()), cat.Features, options)
+	return running{Stop: stop, Health: health.Role{Obstacle: c.serverObstacle}}, nil
 }
 
 // seatIn returns the number that ends a name such as a StatefulSet gives, or nil if there is none.
@@ -236,11 +246,13 @@ func limitThreads(slots int) {
 
 // addThreadsForBytes gives a simulated machine, which starts with one thread, another for each GB of features that it can score
 // in a second. One thread reads and scores little more than that, and a real machine of that speed has the cores.
+// Such a machine also gets warm memory for the batches that it holds, since the first would otherwise wait for every page.
 func addThreadsForBytes(s *machine.Spec) {
-	const bytesPerThread, featureBytes = 1e9, 4
+	const bytesPerThread, featureBytes, warmBytes = 1e9, 4, 128 << 20
 	threads := 1 + int(s.Type.Limit(time.Second)*float64(featureBytes*s.Features)/bytesPerThread)
 	if threads > runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(min(threads, runtime.NumCPU()))
+		warmHeap(warmBytes, warmBytes)
 	}
 }
 
@@ -251,10 +263,12 @@ func (c *workerCmd) trial(model *oipbackend.Model, features int) (oipbackend.Tri
 	if n := model.Features(); n > 0 && n != features {
 		return trial, fmt.Errorf("the model takes %d features for each product, and %s says %d", n, source, features)
 	}
-	switch n := len(trial.Features); {
+	n := len(trial.Features)
+	wrongWidth := features > 0 && n > 0 && n != features
+	switch {
 	case n == 0 && model.Features() != 0:
 		trial.Features = make([]float64, max(features, 1))
-	case n > wire.MaxFeatures || (features > 0 && n > 0 && n != features):
+	case n > wire.MaxFeatures || wrongWidth:
 		return trial, fmt.Errorf("--trial-features has %d values, and %s says %d", n, source, features)
 	}
 	return trial, nil

@@ -27,8 +27,12 @@ func showAllIn(t table, a *catalog.AllIn) {
 	if a.PerBillionUSD > 0 {
 		perBillion = fmt.Sprintf("; $%.0f a billion answers", a.PerBillionUSD)
 	}
-	t.row("all in\t$%.2f an hour, with $%.2f for %d planned cores and $%.2f for traffic between zones%s",
-		a.TotalUSD, a.CoresUSD, a.Cores, a.TrafficUSD, perBillion)
+	own := ""
+	if a.OwnUSD > 0 {
+		own = fmt.Sprintf("$%.2f for your own machines, ", a.OwnUSD)
+	}
+	t.row("all in\t$%.2f an hour, with %s$%.2f for %d planned cores and $%.2f for traffic between zones%s",
+		a.TotalUSD, own, a.CoresUSD, a.Cores, a.TrafficUSD, perBillion)
 }
 
 func showZones(t table, s *telemetry.Status) {

@@ -5,9 +5,9 @@ image: ""
 imagePullPolicy: IfNotPresent
 imagePullSecrets: []
 
-# The settings file and the catalog of docs/formats.md. They make version 1 of the cluster's configuration. After that the
-# controllers ignore them, so no upgrade can undo a budget cut: change them with `larkspur budget` and the other commands.
-# The chart fills in the settings' name, catalog, controllers and dispatchers.
+# The settings file and the catalog of docs/formats.md. They found the cluster, and each upgrade gives them to `larkspur apply`.
+# That changes only what you have changed here, so no upgrade undoes a budget cut.
+# The chart fills in the settings' name, catalog, controllers and dispatchers, and each type's instance_types.
 settings:
   budget_usd_per_hour: 2
   demand_qps: 100
@@ -17,10 +17,33 @@ settings:
 catalog:
   name: example
   types:
-    - {name: small, usd_per_hour: 0.057, boot: 3s, curve: [[10, 2.96], [100, 9.48], [1000, 83.58]]}
+    - {name: small, usd_per_hour: 0.057, preemptible: true, boot: 3s, curve: [[10, 2.96], [100, 9.48], [1000, 83.58]]}
 
-# Your model servers. Each entry becomes a Deployment with a larkspur worker beside the server. Without any, the cluster
-# rents simulated machines.
+# The Pods that the controllers rent. Each type of the catalog gets a PodTemplate, and is simulated unless it has a model_url.
+machines:
+  # How long a Pod counts against the budget after its end. Set it to the time that your autoscaler takes to remove an
+  # empty node: about 3m for Karpenter with consolidateAfter 0s, and over 10m for the cluster autoscaler. Fixed nodes need 0s.
+  hold: 3m
+  # What each type's Pod has beside the worker, and where it runs. The type's price must cover that.
+  types: {}
+  #  cpu:
+  #    server:                      # a container, without its name
+  #      image: registry.example.com/{model}:{version}
+  #      resources: {requests: {cpu: "2", memory: 4Gi}}
+  #    nodeSelector: {node.kubernetes.io/instance-type: c7i.xlarge, karpenter.sh/capacity-type: spot}
+  #    resources: {}                # of the worker's own container
+  #    terminationGracePeriodSeconds: 120  # how long it serves after an eviction, so it should cover a boot
+  # Whether the controllers look for these taints on the nodes, which takes a ClusterRole. Each stands for so much notice.
+  watchNodes: true
+  taints:
+    aws-node-termination-handler/spot-itn: 2m
+    aws-node-termination-handler/asg-lifecycle-termination: 2m
+    cloud.google.com/impending-node-termination: 30s
+    karpenter.sh/disrupted: 2m
+    ToBeDeletedByClusterAutoscaler: 2m
+
+# Model servers that you scale yourself, outside the budget. Each entry becomes a Deployment with a larkspur worker beside the
+# server. With any, the cluster rents only the types under machines.types.
 workers: {}
 #  ranker:
 #    replicas: 4
@@ -32,8 +55,9 @@ workers: {}
 #    resources: {}                  # of the worker's own container
 #    args: []                       # more flags for `larkspur worker`
 
-# Every role, and every entry of workers, also takes args, env, volumes, volumeMounts, nodeSelector, tolerations, affinity,
-# podAnnotations and priorityClassName. No role has a CPU limit by default, since a throttled process misses deadlines.
+# Every role, and every entry of workers or machines.types, also takes args, env, volumes, volumeMounts,
+# nodeSelector, tolerations, affinity, podAnnotations and priorityClassName.
+# No role has a CPU limit by default, since a throttled process misses deadlines.
 controller:
   replicas: 3  # 1, 3 or 5. It is fixed at the first install.
   storage: {size: 1Gi, className: ""}
@@ -48,21 +72,14 @@ registrar:
     limits: {memory: 6Gi}
 dispatcher:
   replicas: 3
+  # Leaves their number to an HPA or KEDA. Until that acts there is one, so give it a minimum.
+  autoscaled: false
+  # The chart issues certificates for this many, or for replicas if that is more. No further one can start.
+  maxReplicas: 32
+  # With a lower limit it holds fewer queries and connections. The least is 512Mi: see docs/security.md.
   resources:
     requests: {cpu: "1", memory: 1536Mi}
     limits: {memory: 1536Mi}
-
-# The simulated cloud, and the host agents that run its machines. They exist only while workers is empty.
-cloud:
-  storage: {size: 1Gi, className: ""}
-  resources:
-    requests: {cpu: 100m, memory: 256Mi}
-    limits: {memory: 256Mi}
-host:
-  replicas: 2
-  resources:
-    requests: {cpu: 500m, memory: 1Gi}
-    limits: {memory: 1Gi}
 
 # The Service that callers use.
 service:
@@ -73,8 +90,8 @@ service:
 credentials:
   # "chart" makes the Secret NAME-tokens at the first install, and keeps it. With "existing", you make it.
   tokens: chart
-  # "chart" makes an authority at the first install, keeps it, and issues each Secret NAME-ROLE-tls.
-  # "cert-manager" has issuerRef issue them. With "existing", you make them.
+  # "chart" makes an authority at the first install, keeps it, and issues a certificate for each controller, registrar and dispatcher.
+  # "cert-manager" has issuerRef issue one for each role, in the Secret NAME-ROLE-tls. With "existing", you make those.
   certificates: chart
   issuerRef: {}
   # With "chart": a higher number issues new certificates under the same authority.

@@ -6,13 +6,11 @@ import itertools
 import json
 import shutil
 import signal
-import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import closing
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -20,6 +18,7 @@ import numpy as np
 
 import model
 from protocol import JSON_LENGTH, Message, Tensors, decode, encode
+from runner import PATIENCE_SECONDS, Runner
 
 HERE = Path(__file__).parent.resolve()
 PATH = "/v2/models/dlrm"
@@ -27,7 +26,6 @@ VERSIONS = ("1", "2")
 # Small queries that come together are merged, and one of 2,500 products is split, as no batch takes over 1,000.
 SIZES = [1, 2, 15, 15, 15, 15, 250, 250] * 5 + [2500]
 DEADLINE_MICROSECONDS = 5_000_000  # the check is of answers, so a slow host mustn't fail it
-PATIENCE_SECONDS = 90
 CLIENTS, PAUSE_SECONDS = 4, 0.05  # up to 80 queries a second
 
 
@@ -68,34 +66,17 @@ def make_query(random: np.random.Generator, products: int) -> Tensors:
     }
 
 
-class Demo(ExitStack):
-    """Runs commands in one folder, and stops those that it has started."""
+class Demo(Runner):
+    """Checks the cluster's answers against those of each version's own server."""
 
     def __init__(self, larkspur: Path) -> None:
-        super().__init__()
-        self.larkspur, self.folder = larkspur.resolve(), Path(self.enter_context(tempfile.TemporaryDirectory()))
+        super().__init__(larkspur)
         random = np.random.default_rng(3)
         self.queries = [make_query(random, size) for size in SIZES]
         self.expected: dict[str, list[dict[str, object]]] = {}
         self.gateways: list[str] = []
         self.shoppers = itertools.count(1)
         self.checked: list[int] = []  # the products in each query
-
-    def start(self, *command: str | Path) -> subprocess.Popen[str]:
-        print("$", *command, flush=True)
-        process = self.enter_context(subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE, text=True))
-        self.callback(process.terminate)
-        return process
-
-    def announce(self, *command: str | Path) -> str:
-        """Starts a server, and returns its first line."""
-        output = self.start(*command).stdout
-        return (output.readline().strip() if output else "") or sys.exit(f"{command} did not start")
-
-    def run(self, *arguments: str) -> str:
-        process = self.start(self.larkspur, *arguments)
-        output = process.communicate(timeout=PATIENCE_SECONDS)[0]
-        return output if process.returncode == 0 else sys.exit(f"larkspur {arguments[0]} failed")
 
     def check(self, _: int = 0) -> str:
         """Sends a new shopper's query, and returns the version that answered, or nothing after a refusal."""

@@ -11,32 +11,33 @@ from typing import Any
 import lightgbm
 import numpy as np
 
-MODEL = "/v2/models/ranker"
 JSON_LENGTH = "Inference-Header-Content-Length"  # raw tensors follow the JSON
 MAX_BODY = 64 << 20
 
 
 class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"  # keeps connections open
-    disable_nagle_algorithm = True  # or each answer waits 40 ms for an acknowledgement
+    disable_nagle_algorithm = True  # or most clients' answers wait 40 ms for an acknowledgement
     booster: lightgbm.Booster
+    name: str
     version: str
+    route: str  # the model's path
 
     def do_GET(self) -> None:
         if self.path == "/v2":
             self.answer({"name": "lightgbm", "version": lightgbm.__version__, "extensions": ["binary_tensor_data"]})
-        elif self.path == MODEL:
+        elif self.path == self.route:
             inputs = [{"name": "features", "datatype": "FP64", "shape": [-1, self.booster.num_feature()]}]
             outputs = [{"name": "scores", "datatype": "FP64", "shape": [-1]}]
-            model = {"name": "ranker", "versions": [self.version], "platform": "lightgbm"}
+            model = {"name": self.name, "versions": [self.version], "platform": "lightgbm"}
             self.answer({**model, "inputs": inputs, "outputs": outputs})
-        elif self.path in (f"{MODEL}/ready", "/v2/health/ready", "/v2/health/live"):
+        elif self.path in (f"{self.route}/ready", "/v2/health/ready", "/v2/health/live"):
             self.answer({})
         else:
             self.refuse(HTTPStatus.NOT_FOUND, "no such path")
 
     def do_POST(self) -> None:
-        if self.path != f"{MODEL}/infer":
+        if self.path != f"{self.route}/infer":
             self.refuse(HTTPStatus.NOT_FOUND, "no such path")
             return
         try:
@@ -58,7 +59,7 @@ class Handler(BaseHTTPRequestHandler):
         scores = np.asarray(self.booster.predict(rows.reshape(tensor["shape"]), num_threads=1), "<f8")
         data = {"parameters": {"binary_data_size": scores.nbytes}} if binary else {"data": scores.tolist()}
         output = {"name": "scores", "datatype": "FP64", "shape": [len(scores)], **data}
-        message = {"model_name": "ranker", "model_version": self.version, "outputs": [output]}
+        message = {"model_name": self.name, "model_version": self.version, "outputs": [output]}
         self.answer(message, scores.tobytes() if binary else b"")
 
     def refuse(self, status: HTTPStatus, cause: str) -> None:
@@ -80,13 +81,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("model", type=Path, help="a LightGBM model file")
     parser.add_argument("--port", type=int, default=8000, help="0 picks a free one")
+    parser.add_argument("--name", default="ranker")
+    parser.add_argument("--version", help="by default, a hash of the file")
     args = parser.parse_args()
     Handler.booster = lightgbm.Booster(model_file=args.model)
+    Handler.name, Handler.route = args.name, f"/v2/models/{args.name}"
     # Named after its file, a retrained model can't pass for the old one.
-    Handler.version = hashlib.sha256(args.model.read_bytes()).hexdigest()[:12]
+    Handler.version = args.version or hashlib.sha256(args.model.read_bytes()).hexdigest()[:12]
     with ThreadingHTTPServer(("127.0.0.1", args.port), Handler) as server:
         # Trees score each row by itself, and per_row says so. Without it, queries are neither merged nor split.
-        print(f"http://127.0.0.1:{server.server_port}{MODEL}?per_row=*", flush=True)
+        print(f"http://127.0.0.1:{server.server_port}{Handler.route}?per_row=*", flush=True)
         server.serve_forever()
 
 

@@ -200,8 +200,12 @@ func (o *Options) check() error {
 }
 
 func needsOwnProcess(e scenario.Event) bool {
-	return e.Pause != nil && e.Pause.Role == node.Worker || e.Partition != nil && e.Partition.Role == node.Worker ||
-		e.Restart != nil && e.Restart.Role == node.Worker || e.Noise != nil || e.LoseZone != nil && e.LoseZone.Silent
+	paused := e.Pause != nil && e.Pause.Role == node.Worker
+	parted := e.Partition != nil && e.Partition.Role == node.Worker
+	restarted := e.Restart != nil && e.Restart.Role == node.Worker
+	namesWorkers := paused || parted || restarted
+	silencesZone := e.LoseZone != nil && e.LoseZone.Silent
+	return namesWorkers || e.Noise != nil || silencesZone
 }
 
 // counts is the number of processes in each role but the workers'.

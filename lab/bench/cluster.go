@@ -89,7 +89,7 @@ func (c *cluster) lay() error {
 	for _, r := range c.crew.Remotes {
 		profiles = append(profiles, r.Profile)
 	}
-	l, err := place(profiles, c.opts.counts())
+	l, err := place(profiles, c.opts.counts(), c.zoneOf)
 	if err != nil {
 		return err
 	}
@@ -340,7 +340,8 @@ func (c *cluster) heard(m *member, at time.Duration, line *report) {
 	if line.Addr != "" {
 		once(&m.onListen)
 	}
-	if line.Ready || line.Voting || line.Addr != "" && m.Node.Role == node.Cloud {
+	cloudListens := line.Addr != "" && m.Node.Role == node.Cloud
+	if line.Ready || line.Voting || cloudListens {
 		once(&m.onReady)
 	}
 }

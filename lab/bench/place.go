@@ -23,18 +23,18 @@ type layout struct {
 	workerCores []float64           // of each host
 }
 
-// place spreads each role's processes over the hosts that take it, and leaves the cores that remain to workers.
-func place(hosts []host.Profile, counts map[node.Role]int) (layout, error) {
+// place spreads each role's processes over the hosts that take it in their zones, and leaves the cores that remain to workers.
+func place(hosts []host.Profile, counts map[node.Role]int, zoneOf func(role node.Role, index int) string) (layout, error) {
 	l := layout{hosts: map[node.Role][]int{}, workerCores: make([]float64, len(hosts))}
 	used := make([]float64, len(hosts))
 	for _, a := range appetites {
-		takers, err := takers(hosts, a.role)
-		if err != nil && counts[a.role] > 0 {
-			return l, err
-		}
 		same := make([]int, len(hosts))
 		fullness := func(i int) float64 { return (used[i] + a.cores) / float64(hosts[i].Cores) }
-		for range counts[a.role] {
+		for index := range counts[a.role] {
+			takers, err := takers(hosts, a.role, zoneOf(a.role, index))
+			if err != nil {
+				return l, err
+			}
 			best := slices.MinFunc(takers, func(i, j int) int {
 				// Two of a quorum on one host would fail together.
 				if (a.role == node.Controller || a.role == node.Registrar) && same[i] != same[j] {
@@ -57,25 +57,30 @@ func place(hosts []host.Profile, counts map[node.Role]int) (layout, error) {
 		return l, nil
 	}
 	// No core is free, as on a laptop, so workers share them all.
-	takers, err := takers(hosts, node.Worker)
+	takers, err := takers(hosts, node.Worker, "")
 	for _, i := range takers {
 		l.workerCores[i] = float64(hosts[i].Cores)
 	}
 	return l, err
 }
 
-// takers lists the hosts for a role: those that name it, or else those that take any.
-func takers(hosts []host.Profile, role node.Role) ([]int, error) {
+// takers lists the hosts for a role in a zone: those that name it, or else those that take any.
+func takers(hosts []host.Profile, role node.Role, zone string) ([]int, error) {
 	var named, open []int
 	for i, h := range hosts {
-		if len(h.Roles) == 0 {
+		switch {
+		case !h.Zone.Takes(zone):
+		case len(h.Roles) == 0:
 			open = append(open, i)
-		} else if h.Runs(role) {
+		case h.Runs(role):
 			named = append(named, i)
 		}
 	}
 	if len(named) > 0 {
 		return named, nil
+	}
+	if len(open) == 0 && zone != "" {
+		return nil, fmt.Errorf("no host of zone %s takes the role %s", zone, role)
 	}
 	if len(open) == 0 {
 		return nil, fmt.Errorf("no host takes the role %s", role)

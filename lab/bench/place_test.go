@@ -11,9 +11,30 @@ import (
 
 var usual = map[node.Role]int{node.Cloud: 1, node.Controller: 3, node.Registrar: 3, node.Dispatcher: 16, node.Client: 12}
 
+func noZone(node.Role, int) string { return "" }
+
+func TestEachProcessRunsOnAHostInItsZone(t *testing.T) {
+	zoneOf := func(_ node.Role, index int) string { return []string{"a", "b"}[index%2] }
+	hosts := []host.Profile{{Cores: 64, Zone: "a"}, {Cores: 1, Zone: "a", Roles: []node.Role{node.Controller}}, {Cores: 2, Zone: "b"}}
+	l, err := place(hosts, usual, zoneOf)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for role, count := range usual {
+		for index := range count {
+			if got := hosts[l.hosts[role][index]].Zone; string(got) != zoneOf(role, index) {
+				t.Errorf("%s is in zone %s", nameOf(role, index), got)
+			}
+		}
+	}
+	if _, err := place(hosts[:2], usual, zoneOf); err == nil || err.Error() != "no host of zone b takes the role controller" {
+		t.Errorf("with no host in zone b: %v", err)
+	}
+}
+
 func TestQuorumsAreSpreadAndWorkersGetTheCoresLeft(t *testing.T) {
 	hosts := append(slices.Repeat([]host.Profile{{Cores: 8}}, 9), host.Profile{Cores: 64})
-	l, err := place(hosts, usual)
+	l, err := place(hosts, usual, noZone)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -34,7 +55,7 @@ func TestQuorumsAreSpreadAndWorkersGetTheCoresLeft(t *testing.T) {
 }
 
 func TestARoleGoesToTheHostsThatNameIt(t *testing.T) {
-	l, err := place([]host.Profile{{Cores: 32}, {Cores: 1, Roles: []node.Role{node.Controller}}}, usual)
+	l, err := place([]host.Profile{{Cores: 32}, {Cores: 1, Roles: []node.Role{node.Controller}}}, usual, noZone)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +72,7 @@ func TestARoleGoesToTheHostsThatNameIt(t *testing.T) {
 func TestARoleThatNoHostTakesIsNamed(t *testing.T) {
 	roles := []node.Role{node.Cloud, node.Controller, node.Registrar, node.Dispatcher, node.Client, node.Worker}
 	for i, missing := range roles {
-		_, err := place([]host.Profile{{Cores: 4, Roles: slices.Delete(slices.Clone(roles), i, i+1)}}, usual)
+		_, err := place([]host.Profile{{Cores: 4, Roles: slices.Delete(slices.Clone(roles), i, i+1)}}, usual, noZone)
 		if err == nil || !strings.HasSuffix(err.Error(), string(missing)) {
 			t.Errorf("without %s: %v", missing, err)
 		}

@@ -23,7 +23,8 @@ import (
 // Alive implements play.Stage.
 func (c *cluster) Alive(role node.Role, machineType string) (names []string) {
 	for name, m := range c.members {
-		if m.alive && m.Node.Role == role && (machineType == "" || m.machineType == machineType) {
+		running := m.alive && m.Node.Role == role
+		if running && (machineType == "" || m.machineType == machineType) {
 			names = append(names, name)
 		}
 	}

@@ -8,14 +8,11 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/host"
 )
 
-const (
-	// hostPatience is how long a host that the run can't end without may be silent.
-	hostPatience = 2 * time.Minute
-	// joinPatience is how long hosts may take to reach the cloud, and controllers each other.
-	joinPatience = time.Minute
-)
+// joinPatience is how long hosts may take to reach the cloud, and controllers each other.
+const joinPatience = time.Minute
 
 // watch gives up on a run that would otherwise wait for ever.
 func (c *cluster) watch() {
@@ -24,8 +21,8 @@ func (c *cluster) watch() {
 	}
 	for _, role := range []node.Role{node.Client, node.Cloud} {
 		for _, m := range c.roles[role] {
-			if m.host.Silence() > hostPatience {
-				c.player.Fail(fmt.Errorf("host %s, which runs %s, has been silent for %v", m.host.Name, m.Node.Name, hostPatience))
+			if m.host.Silence() > host.AbandonAfter {
+				c.player.Fail(fmt.Errorf("host %s, which runs %s, has been silent for %v", m.host.Name, m.Node.Name, host.AbandonAfter))
 			}
 		}
 	}

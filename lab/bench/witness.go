@@ -187,7 +187,9 @@ func (c *cluster) noteStalls(run *Run) {
 		h := &run.usage.Hosts[i]
 		for _, s := range stalls {
 			at, length := s.At-run.Zero, s.Until-s.At
-			if s.Host == h.Name && s.Peer == "" && length >= listedStall && at+length > 0 && at < run.Run.End() && len(h.Stalls) < maxListedStalls {
+			longStallHere := s.Host == h.Name && s.Peer == "" && length >= listedStall
+			listed := longStallHere && at+length > 0 && at < run.Run.End()
+			if listed && len(h.Stalls) < maxListedStalls {
 				h.Stalls = append(h.Stalls, result.Stall{At: at.Round(time.Millisecond).Seconds(), MS: float64(length.Milliseconds())})
 			}
 		}

@@ -33,7 +33,8 @@ func ObeyMeter(env node.Env, faults *inject.Injector, line []byte, out io.Writer
 // meters reports whether a role's processes count their links. Every link has such a process at one end at least. A gateway
 // doesn't know its callers' names, so stock callers count for themselves.
 func (c *cluster) meters(role node.Role) bool {
-	return role == node.Dispatcher || role == node.Registrar || role == node.Controller || role == node.Client && c.stock()
+	always := role == node.Dispatcher || role == node.Registrar || role == node.Controller
+	return always || role == node.Client && c.stock()
 }
 
 // startMeter orders a new process to count its links, if they may cross zones.

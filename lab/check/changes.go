@@ -67,8 +67,11 @@ func moveChange(m record.Move) change {
 		if m.Version == "" {
 			return value, back
 		}
-		forward := r.Phase == "canary" || (r.Phase == "shifting" || r.Phase == "done") && r.Goal == r.To
-		return value, r.Version == m.Version && math.Abs(r.To-m.To) < 1.0/config.WholeWeight && (forward || back && r.Cause != "")
+		pastCanary := r.Phase == "shifting" || r.Phase == "done"
+		forward := r.Phase == "canary" || pastCanary && r.Goal == r.To
+		sameMove := r.Version == m.Version && math.Abs(r.To-m.To) < 1.0/config.WholeWeight
+		rolledBack := back && r.Cause != ""
+		return value, sameMove && (forward || rolledBack)
 	}}
 }
 
@@ -131,7 +134,8 @@ func (j *judge) firstBound(list []change, i int) int {
 	c := &list[i]
 	byTime := j.Versions.index(c.To + j.newsSlack(c.To))
 	for k, other := range list {
-		if k != i && other.setting == c.setting && other.asked == c.asked && other.From <= j.Versions[byTime].At+j.run.ClockError {
+		repeats := k != i && other.setting == c.setting && other.asked == c.asked
+		if repeats && other.From <= j.Versions[byTime].At+j.run.ClockError {
 			return byTime
 		}
 	}
@@ -147,8 +151,10 @@ func (j *judge) firstBound(list []change, i int) int {
 func (j *judge) askedSince(list []change, i int, v *record.Version) bool {
 	c := &list[i]
 	for k, other := range list {
-		since := (other.From > c.From || other.From == c.From && k > i) && other.From <= v.At+j.run.ClockError
-		if other.setting == c.setting && (k == i || since) && other.heldBy(v) {
+		later := other.From > c.From || other.From == c.From && k > i
+		since := later && other.From <= v.At+j.run.ClockError
+		counts := other.setting == c.setting && (k == i || since)
+		if counts && other.heldBy(v) {
 			return true
 		}
 	}

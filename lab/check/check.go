@@ -1,12 +1,3 @@
-// Package check judges a run against the four promises. docs/promises.md gives each clause and its exact edges. In short:
-//
-//   - 1: each query ID gets one response, and a right one.
-//   - 2: at or below the rating, 99% of the queries are in time.
-//   - 3: the cluster acts only on saved versions of the configuration, in order.
-//   - 4: the ledger stays within the budget.
-//
-// A row is the record of how one query ended. Rows stream into a Tally, one for each load generator. Judge reads their sum
-// together with the run's facts: its versions, rentals and faults. A fault excuses the misses of one Window.
 package check
 
 import (
@@ -36,34 +27,34 @@ type Clause string
 
 // The clauses.
 const (
-	OneResponse   Clause = "1.one-response"
-	Answered      Clause = "1.answered"
-	Accepted      Clause = "1.accepted"
-	RightScores   Clause = "1.right-scores"
-	LocalOutcome  Clause = "1.local-outcome"
-	Unavailable   Clause = "1.unavailable"
-	InTimeQueries Clause = "2.queries"
-	InTimeProduct Clause = "2.products"
-	InTimeGroup   Clause = "2.group"
-	TenantShare   Clause = "2.tenant"
-	ModelShare    Clause = "2.model"
-	ModelZones    Clause = "2.model-zones"
-	ShortenFirst  Clause = "2.shorten-first"
-	Shedding      Clause = "2.shedding"
-	Goodput       Clause = "2.goodput"
-	UnderRated    Clause = "2.under-rated"
-	OverRated     Clause = "2.over-rated"
-	Released      Clause = "2.released"
-	OneContent    Clause = "3.one-content"
-	VersionsRise  Clause = "3.versions-rise"
-	SavedFirst    Clause = "3.saved"
-	Majority      Clause = "3.majority"
-	NoOlderUse    Clause = "3.no-older-use"
-	LatestChange  Clause = "3.latest-change"
-	VersionBudget Clause = "4.version"
-	LedgerBudget  Clause = "4.ledger"
-	BudgetCut     Clause = "4.cut"
-	Orphan        Clause = "4.orphan"
+	OneResponse   Clause = "1.one-response"  // no ID gets a second response
+	Answered      Clause = "1.answered"      // every query has an outcome within twice its deadline
+	Accepted      Clause = "1.accepted"      // no valid query is called invalid, or a duplicate without cause
+	RightScores   Clause = "1.right-scores"  // the scores are those of the version that the answer names
+	LocalOutcome  Clause = "1.local-outcome" // the client library ends a query itself only for a fault or a stall
+	Unavailable   Clause = "1.unavailable"   // it says "unavailable" of a new ID only if the registrars are out of reach
+	InTimeQueries Clause = "2.queries"       // at or below the rating, 99% of each window's queries are in time
+	InTimeProduct Clause = "2.products"      // and 99% of its products
+	InTimeGroup   Clause = "2.group"         // and 99% of each Group, over the run
+	TenantShare   Clause = "2.tenant"        // a tenant within its share keeps its 99%, whatever the others send
+	ModelShare    Clause = "2.model"         // so does a model within its own rating
+	ModelZones    Clause = "2.model-zones"   // each model serves from enough zones
+	ShortenFirst  Clause = "2.shorten-first" // answers are shortened before queries are refused
+	Shedding      Clause = "2.shedding"      // above the rating, 99% of what isn't refused at once is in time
+	Goodput       Clause = "2.goodput"       // and 97% of the rated products still are
+	UnderRated    Clause = "2.under-rated"   // the rating isn't far under what the healthy machines could do
+	OverRated     Clause = "2.over-rated"    // nor above what the machines could do at all
+	Released      Clause = "2.released"      // no machine that is needed is let go without a reason
+	OneContent    Clause = "3.one-content"   // a version is the same at every node
+	VersionsRise  Clause = "3.versions-rise" // versions are first saved in the order of their numbers
+	SavedFirst    Clause = "3.saved"         // none is used before it is saved
+	Majority      Clause = "3.majority"      // none is saved without a majority of controllers
+	NoOlderUse    Clause = "3.no-older-use"  // a dispatcher never goes back to an older one
+	LatestChange  Clause = "3.latest-change" // an acknowledged change holds until a later one
+	VersionBudget Clause = "4.version"       // a version's machines fit its budget, which the operator gave
+	LedgerBudget  Clause = "4.ledger"        // no rent takes the cloud's ledger over the budget
+	BudgetCut     Clause = "4.cut"           // a cut is saved and met in time
+	Orphan        Clause = "4.orphan"        // no machine is billed for long without a place in the saved pool
 
 	// misfit counts rows that the run's scenario can't have produced. They make it invalid, and break no promise.
 	misfit Clause = "misfit"
@@ -71,6 +62,7 @@ const (
 
 // Violation is one broken clause. Its times are in seconds.
 type Violation struct {
+	// Promise is the number that the clause starts with.
 	Promise int     `json:"promise"`
 	Clause  Clause  `json:"clause"`
 	At      float64 `json:"at_s"` // of the instance that Detail describes
@@ -124,14 +116,17 @@ type Group struct {
 	JudgedInTime uint64 `json:"judged_in_time"`
 }
 
+// judge is the state of one call of Judge. Each clause is a method that adds to the Verdict.
 type judge struct {
 	Verdict
 	run   *record.Run
 	tally *Tally
 	facts *record.Facts
+	// found counts each clause's violations, those that go unlisted too.
 	found map[Clause]int
 	reach *reach
 	fleet *fleet
+	// spend is the most that the ledger could be billed an hour, over time.
 	spend record.Spend
 }
 
@@ -169,6 +164,7 @@ func Judge(run *record.Run, tally *Tally, facts *record.Facts) Verdict {
 	return j.Verdict
 }
 
+// violate lists a violation at one moment.
 func (j *judge) violate(clause Clause, at time.Duration, format string, args ...any) {
 	j.violateOver(clause, at, throughout(at, at), format, args...)
 }

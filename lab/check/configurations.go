@@ -96,7 +96,7 @@ func (j *judge) saving(first map[uint64]record.Sighting) {
 
 // leaderless returns when no news of a version can have come, because no controller had a majority.
 func (j *judge) leaderless() (out spans) {
-	r := reach{members: j.reach.members, places: j.reach.places}
+	var r reach
 	for _, f := range j.reach.faults {
 		if f.Kind != record.Kill {
 			r.faults = append(r.faults, f)
@@ -114,9 +114,13 @@ func (j *judge) leaderless() (out spans) {
 			r.faults = append(r.faults, &own)
 		}
 	}
-	none := r.all(node.Controller, func(c node.Peer) spans { return r.cutFromMajority(c, node.Controller) })
-	// The record doesn't say which of a place's two holders had the vote.
-	for _, s := range none.minus(r.places.changing(node.Controller)) {
+	none := spans{{-node.Never, node.Never}}
+	for _, roster := range j.reach.places.rosters(j.reach.members[node.Controller]) {
+		r.members = map[node.Role][]node.Peer{node.Controller: roster.voters}
+		noMajority := r.all(node.Controller, func(c node.Peer) spans { return r.cutFromMajority(c, node.Controller) })
+		none = none.minus(spans{roster.possible}.minus(noMajority))
+	}
+	for _, s := range none {
 		out = out.extend(Span{s.From + newsDelay, s.To - j.run.ClockError})
 	}
 	return out

@@ -199,8 +199,9 @@ func (u *Use) Add(o *Use) {
 
 // Cohort is a set of queries whose outcomes from the library are judged together.
 type Cohort struct {
-	Bucket   int // in which they were sent
-	Client   int // busyClients stands for all the others
+	Bucket int // in which they were sent
+	Client int // busyClients stands for all the others
+	// Deadline decides how long a stall must be to excuse them, and how soon the library must notice a loss.
 	Deadline time.Duration
 	// Unavailable says that the library called them that, though their IDs were sent only once.
 	Unavailable bool

@@ -44,7 +44,8 @@ func (j *judge) demandOwed() spans {
 func (j *judge) settled(others []Span) spans {
 	setbacks := slices.Concat(others, j.reach.cloudSilent().or(j.outOfRentTokens()))
 	for _, f := range j.facts.Faults {
-		if f.Kind != record.Restart && f.Kind != record.Price && f.Kind != record.SpotPrice && (f.Kind != record.Noise || opensWindow(&f)) {
+		harmless := f.Kind == record.Restart || f.Kind == record.Price || f.Kind == record.SpotPrice
+		if !harmless && (f.Kind != record.Noise || opensWindow(&f)) {
 			setbacks = append(setbacks, Span{f.At, f.At})
 		}
 	}
@@ -95,8 +96,9 @@ func (j *judge) ruledOut(demand float64) (out spans) {
 			}
 		}
 		// The first pool shows what can be had while nothing has got worse, even if that takes the last cent.
-		shown := j.run.RatedQPS >= demand && firstShare <= 1 && !m.noisy && reflect.DeepEqual(classes, s.Workload.Classes) &&
-			m.best(0, classes) >= firstBest*(1-1e-9)
+		firstSufficed := j.run.RatedQPS >= demand && firstShare <= 1
+		firstApplies := firstSufficed && !m.noisy && reflect.DeepEqual(classes, s.Workload.Classes)
+		shown := firstApplies && m.best(0, classes) >= firstBest*(1-1e-9)
 		// Machines come whole, so the price of one may go unspent.
 		if dispatchers(t, demand, classes) < demand || !shown && mixSlack*share*(m.best(m.dearest, classes)+j.fleet.limit(m.slowed, classes)*m.speed) < demand {
 			out = out.extend(Span{t - every, t + every})
@@ -126,6 +128,8 @@ func (m *market) best(unspent catalog.Money, classes []catalog.Class) float64 {
 	return plan.BudgetLimit(&catalog.Catalog{Types: m.types}, shortened(classes, m.delay), m.budget-unspent)
 }
 
+// marketAt returns what the controllers had to choose from at t. Machines that are slowed, about to be reclaimed, or
+// still billed after their end tie up their part of the budget.
 func (j *judge) marketAt(t time.Duration) *market {
 	fl := j.fleet
 	m := &market{budget: j.Versions.At(t).Budget, delay: fl.maxDelay("", t), working: census{}, slowed: census{}, speed: 1}
@@ -178,7 +182,10 @@ func (j *judge) marketAt(t time.Duration) *market {
 // replacement must be paid for beside it.
 func (fl *fleet) faultAt(machine string, t time.Duration) *record.Fault {
 	for _, f := range fl.hit[machine] {
-		if f.Kind == record.Reclaim && t >= max(f.At, f.Until-Window) || f.Kind != record.Reclaim && f.Kind != record.Restart && f.At <= t && t < f.Until {
+		reclaimed := f.Kind == record.Reclaim && t >= max(f.At, f.Until-Window)
+		unannounced := f.Kind != record.Reclaim && f.Kind != record.Restart
+		underWay := f.At <= t && t < f.Until
+		if reclaimed || unannounced && underWay {
 			return f
 		}
 	}

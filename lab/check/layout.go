@@ -114,6 +114,7 @@ func (l *layout) refusalDelay(t time.Duration) (sum time.Duration) {
 	return sum
 }
 
+// quartileEdges divides the declared sizes, and not those that were drawn, so that every tally has the same edges.
 func quartileEdges(classes []catalog.Class) (edges [quartiles - 1]int) {
 	var sizes []catalog.Size
 	for _, c := range classes {

@@ -73,7 +73,8 @@ func (j *judge) libraryOutcomes() {
 			openDuring := func(s spans) bool { return s.touches(e.LastSent-j.run.ClockError-1, e.FirstEnded+j.run.ClockError) }
 			own, stranded := causesOf(path{cohort.Client, dispatcher, cohort.Deadline}), strandedBy(path{client: cohort.Client, deadline: cohort.Deadline})
 			justLost := func(f *record.Fault) bool {
-				return f.Role == node.Dispatcher && f.Cuts(node.Client) && slices.Contains(f.Nodes, dispatcher) && openDuring(spans{{f.At, f.Until}}) &&
+				lost := f.Role == node.Dispatcher && f.Cuts(node.Client) && slices.Contains(f.Nodes, dispatcher)
+				return lost && openDuring(spans{{f.At, f.Until}}) &&
 					e.LastDue <= f.At+max(noticeDeadlines*cohort.Deadline, minNotice)+j.run.ClockError
 			}
 			if dispatcher == "" {
@@ -118,6 +119,7 @@ func (j *judge) libraryOutcomes() {
 	}
 }
 
+// causes returns when a path was cut by a fault, or stalled for long enough to end its queries.
 func (j *judge) causes(p path, stalls *stalls) causes {
 	shortest := record.MinStall(p.deadline)
 	return causes{

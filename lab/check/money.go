@@ -61,12 +61,14 @@ func (j *judge) savesCuts() {
 	stopped := j.leaderless().widen(newsDelay, Window)
 	for _, f := range j.facts.Faults {
 		losesDisks := slices.ContainsFunc(j.run.Scenario.Events, func(e scenario.Event) bool {
-			return e.Kill != nil && e.Kill.Role == node.Controller && e.Kill.Disk != scenario.DiskKept && (e.At-f.At).Abs() <= newsDelay
+			killsController := e.Kill != nil && e.Kill.Role == node.Controller
+			return killsController && e.Kill.Disk != scenario.DiskKept && (e.At-f.At).Abs() <= newsDelay
 		})
 		if f.Role == node.Controller {
 			stopped = stopped.or(spans{{f.At, f.At + Window}})
 		}
-		if f.Role == node.Controller && f.Kind == record.Kill && 2*len(f.Nodes) > j.run.Scenario.Controllers && losesDisks {
+		killsMajority := f.Role == node.Controller && f.Kind == record.Kill && 2*len(f.Nodes) > j.run.Scenario.Controllers
+		if killsMajority && losesDisks {
 			stopped = stopped.or(spans{{f.At, node.Never}})
 		}
 	}
@@ -76,7 +78,8 @@ func (j *judge) savesCuts() {
 		}
 		due := stopped.after(f.At, Window+j.run.ClockError)
 		overtaken := slices.ContainsFunc(j.facts.Faults, func(g record.Fault) bool {
-			return g.Kind == record.Budget && g.Amount != f.Amount && g.At >= f.At && g.At <= due
+			otherBudget := g.Kind == record.Budget && g.Amount != f.Amount
+			return otherBudget && g.At >= f.At && g.At <= due
 		})
 		if v := j.Versions.At(due); due < min(j.run.End(), f.Until) && !overtaken && v.Budget > f.Amount {
 			j.violate(BudgetCut, due, "a cut to $%v an hour was asked for at %.3f s, and version %d still has $%v", f.Amount.USD(), f.At.Seconds(), v.Version, v.Budget.USD())
@@ -119,11 +122,16 @@ func (j *judge) rents(cuts []pendingCut) {
 		case rate > budget:
 			broken[r.Rented] = true
 			j.violate(LedgerBudget, r.Rented, "a rent took the ledger to $%v an hour on a budget of $%v", rate.USD(), budget.USD())
-		case pending && !cuts[k].asked[r.Machine] && cuts[k].From+slack < r.Rented && r.Rented < cuts[k].To-slack:
+		case pending && cuts[k].forbids(r.Machine, r.Rented, slack):
 			broken[r.Rented] = true
 			j.violate(LedgerBudget, r.Rented, "machine %s was asked for while a budget cut was pending", r.Machine)
 		}
 	}
+}
+
+// forbids reports whether a machine was rented well within the cut, and hadn't been asked for before it.
+func (c *pendingCut) forbids(machine string, rented, slack time.Duration) bool {
+	return !c.asked[machine] && c.From+slack < rented && rented < c.To-slack
 }
 
 // meetsCuts checks that each cut is met when it is due. On a cloud with habits, that takes the unsettled requests too, and
@@ -151,6 +159,7 @@ func (j *judge) meetsCuts(cuts []pendingCut, due func(time.Duration) time.Durati
 	}
 }
 
+// highestBudget returns the highest of any version that was in force between two times.
 func (j *judge) highestBudget(from, to time.Duration) (budget catalog.Money) {
 	for i := j.Versions.index(from); i <= j.Versions.index(to); i++ {
 		budget = max(budget, j.Versions[i].Budget)
@@ -158,6 +167,7 @@ func (j *judge) highestBudget(from, to time.Duration) (budget catalog.Money) {
 	return budget
 }
 
+// orphans checks that no machine is billed without a place in the saved pool for longer than due allows.
 func (j *judge) orphans(due func(time.Duration) time.Duration) {
 	pooled := j.Versions.members(func(*record.Group) bool { return true })
 	for _, r := range j.facts.Ledger {

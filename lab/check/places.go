@@ -43,13 +43,25 @@ func (p places) hit(f *record.Fault, place node.Peer) (list []Span) {
 	return list
 }
 
-// changing returns when a place of a role had two holders.
-func (p places) changing(role node.Role) spans {
-	var list []Span
+// roster is a list of voters, and when it may have been in force.
+type roster struct {
+	voters   []node.Peer
+	possible Span
+}
+
+// rosters returns every list of controllers from the first on. While one replaces another, the voters have the old one, then both,
+// and then the new one. The record doesn't say when each step was taken.
+func (p places) rosters(first []node.Peer) []roster {
+	list := []roster{{first, Span{-node.Never, node.Never}}}
 	for _, r := range p {
-		if r.Role == role {
-			list = append(list, Span{r.At, r.Until})
+		if r.Role != node.Controller {
+			continue
 		}
+		last := &list[len(list)-1]
+		last.possible.To = r.Until
+		both := append(slices.Clone(last.voters), node.Peer{Role: r.Role, Name: r.New})
+		next := slices.DeleteFunc(slices.Clone(both), func(c node.Peer) bool { return c.Name == r.Old })
+		list = append(list, roster{both, Span{r.At, r.Until}}, roster{next, Span{r.At, node.Never}})
 	}
-	return union(list)
+	return list
 }

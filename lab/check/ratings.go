@@ -60,7 +60,8 @@ func minRating(limit float64, classes []catalog.Class) float64 {
 	)
 	for _, c := range classes {
 		for _, s := range c.Sizes {
-			if c.Share*s.Weight > 0 && (s.Products > largest || s.Products == largest && c.Deadline > deadline) {
+			outranks := s.Products > largest || s.Products == largest && c.Deadline > deadline
+			if c.Share*s.Weight > 0 && outranks {
 				largest, deadline = s.Products, c.Deadline
 			}
 		}

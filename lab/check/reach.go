@@ -86,7 +86,8 @@ func (r *reach) apart(a, b node.Peer) spans {
 		return func(f *record.Fault) bool {
 			together := r.sameSide(f, other)
 			spared := other.Role == node.Controller && f.Leader != "" && r.places.of(f.Leader) != other.Name
-			return f.Cuts(other.Role) && (f.Kind != record.Partition || !together && !spared)
+			stillLinked := f.Kind == record.Partition && (together || spared)
+			return f.Cuts(other.Role) && !stillLinked
 		}
 	}
 	return r.during(a, from(b)).or(r.during(b, from(a)))

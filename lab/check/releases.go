@@ -74,7 +74,8 @@ func (j *judge) releases() {
 			continue
 		}
 		left := served[len(served)-1].To
-		if left <= 0 || left >= j.run.End() || j.cutFromBudget(r, left, cuts) || j.failed(r.Machine, left) {
+		outsideRun := left <= 0 || left >= j.run.End()
+		if outsideRun || j.cutFromBudget(r, left, cuts) || j.failed(r.Machine, left) {
 			continue
 		}
 		limit, _ := limits.around(left)
@@ -131,7 +132,8 @@ func (j *judge) rentedAgain(r *record.Rental, t time.Duration, cut Span) bool {
 				events++
 			}
 		}
-		return other.Type == r.Type && t < other.Rented && other.Rented <= cut.To && events == 1 && len(j.run.Phases()) == 1
+		replaces := other.Type == r.Type && t < other.Rented && other.Rented <= cut.To
+		return replaces && events == 1 && len(j.run.Phases()) == 1
 	})
 }
 
@@ -143,7 +145,8 @@ func (j *judge) troubles(f *record.Fault, t time.Duration) bool {
 // failed reports whether a machine returned no predictions at t, or was in the last window of a notice.
 func (j *judge) failed(machine string, t time.Duration) bool {
 	return slices.ContainsFunc(j.fleet.hit[machine], func(f *record.Fault) bool {
-		return j.troubles(f, t) && (f.Cuts(node.Dispatcher) || f.Kind == record.Reclaim && t >= f.Until-Window)
+		noticeEnding := f.Kind == record.Reclaim && t >= f.Until-Window
+		return j.troubles(f, t) && (f.Cuts(node.Dispatcher) || noticeEnding)
 	})
 }
 
@@ -183,14 +186,16 @@ func (j *judge) whyKeep(r *record.Rental, t time.Duration) string {
 func (j *judge) majorityIsWell(trouble *record.Fault, t time.Duration) bool {
 	fl, well, all := j.fleet, 0, 0
 	harms := func(f *record.Fault) bool {
-		return (f.Kind == record.Slow || f.Cuts(node.Dispatcher)) && f.At <= t && t <= f.Until
+		harmful := f.Kind == record.Slow || f.Cuts(node.Dispatcher)
+		return harmful && f.At <= t && t <= f.Until
 	}
 	for _, r := range j.facts.Ledger {
 		if r.Booted >= t || r.Ended < t || !fl.wanted[r.Machine].has(t-1) {
 			continue
 		}
 		noisy := trouble.Kind == record.Noise && slices.ContainsFunc(fl.noise, func(n noise) bool {
-			return n.victims[r.Machine] && n.At <= t && t <= n.Until && n.Delay >= trouble.Delay && n.Frozen >= trouble.Frozen
+			hits := n.victims[r.Machine] && n.At <= t && t <= n.Until
+			return hits && n.Delay >= trouble.Delay && n.Frozen >= trouble.Frozen
 		})
 		all++
 		if !noisy && !slices.ContainsFunc(fl.hit[r.Machine], harms) {

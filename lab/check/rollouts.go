@@ -70,7 +70,9 @@ func (j *judge) timeRollouts() {
 func (j *judge) savedAsDone(m *record.Move, versions []string) time.Duration {
 	for i := range j.Versions {
 		v := &j.Versions[i]
-		if r := v.RolloutOf(m.Model); v.At >= m.At && r.Phase == "done" && r.To == 1 && slices.Contains(versions, r.Version) {
+		r := v.RolloutOf(m.Model)
+		complete := r.Phase == "done" && r.To == 1
+		if v.At >= m.At && complete && slices.Contains(versions, r.Version) {
 			return v.At
 		}
 	}

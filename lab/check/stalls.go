@@ -40,7 +40,8 @@ func newStalls(facts *record.Facts) *stalls {
 		if stall.Peer != "" {
 			where = between(stall.Host, stall.Peer)
 		}
-		if stall.Node != "" || shielded[stall.Host] && (stall.Peer == "" || shielded[stall.Peer]) {
+		endsShielded := shielded[stall.Host] && (stall.Peer == "" || shielded[stall.Peer])
+		if stall.Node != "" || endsShielded {
 			s.at[where] = append(s.at[where], Span{stall.At, stall.Until})
 		}
 	}

@@ -53,7 +53,7 @@ func NewTally(run *record.Run) *Tally {
 		Offences: map[Clause]*Offence{}, Trails: map[string]*Trail{}, Traffic: Traffic{}, Slots: make([]Slot, (l.buckets-1)/l.perSlot+1),
 		Latency: newHistogram(3), stock: run.Scenario.Protocol != catalog.Native && !run.Simulated,
 		Queues: make([]QueueCounts, l.queues.buckets*l.queues.queues()), LastAnswers: make([][]LastAnswer, l.queues.models), Forgotten: map[int]*Offence{},
-		realModel: !run.Simulated && slices.ContainsFunc(run.Scenario.Actual.Types, func(t catalog.Type) bool { return len(t.Start) > 0 }),
+		realModel: !run.Simulated && slices.ContainsFunc(run.Scenario.Actual.Types, func(t catalog.Type) bool { return t.HasServer() }),
 	}
 }
 
@@ -89,11 +89,16 @@ func (t *Tally) Add(q *record.Query) {
 	if q.Outcome == wire.ModelError && !t.realModel { // simulated machines fail no query
 		t.offend(Accepted, q)
 	}
-	if q.Flags&record.Again == 0 && (q.Outcome == wire.Duplicate || q.Outcome == wire.Unavailable && q.Flags&record.Local != 0) {
+	if q.Flags&record.Again == 0 && (q.Outcome == wire.Duplicate || lostDispatcher(q)) {
 		t.Undecided = new(*q)
 		return
 	}
 	t.follow(q, q.Flags&record.Again != 0)
+}
+
+// lostDispatcher reports whether the client itself ended an attempt as unavailable.
+func lostDispatcher(q *record.Query) bool {
+	return q.Outcome == wire.Unavailable && q.Flags&record.Local != 0
 }
 
 // settle judges the undecided row, given the row that came after it, or nil at the end.
@@ -105,7 +110,7 @@ func (t *Tally) settle(next *record.Query) {
 	t.Undecided = nil
 	resent := next != nil && next.Flags&record.Again != 0 && next.ID == q.ID
 	// A first attempt that is held up may be overtaken by the second, which then gets the response, or loses its dispatcher.
-	overtaken := resent && (next.Responded() || next.Flags&record.Local != 0 && next.Outcome == wire.Unavailable)
+	overtaken := resent && (next.Responded() || lostDispatcher(next))
 	if q.Outcome == wire.Duplicate && !overtaken {
 		t.offend(Accepted, q)
 	}
@@ -114,7 +119,9 @@ func (t *Tally) settle(next *record.Query) {
 
 func (t *Tally) first(q *record.Query) {
 	bucket, p, flood := int(q.Due/t.step), t.phaseAt(q.Due), t.floodOf(q)
-	if q.Due < 0 || bucket >= t.buckets || flood == 0 && int(q.Class) >= len(p.classes) || int(q.Model) >= t.queues.models {
+	outsideRun := q.Due < 0 || bucket >= t.buckets
+	unknownClass := !outsideRun && flood == 0 && int(q.Class) >= len(p.classes)
+	if outsideRun || unknownClass || int(q.Model) >= t.queues.models {
 		t.offend(misfit, q)
 		return
 	}

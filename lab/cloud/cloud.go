@@ -231,6 +231,8 @@ func (c *Cloud) apply(e Entry) {
 		if l.reclaimAt == node.Never {
 			delete(c.timed, e.Name)
 		}
+	case Marked:
+		l.mark = e.Token
 	case Warned:
 		l.reclaimAt, c.timed[e.Name] = e.Until, l
 	case Released, Reclaimed:
@@ -264,10 +266,7 @@ func (c *Cloud) typeOf(l *lease) catalog.Type {
 	if l.runs == nil {
 		return t.Running(c.opts.Catalog.First())
 	}
-	if p := l.runs.Profile; p != nil {
-		t.Slots, t.Curve, t.NoiseCV, t.Burst = p.Slots, p.Curve, p.NoiseCV, p.Burst
-	}
-	return t.Running(l.runs.ModelID)
+	return l.runs.On(t).Running(l.runs.ModelID)
 }
 
 // entry returns an entry about the lease.

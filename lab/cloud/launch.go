@@ -52,11 +52,13 @@ func (c *Cloud) fill(cluster string, r *provider.Request, now time.Duration) []E
 	var rents []Entry
 	seen := map[string]bool{}
 	for _, m := range r.Machines {
+		badName := m.Name == "" || seen[m.Name]
 		switch l := c.leases[m.Name]; {
-		case m.Name == "" || seen[m.Name] || (r.Runs != nil && r.Runs.Check() != nil):
+		case badName || (r.Runs != nil && r.Runs.Check() != nil):
 			answer.Refusal = provider.ErrInvalid
 		case l != nil:
-			if l.rent.Cluster != cluster || (c.live[m.Name] != nil && (l.rent.Type != r.Type || l.rent.MaxPrice() > r.MaxPrice)) {
+			otherTerms := func() bool { return l.rent.Type != r.Type || l.rent.MaxPrice() > r.MaxPrice }
+			if l.rent.Cluster != cluster || (c.live[m.Name] != nil && otherTerms()) {
 				answer.Refusal = provider.ErrInvalid
 			}
 		case t == nil:

@@ -30,6 +30,8 @@ const (
 	SoldOut   Event = "sold_out" // Type can't be rented before Until
 	// SpotPriced sets the market's price for Type. Each of its machines is billed that, up to the machine's cap.
 	SpotPriced Event = "spot_price"
+	// Marked puts Token on a machine that goes on running, as its mark.
+	Marked Event = "mark"
 	// ZoneLost says that no machine which is booting in Zone, or is rented there before Until, ever comes up.
 	ZoneLost Event = "lose_zone"
 	// Answered is the final outcome of Request: the first Filled of its machines run, and the rest got Refusal.

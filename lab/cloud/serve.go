@@ -51,7 +51,8 @@ func (s *session) Closed(node.Conn, error) {
 
 func (s *session) Frame(conn node.Conn, kind byte, body []byte) {
 	var call provider.Call
-	if kind < provider.KindLaunch || kind > provider.KindPing || checked.ReadJSON(kind, body, &call) != nil {
+	isCall := (kind >= provider.KindLaunch && kind <= provider.KindPing) || kind == provider.KindMark
+	if !isCall || checked.ReadJSON(kind, body, &call) != nil {
 		s.env.Log().Warn("bad frame from a controller, which may run another release", "peer", conn.Peer().Name, "kind", kind)
 		conn.Close()
 		s.Closed(conn, nil)
@@ -73,6 +74,8 @@ func (c *Cloud) serve(kind byte, call *provider.Call) provider.Reply {
 		reply.Outcome, err = c.launch(call, kind == provider.KindWithdraw)
 	case provider.KindRelease:
 		reply.Ended, err = c.release(call)
+	case provider.KindMark:
+		err = c.mark(call)
 	case provider.KindList:
 		reply.Page, err = c.list(call)
 	}
@@ -142,7 +145,7 @@ func (l *lease) describe(now time.Duration) provider.Instance {
 	if l.runs != nil {
 		got.Runs = l.runs.ModelID
 	}
-	if got.Ended {
+	if runs := l.endListedAt == node.Never; runs || got.Ended {
 		got.Mark = l.mark
 	}
 	return got

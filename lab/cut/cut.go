@@ -20,7 +20,8 @@ type Rule struct {
 
 func (r *Rule) blocks(p node.Peer) bool {
 	everyone := len(r.Roles) == 0 && len(r.Peers) == 0
-	return (everyone || slices.Contains(r.Roles, p.Role) || slices.Contains(r.Peers, p)) && !slices.Contains(r.Except, p)
+	named := everyone || slices.Contains(r.Roles, p.Role) || slices.Contains(r.Peers, p)
+	return named && !slices.Contains(r.Except, p)
 }
 
 // Set is the rules in force on one node.

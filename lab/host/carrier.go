@@ -52,7 +52,7 @@ type pack struct {
 func newCarrier(a *Agent, carry Carry) *carrier {
 	c := &carrier{agent: a, Carry: carry, machines: map[string]*carried{}, early: map[string]*child{}}
 	c.tether = &tether{env: a.env, addr: carry.Cloud, role: node.Cloud, frame: c.frame, lost: c.mayGo, opened: func(conn node.Conn) {
-		node.SendJSON(conn, kindJoin, joining{a.session, carry.Cores, slices.Collect(maps.Keys(c.machines))})
+		node.SendJSON(conn, kindJoin, joining{a.session, carry.Cores, a.opts.Zone, slices.Collect(maps.Keys(c.machines))})
 	}}
 	c.tether.start()
 	return c
@@ -158,7 +158,7 @@ func (c *carrier) boot(name string, announce bool) bool {
 	early := c.early[name]
 	delete(c.early, name)
 	switch {
-	case c.Pack > 1 && len(m.spec.Type.Start) == 0: // a pack only simulates
+	case c.Pack > 1 && !m.spec.Type.HasServer(): // a pack only simulates
 		m.pack = c.roomyPack()
 		m.pack.machines[name] = true
 		m.pack.send(machine.Order{Machine: name, Boot: m.spec})

@@ -18,6 +18,10 @@ const (
 	kindBatch                    // either: a batch of requests or events
 )
 
+// windowBytes is how much a channel sends before it waits for the other end. A host's load generators all report their tallies
+// when a run ends. Together those can outgrow a frame, which the bench would refuse each time that it was sent again.
+const windowBytes = 4 << 20
+
 // hello introduces an agent to a bench.
 type hello struct {
 	Session uint64 `json:"session"` // new each time that the agent starts
@@ -30,7 +34,14 @@ type Profile struct {
 	Cores int `json:"cores"`
 	// Roles are those that it runs; empty means all. Load generators have the role client.
 	Roles []node.Role `json:"roles,omitempty"`
+	Zone  Zone        `json:"zone,omitempty"`
 }
+
+// Zone is the zone of the catalog that a host stands in. A host that names none stands in for them all.
+type Zone string
+
+// Takes reports whether a node of a zone may run on a host in z. A node that is in no zone may run anywhere.
+func (z Zone) Takes(zone string) bool { return z == "" || zone == "" || string(z) == zone }
 
 // welcome answers a hello.
 type welcome struct {
@@ -91,23 +102,38 @@ func (b *batch[T]) parse(body []byte) error {
 // channel delivers each item once and in order, over one connection after another. Without it, the versions that a
 // host's dispatchers used while the host was cut off would be missing from the record.
 type channel[Out, In any] struct {
-	conn    node.Conn // nil between connections
-	unacked []Out
-	acked   int
-	sent    int // of unacked, on this connection
-	got     int
+	conn     node.Conn // nil between connections
+	unacked  []Out
+	acked    int
+	sent     int // of unacked, on this connection
+	inFlight int // the bulk of those
+	got      int
 }
 
-func (c *channel[Out, In]) attach(conn node.Conn) { c.conn, c.sent = conn, 0 }
+func (c *channel[Out, In]) attach(conn node.Conn) { c.conn, c.sent, c.inFlight = conn, 0, 0 }
 
 func (c *channel[Out, In]) add(item Out) { c.unacked = append(c.unacked, item) }
 
-// flush sends the new items. Unless always is set, it sends no empty batch.
+// flush sends the new items that the window has room for. Unless always is set, it sends no empty batch.
 func (c *channel[Out, In]) flush(always bool) {
-	if c.conn != nil && (always || c.sent < len(c.unacked)) {
-		(&batch[Out]{Sent: Clock(), Got: c.got, First: c.acked + c.sent, Items: c.unacked[c.sent:]}).send(c.conn)
-		c.sent = len(c.unacked)
+	if c.conn == nil {
+		return
 	}
+	first := c.sent
+	for ; c.sent < len(c.unacked) && c.inFlight < windowBytes; c.sent++ {
+		c.inFlight += bulkOf(&c.unacked[c.sent])
+	}
+	if always || c.sent > first {
+		(&batch[Out]{Sent: Clock(), Got: c.got, First: c.acked + first, Items: c.unacked[first:c.sent]}).send(c.conn)
+	}
+}
+
+// bulkOf returns the bytes of an item's parts that may be long.
+func bulkOf[T any](item *T) int {
+	if long, ok := any(item).(interface{ bulk() int }); ok {
+		return long.bulk()
+	}
+	return 0
 }
 
 // receive returns a batch, without the items that were delivered before.
@@ -116,6 +142,9 @@ func (c *channel[Out, In]) receive(body []byte) (b batch[In], err error) {
 		return b, err
 	}
 	if n := min(b.Got-c.acked, len(c.unacked)); n > 0 {
+		for i := range min(n, c.sent) {
+			c.inFlight -= bulkOf(&c.unacked[i])
+		}
 		clear(c.unacked[:n])
 		c.unacked, c.acked, c.sent = c.unacked[n:], c.acked+n, max(c.sent-n, 0)
 	}

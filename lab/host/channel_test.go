@@ -2,6 +2,8 @@ package host
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,5 +83,38 @@ func TestRowsTravelBesideTheirBatch(t *testing.T) {
 	b, err := to.receive(frame)
 	if err != nil || string(b.Items[0].Reply.Rows) != "a\nb" || len(b.Items[2].Reply.Rows) != 0 || string(b.Items[3].Reply.Rows) != "c" {
 		t.Errorf("got %+v, %v", b, err)
+	}
+}
+
+func TestLongLinesThatWaitedForAConnectionFitItsFrames(t *testing.T) {
+	const lines = 14
+	line := []byte(strconv.Quote(strings.Repeat("x", node.MaxFrame/(lines-1))))
+	var agent, bench channel[Event, Event]
+	for range lines {
+		agent.add(Event{Line: line})
+	}
+	there, back := &wire{}, &wire{}
+	agent.attach(there)
+	bench.attach(back)
+	pass := func(from, to *channel[Event, Event], w *wire) int {
+		from.flush(true)
+		frame := w.frames[0]
+		w.frames = nil
+		if len(frame) > node.MaxFrame {
+			t.Fatalf("a frame has %d bytes", len(frame))
+		}
+		b, err := to.receive(frame)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(b.Items)
+	}
+	got := 0
+	for range lines {
+		got += pass(&agent, &bench, there)
+		pass(&bench, &agent, back)
+	}
+	if got != lines {
+		t.Errorf("%d of %d lines came", got, lines)
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"larkspur/lab/proc"
 )
 
-// abandonAfter is how long an agent keeps a run going without a word from its bench. It must outlast a partition.
-const abandonAfter = 5 * time.Minute
+// AbandonAfter is how long an agent and its bench keep a run going without a word from each other. It must outlast a partition.
+const AbandonAfter = 5 * time.Minute
 
 // employer is an agent's link to its bench.
 type employer struct {
@@ -40,7 +40,7 @@ func (e *employer) lost(err error) {
 	e.channel.attach(nil)
 	refused := errors.Is(err, syscall.ECONNREFUSED)
 	switch {
-	case e.folder != "" && (refused || e.env.Now()-e.heard > abandonAfter):
+	case e.folder != "" && (refused || e.env.Now()-e.heard > AbandonAfter):
 		e.quit(errors.New("the bench has gone"))
 	case e.folder == "" && err != nil && !refused && !errors.Is(err, io.EOF):
 		e.complain(err.Error())

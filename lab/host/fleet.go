@@ -23,6 +23,7 @@ const (
 type joining struct {
 	Session uint64  `json:"session"` // new each time that the agent starts
 	Cores   float64 `json:"cores"`
+	Zone    Zone    `json:"zone,omitempty"`
 	// Machines lists those that it was told to boot and not yet to kill, dead ones too.
 	Machines []string `json:"machines"`
 }
@@ -92,7 +93,7 @@ func (f *Fleet) Note(e cloud.Entry) {
 	case e.Event == cloud.Released || e.Event == cloud.Reclaimed:
 		f.forget(e.Name)
 	case e.Event == cloud.Rented && e.Until > e.At:
-		if m := f.choose(e.Name, e.Type, e.Seat); m != nil {
+		if m := f.choose(e.Name, e.Type, e.Zone, e.Seat); m != nil {
 			m.coming[e.Name] = true
 			m.order(machine.Order{Machine: e.Name, BootsIn: e.Until - e.At})
 		}
@@ -127,7 +128,7 @@ func (f *Fleet) Kill(name string) {
 }
 
 func (f *Fleet) place(p *placement) {
-	p.host = f.choose(p.spec.Name, p.spec.Type.Name, p.spec.Seat)
+	p.host = f.choose(p.spec.Name, p.spec.Type.Name, p.spec.Type.Zone, p.spec.Seat)
 	if p.host == nil {
 		f.homeless = append(f.homeless, p)
 		return
@@ -204,7 +205,8 @@ func (f *Fleet) evacuating(m *member) bool {
 		}
 	}
 	slices.Sort(names)
-	return len(names) > 0 && f.Evacuate != nil && slices.ContainsFunc(f.hosts, f.takesMachines) && f.Evacuate(names)
+	canMove := len(names) > 0 && f.Evacuate != nil && slices.ContainsFunc(f.hosts, f.takesMachines)
+	return canMove && f.Evacuate(names)
 }
 
 func (f *Fleet) takesMachines(m *member) bool {

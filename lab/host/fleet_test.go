@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/lab/cloud"
@@ -46,11 +47,13 @@ func (y *yard) startCloud() {
 	}
 }
 
-func (y *yard) addHost(name string, cores float64) *notingHost {
+func (y *yard) addHost(name string, cores float64) *notingHost { return y.addHostIn("", name, cores) }
+
+func (y *yard) addHostIn(zone Zone, name string, cores float64) *notingHost {
 	h := &notingHost{y.Start(node.Peer{Role: node.Host, Name: name}), map[string]bool{}, map[string]time.Duration{}}
 	session := h.Rand().Uint64()
 	(&tether{env: h.Node, addr: "cloud", role: node.Cloud, opened: func(c node.Conn) {
-		node.SendJSON(c, kindJoin, joining{session, cores, slices.Collect(maps.Keys(h.machines))})
+		node.SendJSON(c, kindJoin, joining{session, cores, zone, slices.Collect(maps.Keys(h.machines))})
 	}, frame: func(_ byte, body []byte) {
 		var orders []machine.Order
 		if err := json.Unmarshal(body, &orders); err != nil {
@@ -98,6 +101,20 @@ func (y *yard) expect(h *notingHost, want ...string) {
 	if got := slices.Sorted(maps.Keys(h.machines)); !slices.Equal(got, want) {
 		y.t.Errorf("host %s runs %v, want %v", h.Self().Name, got, want)
 	}
+}
+
+func TestAMachineWaitsForAHostInItsZone(t *testing.T) {
+	y := newYard(t)
+	a := y.addHostIn("a", "first", 64)
+	y.inCloud(func() {
+		for name, zone := range map[string]string{"a1": "a", "b1": "b", "b2": "b"} {
+			y.running[name] = true
+			y.fleet.Start(cloud.Machine{Name: name, Type: catalog.Type{Zone: zone}})
+		}
+	})
+	b := y.addHostIn("b", "second", 1)
+	y.expect(a, "a1")
+	y.expect(b, "b1", "b2")
 }
 
 func TestWorkersArePlacedByCores(t *testing.T) {

@@ -14,7 +14,9 @@ type PortRange struct{ First, Last int }
 
 // UnmarshalText reads a range such as 10000-16383.
 func (r *PortRange) UnmarshalText(text []byte) error {
-	if _, err := fmt.Sscanf(string(text)+"\n", "%d-%d\n", &r.First, &r.Last); err != nil || r.First < 1 || r.Last < r.First || r.Last > 65535 {
+	_, err := fmt.Sscanf(string(text)+"\n", "%d-%d\n", &r.First, &r.Last)
+	valid := 1 <= r.First && r.First <= r.Last && r.Last <= 65535
+	if err != nil || !valid {
 		return fmt.Errorf("%q is not a range of ports, such as 10000-16383", text)
 	}
 	return nil

@@ -135,3 +135,10 @@ func (e *Event) cargo() *[]byte {
 	}
 	return &e.Reply.Rows
 }
+
+func (e *Event) bulk() int {
+	if e.Reply == nil {
+		return len(e.Line)
+	}
+	return len(e.Reply.Rows)
+}

@@ -57,7 +57,8 @@ func (a *Agent) relay(n node.Peer) func(line []byte) {
 // arguments builds a role's command line. Every value goes after an equals sign, so none can pass for a flag.
 func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	ports, known := Ports[s.Node.Role]
-	if !known || !a.opts.Runs(s.Node.Role) || len(s.Addrs) != ports || s.Cluster == nil {
+	runs := known && a.opts.Runs(s.Node.Role)
+	if !runs || len(s.Addrs) != ports || s.Cluster == nil {
 		return nil, fmt.Errorf("this agent can't start %s as a %s on %d addresses", s.Node.Name, s.Node.Role, len(s.Addrs))
 	}
 	listen := make([]string, ports)

@@ -43,7 +43,11 @@ func (r *Rule) Add(victim node.Peer) {
 }
 
 func (r *Rule) hits(p node.Peer) bool {
-	return r.Everywhere && Serves(p.Role) || p.Role == node.Worker && r.Workers[p.Name] || slices.Contains(r.Others, p)
+	if r.Everywhere && Serves(p.Role) {
+		return true
+	}
+	namedWorker := p.Role == node.Worker && r.Workers[p.Name]
+	return namedWorker || slices.Contains(r.Others, p)
 }
 
 // Rules is the noise in force. It is never changed in place, so threads may share it.

@@ -8,7 +8,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/record"
 )
@@ -44,7 +44,7 @@ type Saving struct {
 }
 
 // Describe turns what controller.Options.OnSaved gets into a report.
-func Describe(c *controller.Config) Saving {
+func Describe(c *store.Config) Saving {
 	v := record.Version{
 		Version: c.Version.Number, Hash: c.Version.Hash, Reason: c.Version.Reason,
 		Budget: c.Settings.Budget, RatedQPS: c.Rating.QPS, Workload: c.Settings.Workload, Prices: map[string]catalog.Money{},
@@ -109,7 +109,7 @@ func (p *Player) missing() string {
 	serving, all, current := 0, 0, 0
 	for _, g := range v.Pool {
 		all += len(g.Machines)
-		if g.State == string(controller.Serving) {
+		if g.State == string(store.Serving) {
 			serving += len(g.Machines)
 		}
 	}
@@ -125,6 +125,8 @@ func (p *Player) missing() string {
 		return fmt.Sprintf("%d of %d dispatchers use version %d", current, p.opts.Dispatchers, v.Version)
 	case !p.clientsUp:
 		return "clients can't reach every dispatcher"
+	case p.opts.NoCloud:
+		return "" // no worker can join until the addresses have been printed
 	}
 	return p.missingModel()
 }

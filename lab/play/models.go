@@ -9,7 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/admin"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/store"
 	"larkspur/lab/record"
 	"larkspur/lab/scenario"
 )
@@ -19,7 +19,7 @@ func checkModels(s *scenario.Scenario, simulated bool) error {
 	switch {
 	case s.ModelCount() == 1 && (s.Models == nil || s.Models.RefreshEvery == 0):
 		return nil
-	case !simulated && slices.ContainsFunc(s.Actual.Types, func(t catalog.Type) bool { return len(t.Start) > 0 }):
+	case !simulated && slices.ContainsFunc(s.Actual.Types, func(t catalog.Type) bool { return t.HasServer() }):
 		return errors.New("models: the scenario's models are simulated ones, and its catalog starts a real model's server")
 	case s.DemandQPS == 0:
 		return errors.New("models: a cluster rents machines for each model and version by its demand, so it needs demand_qps as a rate or auto, and no fixed pool")
@@ -56,7 +56,7 @@ func (p *Player) refresh(id catalog.ModelID) {
 }
 
 // describeModels adds each model's rating, zones and rollout to a version that has its pool.
-func describeModels(v *record.Version, c *controller.Config) {
+func describeModels(v *record.Version, c *store.Config) {
 	first := c.Settings.Catalog.First().Model
 	v.Models = map[string]record.Model{}
 	for i := range c.Settings.Models {
@@ -78,8 +78,9 @@ func describeModels(v *record.Version, c *controller.Config) {
 		if _, tag := catalog.Untagged(g.Type); tag != "" {
 			name = catalog.ParseModelID(tag).Model
 		}
-		serves := g.State == string(controller.Serving) || g.State == string(controller.Warned)
-		if m := v.Models[name]; serves && t != nil && t.Zone != "" && !slices.Contains(m.Zones, t.Zone) {
+		serves := g.State == string(store.Serving) || g.State == string(store.Warned)
+		zoned := t != nil && t.Zone != ""
+		if m := v.Models[name]; serves && zoned && !slices.Contains(m.Zones, t.Zone) {
 			m.Zones = append(m.Zones, t.Zone)
 			slices.Sort(m.Zones)
 			v.Models[name] = m
@@ -88,7 +89,7 @@ func describeModels(v *record.Version, c *controller.Config) {
 }
 
 // zonesOfCopies lists the zones in which shared machines hold a model. Of its versions with weight, it takes the one in fewest.
-func zonesOfCopies(c *controller.Config, m *controller.Model) (fewest []string) {
+func zonesOfCopies(c *store.Config, m *store.Model) (fewest []string) {
 	for _, v := range m.Versions {
 		var zones []string
 		for name := range c.Rating.Versions[v.Tag].Healthy {
@@ -104,7 +105,7 @@ func zonesOfCopies(c *controller.Config, m *controller.Model) (fewest []string) 
 	return fewest
 }
 
-func describeRollout(m *controller.Model) record.Rollout {
+func describeRollout(m *store.Model) record.Rollout {
 	r, rolled := m.Rollout, m.Version(m.Rollout.Version)
 	if rolled == nil {
 		return record.Rollout{}
@@ -115,7 +116,7 @@ func describeRollout(m *controller.Model) record.Rollout {
 
 // Unplayed says what a scenario allows that the cluster makes no use of.
 func Unplayed(s *scenario.Scenario) (notes []string) {
-	if s.Models != nil && !controller.CanShare(&s.Catalog, s.FirstModels) {
+	if s.Models != nil && !store.CanShare(&s.Catalog, s.FirstModels) {
 		notes = append(notes, "each machine holds one version of one model, so memory_gb and models.load play no part, and a new version needs a boot")
 	}
 	return notes

@@ -7,8 +7,8 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/admin"
-	"larkspur/internal/control/controller"
 	"larkspur/internal/control/members"
+	"larkspur/internal/control/store"
 	"larkspur/lab/record"
 	"larkspur/lab/scenario"
 )
@@ -28,7 +28,7 @@ type Members struct {
 	Changing bool     `json:"changing,omitempty"`
 }
 
-func describeMembers(s *controller.Settings) Members {
+func describeMembers(s *store.Settings) Members {
 	return Members{slices.Concat(s.Registrars, s.Members.Controllers), s.Members.Changing()}
 }
 

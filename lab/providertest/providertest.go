@@ -63,7 +63,8 @@ func repeats(c *caller) {
 	first := c.launch(c.Provider, r)
 	c.expect(len(first.Instances) == 3 && first.Refusal == "", "the outcome is %+v", first)
 	for _, i := range first.Instances {
-		c.expect(i.ID != "" && i.Token == r.Token && i.Type == r.Type && i.MaxPrice == r.MaxPrice && !i.Ended, "an instance is %+v", i)
+		asRequested := i.Token == r.Token && i.Type == r.Type && i.MaxPrice == r.MaxPrice
+		c.expect(i.ID != "" && asRequested && !i.Ended, "an instance is %+v", i)
 	}
 	c.expectSame(c.launch(c.Provider, r), first)
 	c.expectSame(c.withdraw(r), first)
@@ -147,7 +148,8 @@ func pages(c *caller) {
 	c.expect(first.Next != "" && len(launched) == c.Many, "%d machines were launched, and the second page is %q", len(launched), first.Next)
 	c.expect(slices.Equal(slices.Sorted(slices.Values(ids(listed))), slices.Sorted(slices.Values(launched))), "%d of %d are listed", len(listed), c.Many)
 	for _, i := range listed {
-		c.expect(i.Token == r.Token && i.Type == r.Type && i.MaxPrice == r.MaxPrice && i.Age >= 0, "an instance is listed as %+v", i)
+		asRequested := i.Token == r.Token && i.Type == r.Type && i.MaxPrice == r.MaxPrice
+		c.expect(asRequested && i.Age >= 0, "an instance is listed as %+v", i)
 	}
 }
 

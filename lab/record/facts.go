@@ -339,5 +339,8 @@ func (f *Fault) SetsAmount() bool { return f.Kind == Budget || f.Kind == Price |
 
 // Cuts reports whether the fault keeps its victims from talking to nodes of a role.
 func (f *Fault) Cuts(role node.Role) bool {
-	return f.Kind == Kill || f.Kind == Pause || f.Kind == Partition && (len(f.From) == 0 || slices.Contains(f.From, role))
+	if f.Kind == Kill || f.Kind == Pause {
+		return true
+	}
+	return f.Kind == Partition && (len(f.From) == 0 || slices.Contains(f.From, role))
 }

@@ -47,8 +47,8 @@ type query struct {
 
 // Command returns the command that starts a scenario's model server, or nil if its machines are simulated.
 func Command(s *scenario.Scenario) []string {
-	if i := slices.IndexFunc(s.Catalog.Types, func(t catalog.Type) bool { return len(t.Start) > 0 }); i >= 0 {
-		return s.Catalog.Types[i].Start
+	if i := slices.IndexFunc(s.Catalog.Types, func(t catalog.Type) bool { return t.HasServer() }); i >= 0 {
+		return s.Catalog.Types[i].Running(s.Catalog.First()).Start
 	}
 	return nil
 }
@@ -212,7 +212,8 @@ func (s *Set) Right(id uint64, size int, r *wire.Reply) bool {
 	return err == nil && len(outputs) == len(q.outputs) && !slices.ContainsFunc(q.outputs, func(want tensor.Tensor) bool {
 		got := tensor.Find(outputs, want.Name)
 		want = firstRows(want, size, rows)
-		return got == nil || got.Datatype != want.Datatype || !slices.Equal(got.Shape, want.Shape) || !bytes.Equal(got.Raw, want.Raw)
+		sameForm := got != nil && got.Datatype == want.Datatype && slices.Equal(got.Shape, want.Shape)
+		return !sameForm || !bytes.Equal(got.Raw, want.Raw)
 	})
 }
 

@@ -9,8 +9,8 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/input"
-	"larkspur/internal/control/controller"
 	"larkspur/internal/control/settings"
+	"larkspur/internal/control/store"
 )
 
 // MaxModels is how many models a scenario may have.
@@ -164,7 +164,7 @@ func (s *Scenario) readModels(v input.Value) *Models {
 	}
 	for index, share := range m.shares() {
 		if m.Count > 1 { // or it is whichever the machines run, as without the key
-			first := controller.ModelShare{ModelID: s.ModelID(index), Share: share}
+			first := store.ModelShare{ModelID: s.ModelID(index), Share: share}
 			if len(m.MemoryGB) > 0 {
 				first.MemoryGB, first.MinZones = m.MemoryGB[index%len(m.MemoryGB)], m.MinZones
 			}

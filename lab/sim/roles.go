@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/controller"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/registrar"
 	"larkspur/lab/cloud"
@@ -118,7 +119,7 @@ func (c *controllerHost) boot(p *process, disk scenario.Disk) (err error) {
 		Clock:       func() time.Time { return time.Unix(0, 0).Add(p.Now() - p.Origin()) },
 		Dispatchers: s.opts.Dispatchers,
 		Initial:     sc.FirstVersion(s.opts.Policy, names(node.Registrar, registrars)),
-		OnSaved:     func(config *controller.Config) { s.player.Saved(name, s.env.Now(), play.Describe(config)) },
+		OnSaved:     func(config *store.Config) { s.player.Saved(name, s.env.Now(), play.Describe(config)) },
 	})
 	p.stop = func(done func()) { c.Stop(done) }
 	return err

@@ -8,7 +8,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/admin"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
 	"larkspur/lab/cloud"
 	"larkspur/lab/noise"
 	"larkspur/lab/play"
@@ -50,7 +50,8 @@ func newStage(world *virtual.World, opts Options) *stage {
 
 func (s *stage) Alive(role node.Role, machineType string) (names []string) {
 	for peer, p := range s.processes {
-		if peer.Role == role && p.Alive() && (machineType == "" || s.fleet.machines[peer.Name].typeName() == machineType) {
+		running := peer.Role == role && p.Alive()
+		if running && (machineType == "" || s.fleet.machines[peer.Name].typeName() == machineType) {
 			names = append(names, peer.Name)
 		}
 	}
@@ -104,10 +105,10 @@ func (s *stage) askToWarn(command func() ([]string, error), done func([]string, 
 	})
 }
 
-func (s *stage) change(e controller.Edit, done func(error)) {
+func (s *stage) change(e edits.Edit, done func(error)) {
 	leader := s.player.Leader()
 	s.ask(node.Peer{Role: node.Controller, Name: leader}, done, func(reply func(error)) {
-		s.controllers[leader].Change(e, false, func(_ controller.Outcome, err error) { reply(err) })
+		s.controllers[leader].Change(e, false, func(_ edits.Outcome, err error) { reply(err) })
 	})
 }
 
@@ -124,7 +125,7 @@ func (s *stage) SetPrice(machineType string, price catalog.Money, base uint64, d
 		if err != nil {
 			done(err)
 		} else {
-			s.change(controller.Edit{Base: &base, Prices: map[string]catalog.Money{machineType: price}}, done)
+			s.change(edits.Edit{Base: &base, Prices: map[string]catalog.Money{machineType: price}}, done)
 		}
 	}, func(reply func(error)) { reply(s.cloud.SetPrice(machineType, price)) })
 }

@@ -3,13 +3,11 @@ package sim_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"larkspur/lab/check"
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 )
 
@@ -64,24 +62,14 @@ func (s *schedule) zoneShares() string {
 
 func TestZonesKeepEveryPromiseUnderOneFaultAtATime(t *testing.T) {
 	long.Test(t)
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		if slices.Contains(knownZonedSeeds, seed) {
-			t.Skip("this schedule shows a known issue, whose test plays it")
-		}
-		wantZonesKept(t, seed)
-	})
+	eachSeed(t, wantZonesKept)
 }
 
-var knownZonedSeeds = []uint64{24}
-
-func TestKnownIssueAFewSchedulesWithZonesBreakPromise2(t *testing.T) {
-	known.Issue(t, "machines that die while booting, in a zone that is lost for a second, are waited for until a minute past their boot")
-	for _, seed := range knownZonedSeeds {
-		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			t.Parallel()
-			wantZonesKept(t, seed)
-		})
-	}
+// In this schedule a zone is lost for a second while its machines boot, and the leader's zone is lost soon after.
+func TestMachinesThatBootInALostZoneAreSoonGivenUp(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	wantZonesKept(t, 24)
 }
 
 // In this schedule one zone has no cell, so all its queries cross, and the cell that takes them is full.

@@ -48,7 +48,10 @@ func (b *balancer) settled() bool {
 	return !slices.ContainsFunc(b.gateways, func(r *rest) bool { return !r.ready.Load() })
 }
 
-func (b *balancer) start(c *call) { b.pick(c.anywhere).start(c) }
+func (b *balancer) start(c *call) {
+	c.keep()
+	b.pick(c.anywhere).start(c)
+}
 
 // pick returns the subset's next gateway. One that isn't ready has its queries shared by all that are. If none is, it
 // takes them all in turn, as balancers do.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"larkspur/internal/base/tensor"
@@ -30,12 +31,33 @@ type call struct {
 	own     bool     // the inputs are the model's own tensors
 	// anywhere says that it is a second copy of its ID, which is as likely to go to any gateway.
 	anywhere bool
+	// These hold a ranking query's tensors, and keep their memory for the next.
+	ids, kept []byte
 }
 
-// newCall copies a query into a request with the datatypes that the model's metadata asks for.
+var spareCalls = sync.Pool{New: func() any { return new(call) }}
+
+// recycle lets a later query use the call's memory. Nothing may refer to its request any more.
+func (c *call) recycle() { spareCalls.Put(c) }
+
+// keep copies the tensors, which the query only lends, for a transport that sends them later.
+func (c *call) keep() {
+	if c.own {
+		return // a reference.Set keeps them
+	}
+	for i := range c.request.Inputs {
+		input, start := &c.request.Inputs[i], len(c.kept)
+		c.kept = append(c.kept, input.Raw...)
+		input.Raw = slices.Clip(c.kept[start:])
+	}
+}
+
+// newCall turns a query into a request with the datatypes that the model's metadata asks for. It refers to the query's rows.
 func newCall(q *route.Query, model string, giveUp time.Time) *call {
 	rows := &q.Rows
-	c := &call{handle: q.Handle, giveUp: giveUp, shapes: [4]int64{1, int64(rows.Count), int64(rows.Format.Features)}, own: rows.Format.IsColumnar()}
+	c := spareCalls.Get().(*call)
+	*c = call{handle: q.Handle, giveUp: giveUp, own: rows.Format.IsColumnar(), ids: c.ids[:0], kept: c.kept[:0]}
+	c.shapes = [4]int64{1, int64(rows.Count), int64(rows.Format.Features)}
 	c.request = oip.Request{Model: model, ID: hex.EncodeToString(binary.BigEndian.AppendUint64(nil, q.Key)), Timeout: q.Deadline}
 	c.request.LeastScored = float64(q.Least) / float64(rows.Count)
 	if c.own {
@@ -43,20 +65,20 @@ func newCall(q *route.Query, model string, giveUp time.Time) *call {
 		c.request.Inputs, c.request.Outputs = part.Inputs, part.Outputs
 		return c
 	}
-	ids := binary.LittleEndian.AppendUint64(make([]byte, 0, 8+8*rows.Count), rows.Shopper)
+	ids := binary.LittleEndian.AppendUint64(slices.Grow(c.ids, 8+8*rows.Count), rows.Shopper)
 	for i := range rows.Count {
 		ids = binary.LittleEndian.AppendUint64(ids, rows.Product(i))
 	}
+	c.ids = ids
 	c.request.Inputs = append(c.inputs[:0],
 		oip.Tensor{Name: "shopper", Datatype: oip.Uint64, Shape: c.shapes[:1], Raw: ids[:8]},
 		oip.Tensor{Name: "products", Datatype: oip.Uint64, Shape: c.shapes[1:2], Raw: ids[8:]})
 	if rows.Format.Features > 0 {
-		features := slices.Clone(rows.Features)
-		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "features", Datatype: oip.Float(rows.Format.Precision), Shape: c.shapes[1:3], Raw: features})
+		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "features", Datatype: oip.Float(rows.Format.Precision), Shape: c.shapes[1:3], Raw: rows.Features})
 	}
 	if request := tensor.RequestBytes(rows); len(request) > 0 {
 		c.shapes[3] = int64(len(request))
-		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "request_bytes", Datatype: tensor.Uint8, Shape: c.shapes[3:], Raw: slices.Clone(request)})
+		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "request_bytes", Datatype: tensor.Uint8, Shape: c.shapes[3:], Raw: request})
 	}
 	return c
 }
@@ -98,6 +120,7 @@ var failures = []struct {
 }{
 	{"overloaded", wire.Overloaded}, {"deadline exceeded", wire.DeadlineExceeded}, {"duplicate ID", wire.Duplicate},
 	{"unavailable", wire.Unavailable}, {"invalid", wire.Invalid}, {"too large", wire.Invalid}, {"not found", wire.Invalid},
+	{"Request for unknown model", wire.Invalid},
 	{"unauthenticated", wire.Invalid}, {"model error", wire.ModelError},
 }
 

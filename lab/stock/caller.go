@@ -52,7 +52,8 @@ type Options struct {
 
 // transport is one protocol's client for the whole cluster.
 type transport interface {
-	// start sends a query without blocking, and later passes its one result to endpoint.finish.
+	// start sends a query without blocking, and later passes its one result to endpoint.finish. Before it returns, it encodes
+	// the request or calls keep.
 	start(*call)
 	// settled reports whether the load may begin.
 	settled() bool

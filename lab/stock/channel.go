@@ -91,7 +91,7 @@ func (ch *channel) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return namedConn{conn, namedAddr{conn.RemoteAddr(), e}}, nil
+	return namedConn{&gatheringConn{Conn: conn}, namedAddr{conn.RemoteAddr(), e}}, nil
 }
 
 // endpointOf returns the gateway that the channel picked for a call.

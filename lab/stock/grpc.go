@@ -21,13 +21,18 @@ func newUnary(c *Caller) (*unary, error) {
 	return &unary{ch}, err
 }
 
-func (u *unary) start(c *call) { u.caller.workers.run(func() { u.infer(c) }) }
+func (u *unary) start(c *call) {
+	request := encode(c.proto())
+	u.caller.workers.run(func() { u.infer(c, request) })
+}
 
-func (u *unary) infer(c *call) {
+func (u *unary) infer(c *call, request *encoded) {
 	ctx, cancel := context.WithDeadline(u.ctx, c.giveUp)
 	defer cancel()
+	defer c.recycle()
 	var picked peer.Peer
-	answer, err := u.client.ModelInfer(ctx, c.proto(), grpc.Peer(&picked))
+	answer := new(pb.ModelInferResponse)
+	err := u.conn.Invoke(ctx, pb.GRPCInferenceService_ModelInfer_FullMethodName, request, answer, grpc.StaticMethod(), sendEncoded, grpc.Peer(&picked))
 	if err != nil {
 		u.endpointOf(&picked).finish(c, failedRPC(err))
 	} else {
@@ -40,8 +45,8 @@ func (c *call) proto() *pb.ModelInferRequest { return c.request.Proto() }
 
 func (c *call) fromProto(p *pb.ModelInferResponse) *route.Result {
 	var outputs []oip.Tensor
-	if r, err := oip.ResponseFromProto(p); err == nil && len(p.GetRawOutputContents()) > 0 {
-		outputs = r.Outputs
+	if len(p.GetRawOutputContents()) > 0 {
+		outputs, _ = oip.OutputsFromProto(p) // an answer without any counts as wrong
 	}
 	parameter := func(name string) string {
 		value := p.GetParameters()[name]

@@ -47,6 +47,7 @@ func newStreaming(c *Caller) (*streaming, error) {
 }
 
 func (t *streaming) start(c *call) {
+	c.keep()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// A millisecond's queries share a stream, and so a write.

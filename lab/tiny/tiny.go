@@ -37,6 +37,8 @@ type Options struct {
 	Features  int           // that the model needs
 	// RealModel starts it without machines, for AddServer to bring them.
 	RealModel bool
+	// Shared names the models of a cluster whose machines AddShared brings. Each has the versions 1 and 2, and it needs RealModel.
+	Shared []string
 	// ServerCurve and ServerSlots, if set, are the profile of those machines.
 	ServerCurve catalog.Curve
 	ServerSlots int
@@ -95,10 +97,12 @@ type Cluster struct {
 	Dispatchers []Dispatcher
 	Registrars  []Node
 
-	t        testing.TB
-	opts     Options
-	snapshot config.Snapshot
-	servers  int
+	t          testing.TB
+	opts       Options
+	snapshot   config.Snapshot
+	servers    int
+	leader     *leader
+	leaderNode Node
 }
 
 // Start returns once both gateways accept queries, and are ready if there are machines.
@@ -115,6 +119,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	if o.Models {
 		runs = c.listModels(box)
 	}
+	c.listShared()
 	for i := range 3 {
 		c.Registrars = append(c.Registrars, c.start(node.Registrar, i, func(loop *netloop.Loop) {
 			s, err := registrar.New(loop, registrar.Options{Listen: "127.0.0.1:0", Fresh: true})
@@ -123,8 +128,9 @@ func Start(t testing.TB, o Options) *Cluster {
 		}))
 	}
 	// The leader runs only once the membership is complete.
-	c.start(node.Controller, 0, func(loop *netloop.Loop) {
+	c.leaderNode = c.start(node.Controller, 0, func(loop *netloop.Loop) {
 		l := &leader{snapshot: &c.snapshot, summarized: o.Summarized}
+		c.leader = l
 		addr, err := loop.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return l })
 		c.check(err)
 		for i := range 2 {

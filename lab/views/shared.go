@@ -86,7 +86,8 @@ func (s *sharer) place(p match.Part, try int) {
 	}
 	for p.Count > 0 && !p.Query.Ended {
 		best, room, load := s.choose(p.Query.Deadline)
-		if room == 0 || try > maxTries || (try == 1 && p.From == 0 && load > s.admitLoad) {
+		refused := try == 1 && p.From == 0 && load > s.admitLoad
+		if room == 0 || try > maxTries || refused {
 			s.end(p.Query, false)
 			return
 		}

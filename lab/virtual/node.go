@@ -70,6 +70,9 @@ func (n *Node) Self() node.Peer { return n.self }
 // Now implements node.Env.
 func (n *Node) Now() time.Duration { return n.origin + max(n.lane.now, n.busyUntil) }
 
+// WallClock implements node.Env. It shows the true time.
+func (n *Node) WallClock() time.Duration { return n.Now() - n.origin }
+
 // Origin is what the node's clock read at true time 0.
 func (n *Node) Origin() time.Duration { return n.origin }
 

@@ -141,8 +141,10 @@ func Run(conn *net.UDPConn, o Order, clock func() time.Duration, report func(Rep
 			return err
 		}
 		var p packet
-		switch _, err := binary.Decode(in[:n], binary.LittleEndian, &p); {
-		case err != nil || n != size || p.Token != o.Token || int(p.Origin) >= len(addrs):
+		_, err = binary.Decode(in[:n], binary.LittleEndian, &p)
+		malformed := err != nil || n != size
+		switch {
+		case malformed || p.Token != o.Token || int(p.Origin) >= len(addrs):
 		case p.Echo:
 			pinger.echoed(p.Number, clock())
 		default:

@@ -42,13 +42,19 @@ func render(values ...string) (map[string]map[string]any, string) {
 
 func TestAMistakeInTheValuesIsNamed(t *testing.T) {
 	for value, want := range map[string]string{
-		"image=":                                "set image",
-		"controller.replicas=2":                 "replicas",
-		"dispatchers.replicas=2":                "dispatchers",
-		"settings.budget_usd_per_hour=-1":       "budget_usd_per_hour",
-		"workers.ranker.replicas=2":             "model",
-		"newClusterUntil=tomorrow":              "newClusterUntil",
-		"credentials.certificates=cert-manager": "issuerRef",
+		"image=":                                  "set image",
+		"controller.replicas=2":                   "replicas",
+		"dispatchers.replicas=2":                  "dispatchers",
+		"settings.budget_usd_per_hour=-1":         "budget_usd_per_hour",
+		"workers.ranker.replicas=2":               "model",
+		"registrar.replicas=5":                    "always runs 3",
+		"dispatcher.resources.limits.memory=512M": "under 512Mi",
+		"registrar.resources.limits.memory=64Mi":  "under 128Mi",
+		"machines.hold=soon":                      "hold",
+		"machines.types.large.args={}":            "no such type",
+		"machines.types.small.server.image=ours":  "needs a model_url",
+		"newClusterUntil=tomorrow":                "newClusterUntil",
+		"credentials.certificates=cert-manager":   "issuerRef",
 	} {
 		if _, refusal := render(value); !strings.Contains(refusal, want) {
 			t.Errorf("%s gave %q", value, refusal)
@@ -66,7 +72,7 @@ func TestWithCredentialsFromElsewhereEveryRenderingIsTheSameAndFoundsNothing(t *
 	if bytes.Contains(must(json.Marshal(first)), []byte("--new-cluster")) {
 		t.Error("the controllers may found a cluster")
 	}
-	for _, role := range []string{"controller", "dispatcher", "registrar", "worker", "cloud", "host", "operator"} {
+	for _, role := range []string{"controller", "dispatcher", "registrar", "worker", "operator"} {
 		spec := first["Certificate/larkspur-"+role]["spec"].(map[string]any)
 		if hasNames := spec["dnsNames"] != nil; hasNames != (role == "controller" || role == "dispatcher") || spec["secretName"] != "larkspur-"+role+"-tls" {
 			t.Errorf("the %s's certificate is %v", role, spec)
@@ -94,17 +100,22 @@ var metricName = regexp.MustCompile(`larkspur_\w+`)
 
 // expectDashboardMetrics checks that the running controllers export every metric that the dashboard draws.
 func (c *caller) expectDashboardMetrics() {
-	var exported []byte
+	exported := c.scrapeAll()
+	for _, name := range metricName.FindAllString(string(must(os.ReadFile(filepath.Join(release, "deploy/helm/files/dashboard.json")))), -1) {
+		onlyAfterAFailure := name == "larkspur_model_version_failed_copies"
+		if !onlyAfterAFailure && !bytes.Contains(exported, []byte("\n"+name)) {
+			c.Errorf("no controller exports %s", name)
+		}
+	}
+}
+
+func (c *caller) scrapeAll() (exported []byte) {
 	for _, pod := range c.pods() {
 		if pod.Labels[componentLabel] == "controller" {
 			exported = append(exported, c.scrape(pod.Status.PodIP)...)
 		}
 	}
-	for _, name := range metricName.FindAllString(string(must(os.ReadFile(filepath.Join(release, "deploy/helm/files/dashboard.json")))), -1) {
-		if !bytes.Contains(exported, []byte("\n"+name)) {
-			c.Errorf("no controller exports %s", name)
-		}
-	}
+	return exported
 }
 
 // scrape reads a controller's metrics as the chart's PodMonitor says to.

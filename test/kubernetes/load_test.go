@@ -99,22 +99,25 @@ func (c *caller) ask(kind int) ([]float64, error) {
 	return answer.Outputs[0].Data, nil
 }
 
-// keepsAnswering sends queries at a steady rate while something is done. No answer may be wrong, and 99% must be in time.
+// keepsAnswering sends queries at a steady rate while something is done. No answer may be wrong, and in every 10 s,
+// 99% must be in time.
 func (c *caller) keepsAnswering(what string, qps float64, do func()) {
 	c.Helper()
 	var (
-		mu           sync.Mutex
-		sent, missed int
-		causes       = map[string]int{}
-		open         sync.WaitGroup
+		mu     sync.Mutex
+		sent   int
+		missed []int // the queries' numbers
+		causes = map[string]int{}
+		open   sync.WaitGroup
 	)
 	began := time.Now()
-	send := func(kind int) {
+	send := func(number int) {
+		kind := number % kinds
 		scores, err := c.ask(kind)
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
-			missed++
+			missed = append(missed, number)
 			causes[time.Now().Format(time.TimeOnly)+" "+queryID.ReplaceAllString(err.Error(), "ID")]++
 		} else if !slices.Equal(scores, c.want[kind]) {
 			c.Errorf("during %s, a query got the wrong scores", what)
@@ -124,8 +127,8 @@ func (c *caller) keepsAnswering(what string, qps float64, do func()) {
 	open.Go(func() {
 		for ; ctx.Err() == nil; sent++ {
 			time.Sleep(time.Until(began.Add(time.Duration(float64(sent) / qps * float64(time.Second)))))
-			kind := sent % kinds
-			open.Go(func() { send(kind) })
+			number := sent
+			open.Go(func() { send(number) })
 		}
 	})
 	func() {
@@ -133,8 +136,14 @@ func (c *caller) keepsAnswering(what string, qps float64, do func()) {
 		defer stop()
 		do()
 	}()
-	c.Logf("%s took %.0f s at %.0f queries a second, and %d of %d missed %v", what, time.Since(began).Seconds(), qps, missed, sent, causes)
-	if missed*100 > sent {
-		c.Errorf("during %s, under 99%% of the queries were in time", what)
+	c.Logf("%s took %.0f s at %.0f queries a second, and %d of %d missed %v", what, time.Since(began).Seconds(), qps, len(missed), sent, causes)
+	window := min(sent, int(10*qps))
+	allowed := window / 100
+	slices.Sort(missed)
+	for i := allowed; i < len(missed); i++ {
+		if first := missed[i-allowed]; missed[i]-first < window {
+			c.Errorf("from %.0f s into %s, under 99%% of the queries were in time", float64(first)/qps, what)
+			return
+		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	image      = "registry.invalid/larkspur:1"
 	newImage   = "registry.invalid/larkspur:2"
-	modelImage = "registry.invalid/model:1"
+	modelImage = "registry.invalid/model" // its tag is the model's version
 )
 
 var (
@@ -43,7 +43,13 @@ func TestMain(m *testing.M) {
 	larkspur := standin.Unpack(filepath.Join(archives, "larkspur-v0.0.0-test.oci.tar"), filepath.Join(dir, "image"))
 	model := standin.Image{Root: filepath.Join(dir, "model"), Entrypoint: []string{modelServerPath}}
 	check(exec.Command("install", "-D", must(os.Executable()), filepath.Join(model.Root, modelServerPath)).Run())
-	cluster = standin.Start(dir, map[string]standin.Image{image: larkspur, newImage: larkspur, modelImage: model})
+	cluster = standin.Start(dir)
+	images := map[string]standin.Image{image: larkspur, newImage: larkspur}
+	for _, version := range []string{"7", "8"} {
+		model.Env = []string{"VERSION=" + version}
+		images[modelImage+":"+version] = model
+	}
+	cluster.RunPods(images)
 	m.Run()
 }
 

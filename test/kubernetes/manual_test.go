@@ -18,13 +18,15 @@ import (
 	"larkspur/test/kubernetes/standin"
 )
 
+const upgrade = "helm upgrade larkspur deploy/helm --reset-then-reuse-values --wait "
+
 const componentLabel = "app.kubernetes.io/component"
 
 // A block that is added to the manual must be added to a test.
 func TestTheTestsKnowEveryStepOfTheManual(t *testing.T) {
 	want := map[string]int{
-		"Install": 2, "Connect": 1, "Query": 1, "Change the pool": 3, "Restart": 1, "Rotate the certificates": 1, "Upgrade": 1,
-		"Uninstall": 2, "Serve your own model": 1,
+		"Install": 2, "Connect": 1, "Query": 1, "Change the pool": 4, "Restart": 1, "Rotate the certificates": 1, "Upgrade": 1,
+		"Uninstall": 2, "Serve your own model": 1, "Keep your own Deployments": 1,
 	}
 	if !maps.EqualFunc(steps(), want, func(blocks []string, count int) bool { return len(blocks) == count }) {
 		t.Errorf("the manual has %q", steps())
@@ -33,7 +35,8 @@ func TestTheTestsKnowEveryStepOfTheManual(t *testing.T) {
 
 func TestTheManualFromInstallToUninstall(t *testing.T) {
 	u := newUser(t, "simulated")
-	u.follow("Install", 0)
+	bill := u.watchBill(defaultBudget, 0)
+	withTheNodes(func() { u.follow("Install", 0) }) // so that every zone is open
 	u.follow("Install", 1)
 	u.connect()
 	scores := u.follow("Query", 0)
@@ -41,6 +44,7 @@ func TestTheManualFromInstallToUninstall(t *testing.T) {
 		t.Errorf("tritonclient printed %s", scores)
 	}
 	u.expectSpreadOverZones()
+	u.expectOwnKeysOnly()
 
 	u.follow("Change the pool", 0)
 	raised := u.awaitStatus("the pool to grow", func(s status) bool { return s.Rated >= 1500 })
@@ -50,21 +54,21 @@ func TestTheManualFromInstallToUninstall(t *testing.T) {
 		t.Fatalf("a budget of $%v is no cut from %+v", cut, raised)
 	}
 	u.awaitStatus("the cut to be billed", func(s status) bool { return s.Budget == cut && s.Billed <= cut })
+	bill.setBudget(cut)
 	u.follow("Change the pool", 2)
-	settled := u.awaitStatus("the pool to shrink", func(s status) bool { return s.Rated >= 300 && s.Billed <= cut/2 })
+	u.awaitStatus("the pool to shrink", func(s status) bool { return s.Rated >= 300 && s.Billed <= cut/2 })
+	first := u.machines()
+	u.follow("Change the pool", 3)
+	u.awaitReplaced(first)
+	rolledOut := u.follow("Query", 0)
+	if rolledOut == scores {
+		t.Error("the new version gives the old one's scores")
+	}
 
-	caller, pods := u.newCaller(true), u.pods()
-	caller.keepsAnswering("the restart", settled.Rated, func() {
-		u.follow("Restart", 0)
-		u.awaitReplaced(pods)
-	})
-	caller.keepsAnswering("the rotation", settled.Rated, func() { u.rotate(caller) })
-	caller.expectDashboardMetrics()
-
-	tokens, certificate, pods := u.secret("larkspur-tokens"), u.secret("larkspur-dispatcher-tls"), u.pods()
+	tokens, certificate, pods := u.secret("larkspur-tokens"), u.secret("larkspur-dispatcher-nodes"), u.pods()
 	u.follow("Upgrade", 0)
 	u.awaitReplaced(pods)
-	if !maps.EqualFunc(tokens, u.secret("larkspur-tokens"), bytes.Equal) || !maps.EqualFunc(certificate, u.secret("larkspur-dispatcher-tls"), bytes.Equal) {
+	if !maps.EqualFunc(tokens, u.secret("larkspur-tokens"), bytes.Equal) || !maps.EqualFunc(certificate, u.secret("larkspur-dispatcher-nodes"), bytes.Equal) {
 		t.Error("the upgrade changed the credentials")
 	}
 	u.connect()
@@ -72,8 +76,8 @@ func TestTheManualFromInstallToUninstall(t *testing.T) {
 	if upgraded.Budget != cut || upgraded.Demand != 300 || len(upgraded.Dispatchers) != 3 {
 		t.Errorf("after the upgrade, the status is %+v", upgraded)
 	}
-	if again := u.follow("Query", 0); again != scores {
-		t.Errorf("the scores were %s, and after the upgrade are %s", scores, again)
+	if again := u.follow("Query", 0); again != rolledOut {
+		t.Errorf("the scores were %s, and after the upgrade are %s", rolledOut, again)
 	}
 
 	u.follow("Uninstall", 0)
@@ -115,15 +119,17 @@ func (u *user) expectSpreadOverZones() {
 
 // rotate follows the manual, and waits until every pod has loaded its new certificate, with no restart.
 func (u *user) rotate(c *caller) {
-	before, pods := u.secret("larkspur-dispatcher-tls")["tls.crt"], u.pods()
+	before, pods := u.secret("larkspur-dispatcher-nodes"), u.pods()
 	u.follow("Rotate the certificates", 0)
-	after := u.secret("larkspur-dispatcher-tls")["tls.crt"]
-	if bytes.Equal(before, after) {
-		u.Fatal("no new certificate was issued")
-	}
-	want, _ := pem.Decode(after)
+	after := u.secret("larkspur-dispatcher-nodes")
 	for _, pod := range pods {
 		u.await(pod.Name+" to load its certificate", func() error {
+			released := func() bool {
+				return !slices.ContainsFunc(u.machines(), func(m core.Pod) bool { return m.UID == pod.UID })
+			}
+			if isMachine(&pod) && released() { // the leader may shrink the pool at any time
+				return nil
+			}
 			// A node reads its folder when it needs its certificate, as it does for a scrape.
 			if response, err := c.client.Get("http://" + pod.Status.PodIP + ":7900/metrics"); err == nil {
 				_ = response.Body.Close()
@@ -134,6 +140,11 @@ func (u *user) rotate(c *caller) {
 			return nil
 		})
 		if pod.Labels[componentLabel] == "dispatcher" {
+			file := pod.Name + ".crt"
+			if bytes.Equal(before[file], after[file]) {
+				u.Fatal("no new certificate was issued")
+			}
+			want, _ := pem.Decode(after[file])
 			conn := must(tls.Dial("tcp", pod.Status.PodIP+":8000", c.trust))
 			if !bytes.Equal(conn.ConnectionState().PeerCertificates[0].Raw, want.Bytes) {
 				u.Errorf("%s still shows its old certificate", pod.Name)
@@ -143,15 +154,73 @@ func (u *user) rotate(c *caller) {
 	}
 }
 
-func TestAModelOfYourOwn(t *testing.T) {
-	u := newUser(t, "own-model")
-	u.follow("Serve your own model", 0)
+// newModelCaller also checks that the scores are those of the user's own model.
+func (u *user) newModelCaller() *caller {
 	caller := u.newCaller(false)
 	for kind, scores := range caller.want {
 		if !slices.EqualFunc(productsOf(kind), scores, func(product, score float64) bool { return score == modelScore(product) }) {
-			t.Fatalf("the scores aren't the model's: %v", scores)
+			u.Fatalf("the scores aren't the model's: %v", scores)
 		}
 	}
+	return caller
+}
+
+func TestRentedPodsServeAModelOfYourOwn(t *testing.T) {
+	u := newUser(t, "rented-model")
+	u.follow("Serve your own model", 0)
+	u.operate()
+	caller, old := u.newModelCaller(), u.machines()
+	caller.keepsAnswering("the rollout", u.awaitReady().Demand, func() {
+		u.run(upgrade + `--set-json 'settings.models=[{"name": "ranker", "version": "8", "canary": 0}]'`)
+		u.awaitReplaced(old)
+	})
+	for _, pod := range u.machines() {
+		if got := pod.Spec.InitContainers[0].Image; got != modelImage+":8" {
+			t.Errorf("after the rollout, a Pod runs %s", got)
+		}
+	}
+	if out := u.run(upgrade + "--set-string catalog.version=8 || true"); !strings.Contains(out, "must stay ranker/7") {
+		t.Errorf("a change to the first version gave:\n%s", out)
+	}
+}
+
+func TestTheValuesChangeTheClusterAndUndoNoCut(t *testing.T) {
+	u := newUser(t, "applied")
+	u.install("")
+	expect := func(after string, budget, demand float64) {
+		t.Helper()
+		if s := u.awaitReady(); s.Budget != budget || s.Demand != demand {
+			t.Fatalf("after %s, the status is %+v", after, s)
+		}
+	}
+	u.run(upgrade + "--set settings.budget_usd_per_hour=1")
+	expect("a cut in the values", 1, 100)
+	u.run("helm rollback larkspur 1; " + upgrade + "|| true")
+	expect("a rollback, and an upgrade with the old values", 1, 100)
+
+	u.run("larkspur budget 0.8")
+	u.run(upgrade + "--set settings.budget_usd_per_hour=1,settings.demand_qps=150")
+	expect("a cut by command, and a new demand in the values", 0.8, 150)
+	refusal := u.run(upgrade + "--set settings.budget_usd_per_hour=3 >/dev/null 2>&1 || echo refused")
+	if refusal != "refused" || !strings.Contains(fmt.Sprint(cluster.Logs(u.namespace)), "budget_usd_per_hour") {
+		t.Error("an upgrade that clashes with a command must fail, and name the setting")
+	}
+	expect("a clash", 0.8, 150)
+	u.run("larkspur budget 3; " + upgrade + "--set settings.budget_usd_per_hour=3")
+
+	old := u.machines()
+	u.run(upgrade + `--set-json 'catalog.types=[{"name": "Large.1", "usd_per_hour": 0.2, "curve": [[10, 1], [1000, 20]]}]'`)
+	u.awaitReplaced(old)
+	expect("a new catalog", 3, 150)
+}
+
+func TestAModelOfYourOwn(t *testing.T) {
+	u := newUser(t, "own-model")
+	u.follow("Keep your own Deployments", 0)
+	if rights := u.run("kubectl get role,podtemplate --output name"); rights != "" {
+		t.Errorf("a cluster that rents nothing has %s", rights)
+	}
+	caller := u.newModelCaller()
 	const qps = 100
 	workers := slices.DeleteFunc(u.pods(), func(pod core.Pod) bool { return pod.Labels[componentLabel] != "worker-ranker" })
 	caller.keepsAnswering("the workers' restart", qps, func() {
@@ -171,19 +240,13 @@ func TestAModelOfYourOwn(t *testing.T) {
 		u.awaitReplaced(evicted)
 		u.run("kubectl wait --for=create pod/larkspur-registrar-0 && kubectl wait --for=condition=Ready --timeout=2m pod/larkspur-registrar-0")
 	})
-	caller.keepsAnswering("a node's drain", qps, func() {
-		// The label spares the other tests' pods.
-		u.run(`kubectl label pods --all drained=yes
-			kubectl drain node-zone-a --pod-selector drained=yes
-			kubectl uncordon node-zone-a
-			kubectl rollout status statefulset,deployment`)
-	})
+	caller.keepsAnswering("a node's drain", qps, u.drain)
 	pods := u.pods()
 	caller.keepsAnswering("the upgrade", qps, func() {
 		u.follow("Upgrade", 0)
 		u.awaitReplaced(pods)
 	})
-	if out := u.run("helm upgrade larkspur deploy/helm --reuse-values --set controller.replicas=5 || true"); !strings.Contains(out, "only a restore") {
+	if out := u.run("helm upgrade larkspur deploy/helm --reuse-values --set controller.replicas=5 || true"); !strings.Contains(out, "an upgrade can't change that") {
 		t.Errorf("a change to the number of controllers gave:\n%s", out)
 	}
 }

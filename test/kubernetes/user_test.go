@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	core "k8s.io/api/core/v1"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"larkspur/test/kubernetes/standin"
 )
@@ -36,12 +38,17 @@ type user struct {
 
 func newUser(t *testing.T, namespace string) *user {
 	t.Parallel()
+	return newSoleUser(t, namespace)
+}
+
+func newSoleUser(t *testing.T, namespace string) *user {
 	home := t.TempDir()
 	check(os.CopyFS(filepath.Join(home, "deploy"), os.DirFS(filepath.Join(release, "deploy"))))
 	output, w, err := os.Pipe()
 	check(err)
 	defer w.Close()
-	shell := exec.Command("bash", "-e", "-o", "pipefail")
+	// A user's commands run on a host of their own, so they must not take the cores from a cluster that is under load.
+	shell := exec.Command("nice", "bash", "-e", "-o", "pipefail")
 	shell.Dir, shell.Stdout, shell.Stderr = home, w, w
 	shell.Env = []string{
 		"HOME=" + home, "PATH=" + release + ":" + os.Getenv("PATH"), "KUBECONFIG=" + cluster.Kubeconfig(namespace),
@@ -57,6 +64,8 @@ func newUser(t *testing.T, namespace string) *user {
 		if t.Failed() {
 			u.showLogs()
 		}
+		// Clusters that were left running took half of four cores, and the later tests missed deadlines.
+		check(cluster.Resource(standin.Namespaces).Delete(context.Background(), namespace, meta.DeleteOptions{}))
 	})
 	u.run("trap 'echo " + endOfScript + " $?' EXIT")
 	u.run("kubectl create namespace " + namespace + " && kubectl label namespace " + namespace + " pod-security.kubernetes.io/enforce=restricted")
@@ -128,6 +137,19 @@ func (u *user) connect() {
 	})
 }
 
+// install follows the manual with more flags for Helm. The commands then go to the Service, since only one test can forward the ports.
+func (u *user) install(flags string) {
+	u.Helper()
+	u.run(strings.TrimSpace(steps()["Install"][0]) + " " + flags)
+	u.operate()
+}
+
+func (u *user) operate() {
+	u.Helper()
+	u.follow("Install", 1)
+	u.run(`export LARKSPUR_CREDENTIALS=$PWD/credentials LARKSPUR_ADMIN=$(kubectl get service larkspur-admin -o jsonpath='{.spec.clusterIP}'):7001`)
+}
+
 // await calls try until it returns no error.
 func (u *user) await(what string, try func() error) {
 	u.Helper()
@@ -144,18 +166,22 @@ func (u *user) await(what string, try func() error) {
 
 // status is the part of `larkspur status` that the tests read.
 type status struct {
-	Budget      float64 `json:"budget_usd_per_hour"`
-	Billed      float64 `json:"ledger_usd_per_hour"`
-	Demand      float64 `json:"demand_qps"`
-	Rated       float64 `json:"rated_qps"`
-	Dispatchers []struct{ Name string }
+	Budget       float64 `json:"budget_usd_per_hour"`
+	Billed       float64 `json:"ledger_usd_per_hour"`
+	Demand       float64 `json:"demand_qps"`
+	Rated        float64 `json:"rated_qps"`
+	Ready        bool
+	CutPending   bool `json:"cut_pending"`
+	CloudAnswers bool `json:"cloud_answers"`
+	Controller   struct{ Name string }
+	Dispatchers  []struct{ Name string }
 }
 
 func (u *user) awaitStatus(what string, ok func(status) bool) (s status) {
 	u.Helper()
 	u.await(what, func() error {
 		s = status{}
-		text := u.run("larkspur status --json")
+		text := u.run("larkspur status --json || true")
 		if err := json.Unmarshal([]byte(text), &s); err != nil {
 			return fmt.Errorf("%w: %s", err, text)
 		}

@@ -4,6 +4,7 @@ import json
 import queue
 import subprocess
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from types import ModuleType
 from typing import Any
@@ -78,7 +79,10 @@ def triton_stream(dispatcher: dict[str, str], query: Query) -> list[float]:
     with triton_grpc.InferenceServerClient(dispatcher["grpc"]) as client:
         client.start_stream(lambda result, error: ended.put((result, error)))
         inputs = triton_inputs(triton_grpc, query)
-        client.async_stream_infer(MODEL, inputs, request_id=query.id, timeout=query.timeout_us, parameters=query.date)
+        with suppress(InferenceServerException):  # the stream has failed already, and the callback gets the cause
+            client.async_stream_infer(
+                MODEL, inputs, request_id=query.id, timeout=query.timeout_us, parameters=query.date
+            )
         result, error = ended.get(timeout=30)
     if error:
         raise RefusedError(error.message())

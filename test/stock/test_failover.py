@@ -50,9 +50,13 @@ def is_ready(address: str) -> bool:
         return False
 
 
-def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+@contextmanager
+def free_address() -> Iterator[str]:
+    """A socket that is bound but doesn't listen keeps the kernel from giving its port to another program."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{holder.getsockname()[1]}"
 
 
 def child_named(parent: int, name: str) -> int:
@@ -143,7 +147,7 @@ class Balancer(Failover):
 class HAProxy(Balancer):
     @contextmanager
     def haproxy(self) -> Iterator[dict[str, str]]:
-        addresses = {"http": free_address(), "grpc": free_address()}
+        addresses = {protocol: self.enterContext(free_address()) for protocol in ("http", "grpc")}
         env = {"LISTEN_REST": addresses["http"], "LISTEN_GRPC": addresses["grpc"]}
         env |= {"TWO_DEADLINES": f"{2000 * DEADLINE:.0f}ms", "PATH": os.environ["PATH"] + ":/usr/sbin"}
         for n, d in enumerate(self.dispatchers, 1):

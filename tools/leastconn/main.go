@@ -51,13 +51,15 @@ func (o *options) Validate() error {
 	switch {
 	case len(o.Speeds) == 0 || slices.ContainsFunc(o.Speeds, func(s float64) bool { return !(s >= 0.1 && s <= 1) }):
 		return errors.New("--speeds must be from 0.1 to 1")
-	case len(o.Products) == 0 || slices.Min(o.Products) < 1 || o.Runs < 1 || o.Trial <= 0 || o.Deadline <= 0:
+	case !o.hasProducts() || o.Runs < 1 || min(o.Trial, o.Deadline) <= 0:
 		return errors.New("--products, --runs, --trial and --deadline must be over 0")
 	case slices.ContainsFunc(o.Maxconn, func(n int) bool { return n < 0 }):
 		return errors.New("--maxconn needs numbers of 0 or more")
 	}
 	return nil
 }
+
+func (o *options) hasProducts() bool { return len(o.Products) > 0 && slices.Min(o.Products) >= 1 }
 
 func (o *options) run() (err error) {
 	if o.Dir == "" {

@@ -146,7 +146,8 @@ func (r *rig) measure(c *contender, shape sample.Shape) (*cost, error) {
 	}
 	for open := r.open(c, shape); ; open /= 2 {
 		cost, err := r.keepBusy(c, all, open)
-		if err != nil || r.Open > 0 || open <= connections || float64(cost.refused) <= maxRefusedShare*float64(cost.answered) {
+		lastTry := err != nil || r.Open > 0 || open <= connections
+		if lastTry || float64(cost.refused) <= maxRefusedShare*float64(cost.answered) {
 			return cost, err
 		}
 	}

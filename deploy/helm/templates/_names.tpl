@@ -36,7 +36,7 @@ labels:
 
 {{/* The roles that need a certificate, with spaces between. */}}
 {{- define "larkspur.roles" -}}
-controller registrar dispatcher worker operator{{ if not .Values.workers }} cloud host{{ end }}
+controller registrar dispatcher worker operator
 {{- end }}
 
 {{/*

@@ -1,5 +1,33 @@
+{{/* What the spec of each of the chart's pods has. It takes a dict with root and values, as larkspur.pod does. */}}
+{{- define "larkspur.everyPod" -}}
+enableServiceLinks: false
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  runAsGroup: 65532
+  fsGroup: 65532
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- with .root.Values.imagePullSecrets }}
+imagePullSecrets: {{ toJson . }}
+{{- end }}
+{{- range $key, $value := pick .values "nodeSelector" "tolerations" "affinity" "priorityClassName" }}
+{{ $key }}: {{ toJson $value }}
+{{- end }}
+{{- end }}
+
+{{/* What each container that runs larkspur has. It takes $. */}}
+{{- define "larkspur.everyContainer" -}}
+image: {{ required "set image to the one that tools/release built, as REGISTRY/larkspur:VERSION" .Values.image | quote }}
+imagePullPolicy: {{ .Values.imagePullPolicy }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end }}
+
 {{/*
-The selector and pod template of every role. It takes a dict:
+The pod template of every role. It takes a dict:
   root       $
   role       the command to run
   component  the name's suffix, if it isn't the role
@@ -9,130 +37,122 @@ The selector and pod template of every role. It takes a dict:
   grace      the seconds that a graceful stop may take
   settings   whether it mounts the settings and the catalog
   catalog    whether a new catalog must restart it
+  rents      whether it calls the API server
   disk       whether it mounts the claim "data"
 */}}
-{{- define "larkspur.pods" -}}
+{{- define "larkspur.pod" -}}
+{{- include "larkspur.checkMemory" . }}
 {{- $root := .root }}{{ $name := include "larkspur.name" .root }}
+{{- $named := include "larkspur.namedNodes" (list .root .role) }}
 {{- $selector := include "larkspur.selector" (list .root (.component | default .role)) -}}
+metadata:
+  labels:
+    {{- $selector | nindent 4 }}
+  annotations:
+    kubectl.kubernetes.io/default-container: larkspur
+    {{- if .catalog }}
+    checksum/catalog: {{ toJson $root.Values.catalog | sha256sum }}
+    {{- end }}
+    {{- with .values.podAnnotations }}
+    {{- toYaml . | nindent 4 }}
+    {{- end }}
+spec:
+  serviceAccountName: {{ $name }}-{{ if .rents }}controller{{ else }}node{{ end }}
+  automountServiceAccountToken: {{ not (empty .rents) }}
+  terminationGracePeriodSeconds: {{ add .grace 5 }}
+  {{- include "larkspur.everyPod" . | nindent 2 }}
+  # A cluster with one zone or one node still runs every pod.
+  topologySpreadConstraints:
+    {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
+    - topologyKey: {{ . }}
+      maxSkew: 1
+      whenUnsatisfiable: ScheduleAnyway
+      labelSelector:
+        matchLabels:
+          {{- $selector | nindent 10 }}
+    {{- end }}
+  {{- if $named }}
+  initContainers:
+    {{- include "larkspur.pickers" $root | trim | nindent 4 }}
+  {{- end }}
+  {{- with .values.server }}
+  # As a sidecar, the server is stopped only once the worker has answered its last batches.
+  initContainers:
+    {{- $limited := dict "allowPrivilegeEscalation" false "capabilities" (dict "drop" (list "ALL")) }}
+    - {{ mergeOverwrite (dict "securityContext" $limited) (deepCopy .) (dict "name" "server" "restartPolicy" "Always") | toJson }}
+  {{- end }}
+  containers:
+    - name: larkspur
+      {{- include "larkspur.everyContainer" $root | nindent 6 }}
+      args:
+        - {{ .role }}
+        - --name=$(POD_NAME)
+        - --health=:7900
+        - --stop-timeout={{ .grace }}s
+        {{- range concat .args (.values.args | default list) }}
+        - {{ quote . }}
+        {{- end }}
+      env:
+        - {name: LARKSPUR_CREDENTIALS, value: /etc/larkspur/credentials}
+        - {name: LARKSPUR_LOG_LEVEL, value: {{ $root.Values.logLevel }}}
+        - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+        - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+        - {name: POD_INDEX, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
+        - {name: POD_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
+        {{- range .values.env }}
+        - {{ toJson . }}
+        {{- end }}
+      ports:
+        - {name: health, containerPort: 7900}
+        {{- range $port, $number := .ports }}
+        - {name: {{ $port }}, containerPort: {{ $number }}}
+        {{- end }}
+      # A controller plans its first pool before it listens.
+      startupProbe: {httpGet: {port: health, path: /v2/health/live}, periodSeconds: 1, failureThreshold: 600}
+      livenessProbe: {httpGet: {port: health, path: /v2/health/live}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
+      readinessProbe: {httpGet: {port: health, path: /v2/health/ready}, periodSeconds: 1, failureThreshold: 2}
+      resources: {{ .values.resources | default (dict "requests" (dict "cpu" "100m" "memory" "128Mi")) | toJson }}
+      volumeMounts:
+        - {name: credentials, mountPath: /etc/larkspur/credentials, readOnly: true}
+        {{- if .settings }}
+        - {name: settings, mountPath: /etc/larkspur/settings, readOnly: true}
+        {{- end }}
+        {{- if .disk }}
+        - {name: data, mountPath: /var/lib/larkspur}
+        {{- end }}
+        {{- range .values.volumeMounts }}
+        - {{ toJson . }}
+        {{- end }}
+  volumes:
+    {{- if $named }}
+    - {name: credentials, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
+    {{- end }}
+    # A pod gets no other role's key, and of the tokens only their hashes.
+    - name: {{ if $named }}issued{{ else }}credentials{{ end }}
+      projected:
+        defaultMode: 288 # 0440
+        sources:
+          - secret: {name: {{ $name }}-{{ .role }}-{{ if $named }}nodes{{ else }}tls{{ end }}}
+          - secret:
+              name: {{ $name }}-tokens
+              items:
+                - {key: client.token.sha256, path: client.token.sha256}
+                - {key: operator.token.sha256, path: operator.token.sha256}
+    {{- if .settings }}
+    - {name: settings, configMap: {name: {{ $name }}-settings}}
+    {{- end }}
+    {{- range .values.volumes }}
+    - {{ toJson . }}
+    {{- end }}
+{{- end }}
+
+{{/* The selector and template of a StatefulSet or a Deployment. It takes what larkspur.pod does. */}}
+{{- define "larkspur.pods" -}}
 selector:
   matchLabels:
-    {{- $selector | nindent 4 }}
+    {{- include "larkspur.selector" (list .root (.component | default .role)) | nindent 4 }}
 template:
-  metadata:
-    labels:
-      {{- $selector | nindent 6 }}
-    annotations:
-      kubectl.kubernetes.io/default-container: larkspur
-      {{- if .catalog }}
-      checksum/catalog: {{ toJson $root.Values.catalog | sha256sum }}
-      {{- end }}
-      {{- with .values.podAnnotations }}
-      {{- toYaml . | nindent 6 }}
-      {{- end }}
-  spec:
-    serviceAccountName: {{ $name }}-node
-    automountServiceAccountToken: false
-    enableServiceLinks: false
-    terminationGracePeriodSeconds: {{ add .grace 5 }}
-    securityContext:
-      runAsNonRoot: true
-      runAsUser: 65532
-      runAsGroup: 65532
-      fsGroup: 65532
-      fsGroupChangePolicy: OnRootMismatch
-      seccompProfile: {type: RuntimeDefault}
-    {{- with $root.Values.imagePullSecrets }}
-    imagePullSecrets: {{ toJson . }}
-    {{- end }}
-    {{- range $key, $value := pick .values "nodeSelector" "tolerations" "affinity" "priorityClassName" }}
-    {{ $key }}: {{ toJson $value }}
-    {{- end }}
-    # A cluster with one zone or one node still runs every pod.
-    topologySpreadConstraints:
-      {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
-      - topologyKey: {{ . }}
-        maxSkew: 1
-        whenUnsatisfiable: ScheduleAnyway
-        labelSelector:
-          matchLabels:
-            {{- $selector | nindent 12 }}
-      {{- end }}
-    {{- with .values.server }}
-    # As a sidecar, the server is stopped only once the worker has answered its last batches.
-    initContainers:
-      {{- $limited := dict "allowPrivilegeEscalation" false "capabilities" (dict "drop" (list "ALL")) }}
-      - {{ mergeOverwrite (dict "securityContext" $limited) (deepCopy .) (dict "name" "server" "restartPolicy" "Always") | toJson }}
-    {{- end }}
-    containers:
-      - name: larkspur
-        image: {{ required "set image to the one that tools/release built, as REGISTRY/larkspur:VERSION" $root.Values.image | quote }}
-        imagePullPolicy: {{ $root.Values.imagePullPolicy }}
-        args:
-          - {{ .role }}
-          - --name=$(POD_NAME)
-          - --health=:7900
-          - --stop-timeout={{ .grace }}s
-          {{- range concat .args (.values.args | default list) }}
-          - {{ quote . }}
-          {{- end }}
-        env:
-          - {name: LARKSPUR_CREDENTIALS, value: /etc/larkspur/credentials}
-          - {name: LARKSPUR_LOG_LEVEL, value: {{ $root.Values.logLevel }}}
-          - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-          - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
-          - {name: POD_INDEX, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
-          - {name: POD_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
-          {{- range .values.env }}
-          - {{ toJson . }}
-          {{- end }}
-        ports:
-          - {name: health, containerPort: 7900}
-          {{- range $port, $number := .ports }}
-          - {name: {{ $port }}, containerPort: {{ $number }}}
-          {{- end }}
-        # A controller plans its first pool before it listens.
-        startupProbe: {httpGet: {port: health, path: /v2/health/live}, periodSeconds: 1, failureThreshold: 600}
-        livenessProbe: {httpGet: {port: health, path: /v2/health/live}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
-        readinessProbe: {httpGet: {port: health, path: /v2/health/ready}, periodSeconds: 1, failureThreshold: 2}
-        resources: {{ .values.resources | default (dict "requests" (dict "cpu" "100m" "memory" "128Mi")) | toJson }}
-        securityContext:
-          allowPrivilegeEscalation: false
-          readOnlyRootFilesystem: true
-          capabilities: {drop: [ALL]}
-        volumeMounts:
-          - {name: credentials, mountPath: /etc/larkspur/credentials, readOnly: true}
-          {{- if .settings }}
-          - {name: settings, mountPath: /etc/larkspur/settings, readOnly: true}
-          {{- end }}
-          {{- if .disk }}
-          - {name: data, mountPath: /var/lib/larkspur}
-          {{- end }}
-          {{- range .values.volumeMounts }}
-          - {{ toJson . }}
-          {{- end }}
-    volumes:
-      # A pod gets its own role's key, and of the tokens only their hashes.
-      - name: credentials
-        projected:
-          defaultMode: 288 # 0440
-          sources:
-            - secret: {name: {{ $name }}-{{ .role }}-tls}
-            {{- if eq .role "host" }}
-            - secret:
-                name: {{ $name }}-worker-tls
-                items: [{key: tls.crt, path: worker.crt}, {key: tls.key, path: worker.key}]
-            {{- end }}
-            - secret:
-                name: {{ $name }}-tokens
-                items:
-                  - {key: client.token.sha256, path: client.token.sha256}
-                  - {key: operator.token.sha256, path: operator.token.sha256}
-      {{- if .settings }}
-      - {name: settings, configMap: {name: {{ $name }}-settings}}
-      {{- end }}
-      {{- range .values.volumes }}
-      - {{ toJson . }}
-      {{- end }}
+  {{- include "larkspur.pod" . | nindent 2 }}
 {{- end }}
 
 {{/*
@@ -157,7 +177,7 @@ spec:
 {{- end }}
 {{- end }}
 
-{{/* The start of a role's StatefulSet. It takes (list $ ROLE REPLICAS). */}}
+{{/* The start of a role's StatefulSet. It takes (list $ ROLE REPLICAS). With 0 replicas, it leaves their number to an autoscaler. */}}
 {{- define "larkspur.statefulSet" -}}
 {{- $who := slice . 0 2 -}}
 apiVersion: apps/v1
@@ -165,7 +185,9 @@ kind: StatefulSet
 metadata:
   {{- include "larkspur.metadata" $who | nindent 2 }}
 spec:
-  replicas: {{ index . 2 }}
+  {{- with index . 2 }}
+  replicas: {{ . }}
+  {{- end }}
   serviceName: {{ include "larkspur.name" (first .) }}-{{ index . 1 }}
   # The pods start together, since the first can't turn ready alone. An update still takes them one at a time.
   podManagementPolicy: Parallel

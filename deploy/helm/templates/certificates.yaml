@@ -7,7 +7,7 @@
 {{- $authority := "" }}
 {{- if $kept }}
   {{- $authority = buildCustomCert (get $kept "tls.crt") (get $kept "tls.key") }}
-{{- else if lookup "v1" "Secret" .Release.Namespace (print $name "-controller-tls") }}
+{{- else if lookup "v1" "Secret" .Release.Namespace (print $name "-operator-tls") }}
   {{- fail (printf "the Secret %s-authority is gone, and no caller would trust a new one: restore it, or delete the Secrets %s-*-tls too" $name $name) }}
 {{- else }}
   {{- $authority = genCAWithKey "larkspur authority" 7300 (genPrivateKey "ecdsa") }}
@@ -26,18 +26,34 @@ data:
 {{- /* A certificate is kept for as long as all that it was issued from stays the same. */}}
 {{- $hosts := include "larkspur.hosts" (list $ $role) | fromJson }}
 {{- $issuedFrom := list $authority.Cert $hosts $.Values.credentials.generation | toJson | sha256sum }}
-{{- $old := lookup "v1" "Secret" $.Release.Namespace (printf "%s-%s-tls" $name $role) }}
-{{- $data := $old.data }}
-{{- if ne (dig "metadata" "annotations" "larkspur/issued-from" "" $old) $issuedFrom }}
-  {{- $new := genSignedCertWithKey (print "larkspur " $role) $hosts.ips $hosts.names 730 $authority (genPrivateKey "ecdsa") }}
-  {{- $data = dict "ca.crt" (b64enc $authority.Cert) "tls.crt" (b64enc $new.Cert) "tls.key" (b64enc $new.Key) }}
+{{- /* This has the DNS names of each pair in the Secret, by its files' name. Helm can set no URI, so a DNS name says whose it is. */}}
+{{- $pairs := dict "tls" $hosts.names }}{{ $suffix := print $role "-tls" }}
+{{- $named := include "larkspur.namedNodes" (list $ $role) }}
+{{- if $named }}
+  {{- $pairs = dict }}{{ $suffix = print $role "-nodes" }}
+  {{- range $i := until (int $named) }}
+    {{- $pod := printf "%s-%s-%d" $name $role $i }}
+    {{- $_ := set $pairs $pod (append $hosts.names (print $pod ".node.larkspur.invalid")) }}
+  {{- end }}
+{{- end }}
+{{- $old := lookup "v1" "Secret" $.Release.Namespace (print $name "-" $suffix) }}
+{{- $stillGood := eq (dig "metadata" "annotations" "larkspur/issued-from" "" $old) $issuedFrom | ternary $old.data dict }}
+{{- $data := dict "ca.crt" (b64enc $authority.Cert) }}
+{{- range $file, $names := $pairs }}
+  {{- $cert := print $file ".crt" }}{{ $key := print $file ".key" }}
+  {{- $pair := pick $stillGood $cert $key }}
+  {{- if ne (len $pair) 2 }}
+    {{- $new := genSignedCertWithKey (print "larkspur " $role) $hosts.ips $names 730 $authority (genPrivateKey "ecdsa") }}
+    {{- $pair = dict $cert (b64enc $new.Cert) $key (b64enc $new.Key) }}
+  {{- end }}
+  {{- $data = merge $data $pair }}
 {{- end }}
 ---
 apiVersion: v1
 kind: Secret
-type: kubernetes.io/tls
+type: {{ if $named }}Opaque{{ else }}kubernetes.io/tls{{ end }}
 metadata:
-  {{- include "larkspur.metadata" (list $ (print $role "-tls")) | nindent 2 }}
+  {{- include "larkspur.metadata" (list $ $suffix) | nindent 2 }}
   annotations: {larkspur/issued-from: {{ quote $issuedFrom }}}
 data: {{ toJson $data }}
 {{- end }}

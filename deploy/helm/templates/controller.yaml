@@ -3,16 +3,20 @@
 {{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace (print $name "-controller") }}
 {{- $founded := dig "spec" "template" "metadata" "annotations" "larkspur/controllers" (toString $replicas) $running }}
 {{- if ne $founded (toString $replicas) }}
-  {{- fail (printf "the cluster has %s controllers, and only a restore can change that: set controller.replicas back" $founded) }}
+  {{- fail (printf "the cluster has %s controllers, and an upgrade can't change that, since it would start or stop them behind the back of their majority: set controller.replicas back" $founded) }}
 {{- end }}
 
 {{- $args := list
   (print "--controllers=" (include "larkspur.addresses" (list $ "controller" $replicas 7000)))
   (print "--registrars=" (include "larkspur.addresses" (list $ "registrar" 3 7200)))
-  "--index=$(POD_INDEX)" "--listen=:7000" "--admin=:7001"
+  "--index=$(POD_INDEX)" "--listen=:7000" "--admin=:7001" "--zone=$(POD_ZONE)"
   "--dir=/var/lib/larkspur/controller" "--settings=/etc/larkspur/settings/settings.yaml" }}
-{{- if not .Values.workers }}
-  {{- $args = append $args (print "--cloud=" (include "larkspur.addresses" (list $ "cloud" 1 7400))) }}
+{{- $rents := include "larkspur.rents" . }}
+{{- if $rents }}
+  {{- $args = concat $args (list (print "--pods-owner=" $name) (print "--pods-namespace=" .Release.Namespace) (print "--pods-hold=" .Values.machines.hold)) }}
+  {{- if .Values.machines.watchNodes }}
+    {{- range $key, $notice := .Values.machines.taints }}{{ $args = append $args (printf "--pods-taints=%s=%s" $key $notice) }}{{ end }}
+  {{- end }}
 {{- end }}
 
 {{- $values := deepCopy .Values.controller }}
@@ -27,7 +31,7 @@
 
 {{- $ports := dict "nodes" 7000 "admin" 7001 }}
 {{ include "larkspur.statefulSet" (list $ "controller" $replicas) }}
-  {{- include "larkspur.pods" (dict "root" $ "role" "controller" "values" $values "args" $args "ports" $ports "grace" 30 "settings" true "disk" true) | nindent 2 }}
+  {{- include "larkspur.pods" (dict "root" $ "role" "controller" "values" $values "args" $args "ports" $ports "grace" 30 "settings" true "disk" true "rents" $rents) | nindent 2 }}
   {{- include "larkspur.claims" .Values.controller.storage | nindent 2 }}
 {{- include "larkspur.podServices" (list $ "controller" $replicas 7000) }}
 ---

@@ -3,7 +3,7 @@
   (print "--controllers=" (include "larkspur.addresses" (list $ "controller" .Values.controller.replicas 7000)))
   "--listen=:7100" "--http=:8000" "--grpc=:8001" "--advertise=$(POD_IP)" "--zone=$(POD_ZONE)" }}
 {{- $ports := dict "nodes" 7100 "rest" 8000 "grpc" 8001 }}
-{{ include "larkspur.statefulSet" (list $ "dispatcher" .Values.dispatcher.replicas) }}
+{{ include "larkspur.statefulSet" (list $ "dispatcher" (ternary 0 .Values.dispatcher.replicas .Values.dispatcher.autoscaled)) }}
   # Its machines return to it within this time.
   minReadySeconds: 3
   {{- include "larkspur.pods" (dict "root" $ "role" "dispatcher" "values" .Values.dispatcher "args" $args "ports" $ports "grace" 180) | nindent 2 }}

@@ -17,7 +17,7 @@ spec:
       authorization: {credentials: {name: {{ $name }}-tokens, key: client.token}}
       tlsConfig:
         serverName: {{ $name }}-admin
-        ca: {secret: {name: {{ $name }}-controller-tls, key: ca.crt}}
+        ca: {secret: {name: {{ $name }}-operator-tls, key: ca.crt}}
 ---
 # The dates of the other roles' certificates.
 apiVersion: monitoring.coreos.com/v1

@@ -1,4 +1,8 @@
-{{- $filled := dict "name" .Release.Name "catalog" "catalog.yaml" "controllers" .Values.controller.replicas "dispatchers" .Values.dispatcher.replicas -}}
+{{- $filled := dict "name" .Release.Name "catalog" "catalog.yaml" "controllers" .Values.controller.replicas "dispatchers" .Values.dispatcher.replicas }}
+{{- $catalog := deepCopy .Values.catalog }}{{ $rented := include "larkspur.rented" . | fromJson }}
+{{- range $type := $catalog.types }}
+  {{- with get $rented $type.name }}{{ $_ := set $type "instance_types" (list (print (include "larkspur.name" $) "-" .)) }}{{ end }}
+{{- end }}
 # The files hold JSON, which is YAML too. Helm's own YAML would write a million as 1e+06.
 apiVersion: v1
 kind: ConfigMap
@@ -8,4 +12,4 @@ data:
   settings.yaml: |
     {{- mergeOverwrite (deepCopy .Values.settings) $filled | toPrettyJson | nindent 4 }}
   catalog.yaml: |
-    {{- toPrettyJson .Values.catalog | nindent 4 }}
+    {{- toPrettyJson $catalog | nindent 4 }}

@@ -18,6 +18,9 @@ import (
 
 const nodeURIPrefix = "urn:larkspur:node:"
 
+// nodeDomain is for issuers that can set no URI, such as Helm. The DNS name NAME.node.larkspur.invalid names a node too.
+const nodeDomain = ".node.larkspur.invalid"
+
 // nodesDir is the part of a credentials folder that has a folder ROLE/NAME for each named node.
 const nodesDir = "nodes"
 
@@ -28,6 +31,11 @@ var namedRoles = []node.Role{node.Controller, node.Dispatcher, node.Registrar, n
 func namesIn(cert *x509.Certificate) (names []string) {
 	for _, uri := range cert.URIs {
 		if name, ok := strings.CutPrefix(uri.String(), nodeURIPrefix); ok {
+			names = append(names, name)
+		}
+	}
+	for _, host := range cert.DNSNames {
+		if name, ok := strings.CutSuffix(host, nodeDomain); ok {
 			names = append(names, name)
 		}
 	}
@@ -76,7 +84,7 @@ func IssueNode(dir string, n node.Peer, hosts ...string) (string, error) {
 	if err := durable.MkdirAll(own); err != nil {
 		return "", err
 	}
-	for _, name := range []string{CAFile, hashFile(node.Client), hashFile(node.Operator)} {
+	for _, name := range sharedFiles {
 		content, err := os.ReadFile(filepath.Join(dir, name))
 		if err == nil {
 			err = write(own, name, content)

@@ -3,9 +3,11 @@ package catalog
 // coreUSD is in dollars an hour: a core of a general-purpose cloud machine, on demand.
 const coreUSD = 0.0425
 
-// AllIn is all that a cluster costs, in dollars an hour. The budget covers only the machines.
+// AllIn is all that a cluster costs, in dollars an hour. The budget covers only the rented machines.
 type AllIn struct {
 	MachinesUSD float64 `json:"machines_usd_per_hour"`
+	// OwnUSD is the part of that which is for the operator's own machines, at the catalog's prices.
+	OwnUSD float64 `json:"own_machines_usd_per_hour,omitempty"`
 	// Cores counts those that are planned for dispatchers, registrars and controllers.
 	Cores    int     `json:"cores"`
 	CoresUSD float64 `json:"cores_usd_per_hour"`

@@ -77,8 +77,13 @@ type Type struct {
 	Zone string `json:"zone,omitempty"`
 	// InstanceTypes are the EC2 instance types that such a machine may be. The profile and the price must hold for each.
 	InstanceTypes []string `json:"instance_types,omitempty"`
-	// Start is the program and arguments that run the model's server on such a machine. It prints the model's URL.
+	// Start is the program and arguments that run the model's server on such a machine. It prints the model's URL, unless
+	// ModelURL gives it. A shared machine runs it for each version if it has a place for one, and otherwise once.
 	Start []string `json:"start,omitempty"`
+	// ModelURL is where such a machine finds its model. Without Start, something else runs the server, as in a Pod.
+	ModelURL string `json:"model_url,omitempty"`
+	// LoadTimeout is how long a shared machine may take to load one version. Read it with LoadLimit.
+	LoadTimeout time.Duration `json:"load_timeout,omitempty"`
 }
 
 // Burst describes a burstable machine. It spends CPU credit while busy and earns it back at a steady rate. The point at

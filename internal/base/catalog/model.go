@@ -33,8 +33,11 @@ func ParseModelID(s string) ModelID {
 func isModelWord(word string) bool {
 	for i := range len(word) {
 		c := word[i]
-		alphanumeric := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
-		joins := i > 0 && (c == '.' || c == '_' || c == '-')
+		lower, upper := 'a' <= c && c <= 'z', 'A' <= c && c <= 'Z'
+		digit := '0' <= c && c <= '9'
+		alphanumeric := lower || upper || digit
+		punctuation := c == '.' || c == '_' || c == '-'
+		joins := i > 0 && punctuation
 		if !alphanumeric && !joins {
 			return false
 		}
@@ -52,21 +55,12 @@ func (id ModelID) Check() error {
 
 // Expand replaces {model} and {version} in a word.
 func (id ModelID) Expand(word string) string {
-	return strings.NewReplacer("{model}", id.Model, "{version}", id.Version).Replace(word)
+	return strings.NewReplacer(ModelPlace, id.Model, VersionPlace, id.Version).Replace(word)
 }
 
 // First returns the model version that the catalog describes.
 func (c *Catalog) First() ModelID {
 	return ModelID{cmp.Or(c.Model, FirstModel.Model), cmp.Or(c.Version, FirstModel.Version)}
-}
-
-// Running returns the type with its start command made out for a model version.
-func (t Type) Running(id ModelID) Type {
-	t.Start = slices.Clone(t.Start)
-	for i, word := range t.Start {
-		t.Start[i] = id.Expand(word)
-	}
-	return t
 }
 
 // tagMark separates a tag from a type's plain name.

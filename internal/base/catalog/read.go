@@ -89,13 +89,17 @@ func (c *Catalog) read(v input.Value) {
 	c.Bytes = readBytes(v)
 	c.DispatcherNetwork = readGbits(v.Get("dispatcher_network_gbit_s"))
 	c.Real = v.Get("real").Or("false").Bool()
-	for _, item := range v.Get("types").List(1, MaxTypes, "types") {
+	families := map[string]bool{} // a type whose zones differ, as in price, is listed once for each
+	for _, item := range v.Get("types").List(1, MaxPools, "types") {
 		for _, t := range inZones(readType(item), item.Get("zones")) {
 			if c.Type(t.Name) != nil {
 				item.Get("name").Failf("another type is already named %q", t.Name)
 			}
-			c.Types = append(c.Types, t)
+			c.Types, families[t.Family()] = append(c.Types, t), true
 		}
+	}
+	if len(families) > MaxTypes {
+		v.Get("types").Failf("has %d types, and needs 1 to %d", len(families), MaxTypes)
 	}
 	if len(c.Types) > MaxPools {
 		v.Get("types").Failf("counted once for each of their zones, there may be %d types, and there are %d", MaxPools, len(c.Types))
@@ -146,7 +150,7 @@ func (c *Catalog) readFirst(v input.Value) {
 
 func readType(v input.Value) Type {
 	v.Keys("name", "usd_per_hour", "preemptible", "max_count", "boot", "slots", "curve", "noise_cv", "speed_spread", "burst", "whole",
-		"memory_gb", "network_gbit_s", "instance_types", "start", "zones")
+		"memory_gb", "network_gbit_s", "instance_types", "start", "model_url", "load_timeout", "zones")
 	t := Type{
 		Name:        v.Get("name").Name(),
 		Price:       ReadPrice(v.Get("usd_per_hour")),
@@ -180,6 +184,15 @@ func readType(v input.Value) Type {
 		for _, word := range start.List(1, maxWords, "words: a program and its arguments") {
 			t.Start = append(t.Start, word.Text())
 		}
+	}
+	if url := v.Get("model_url"); url.Given() {
+		t.ModelURL = url.Text()
+		if err := checkModelURL(t.ModelURL); err != nil {
+			url.Failf("%v", err)
+		}
+	}
+	if limit := v.Get("load_timeout"); limit.Given() {
+		t.LoadTimeout = limit.Duration(time.Second, 24*time.Hour)
 	}
 	if b := v.Get("burst"); b.Given() {
 		b.Keys("sustained_share", "credit", "throttled_speed")

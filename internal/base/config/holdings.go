@@ -24,4 +24,6 @@ type Order struct {
 type Holdings struct {
 	Machine string `json:"machine"`
 	wire.Holdings
+	// Proven is its dispatcher's list of the held versions that are wire.Proven, though the order doesn't say so.
+	Proven []string `json:"proven,omitempty"`
 }

@@ -11,13 +11,17 @@ type Lineup struct {
 
 // Handover is how far a change of the registrars has come. See journal/changing-members.md.
 type Handover struct {
-	// Number rises with each step, so that of two lineups anyone can tell the later.
+	// Founded is the cluster's first Number, which tells its lineups from those of another that has used the same registrars.
+	Founded uint64 `json:"founded,omitempty"`
+	// Number rises with each step, and with each change of the controllers, so that of two lineups anyone can tell the later.
 	Number uint64 `json:"number,omitempty"`
 	// Restored is the Number that the latest restore gave. A restore may name other registrars, and hands nothing over.
 	Restored uint64 `json:"restored,omitempty"`
 	// Step and Next, the registrars to come, are empty unless a handover is under way.
 	Step Step     `json:"step,omitempty"`
 	Next []string `json:"next,omitempty"`
+	// Left has the registrars that were replaced last. A restore doesn't return to those merely because old flags name them.
+	Left []string `json:"left,omitempty"`
 }
 
 // Step is one step of a handover.

@@ -42,7 +42,8 @@ func (r *Membership) Supersedes(old *Membership) bool {
 		_, had := old.Layouts[id]
 		adds = adds || !had
 	}
-	return r.Version > old.Version || OtherCluster(r.Cluster, old.Cluster) || (r.Version == old.Version && adds)
+	extends := r.Version == old.Version && adds
+	return r.Version > old.Version || OtherCluster(r.Cluster, old.Cluster) || extends
 }
 
 // Layout says which dispatchers hold one model version's machines. A small version keeps to a few, since its machines

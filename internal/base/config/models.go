@@ -83,7 +83,8 @@ type VersionUsage struct {
 	Lent     uint64 `json:"lent,omitempty"` // its part of Summary.Lent.Products
 	// Diverted counts the queries of its shoppers that another version was given, because this one had no machine or
 	// doesn't take their tensors. They are not among its Queries. A few are counted as the weights move.
-	Diverted uint64 `json:"diverted,omitempty"`
+	Diverted uint64    `json:"diverted,omitempty"`
+	Latency  Latencies `json:"latency,omitzero"`
 }
 
 // Add adds the counts of another.
@@ -92,6 +93,7 @@ func (u *VersionUsage) Add(other *VersionUsage) {
 	u.Short += other.Short
 	u.Refused, u.Rejected, u.Lent = u.Refused+other.Refused, u.Rejected+other.Rejected, u.Lent+other.Lent
 	u.Diverted += other.Diverted
+	u.Latency.Add(other.Latency)
 }
 
 // Routes is what a client needs to tell which version scores a query. The first model is the default one.

@@ -32,11 +32,16 @@ type Snapshot struct {
 	Budget *catalog.Money `json:"budget,omitempty"`
 	// Origins says where the budget and the revocations come from. Dispatchers only hand it back.
 	Origins json.RawMessage `json:"origins,omitempty"`
+	// SharesMachines says that every machine must be shared. Otherwise none may be.
+	SharesMachines bool `json:"shares_machines,omitempty"`
 	// RealModel says that a machine with a real model has joined, so simulated machines get no batches. Once set, it stays set.
 	RealModel bool    `json:"real_model,omitempty"`
 	Tenants   Tenants `json:"tenants,omitempty"`
 	// RatedPart is the rating as a part of its machines' capacity, from 0 to 1. It is set only with Tenants.
 	RatedPart float64 `json:"rated_part,omitempty"`
+	// CarriedPart is the part of their present capacity that shared machines can be sent. RatedPart is less, since it also allows
+	// for what loading takes off that capacity.
+	CarriedPart float64 `json:"carried_part,omitempty"`
 	// Models is never empty. The first is the default one, and the one that Workload describes.
 	Models []Model `json:"models,omitempty"`
 	// Draining names the machines that must get no more batches.

@@ -68,6 +68,9 @@ func (l *Loop) Self() node.Peer { return l.end.Self }
 // Now implements node.Env.
 func (l *Loop) Now() time.Duration { return time.Since(l.start) }
 
+// WallClock implements node.Env.
+func (*Loop) WallClock() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
 // Rand implements node.Env.
 func (l *Loop) Rand() *rand.Rand { return l.rand }
 

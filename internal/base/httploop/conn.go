@@ -87,8 +87,8 @@ func (c *Conn) Arrive(at time.Duration, data []byte, end error) {
 		c.server.now = c.server.loop.Now()
 		c.server.pause.notice(c.server.now)
 		c.arrived, c.heard = at, c.server.now
-		if _, shared := c.protocol.(*http2Conn); shared {
-			c.arrived = c.server.pause.arrival(at)
+		if h, shared := c.protocol.(*http2Conn); shared {
+			h.noteArrival(at, len(data))
 		}
 		c.feed(data)
 		c.weigh(len(data))
@@ -165,8 +165,11 @@ func (c *Conn) flush() {
 		again = c.written > written || (c.closed && len(c.leaving) > 0)
 	}
 	c.listed = c.taken < c.written
+	ending := c.draining || c.ended
+	shut := c.lingering || c.closed
 	switch {
-	case c.listed || c.lingering || c.closed || (!c.draining && !c.ended) || !c.protocol.idle():
+	case c.listed || shut:
+	case !ending || !c.protocol.idle():
 	case c.ended && c.undelivered():
 		c.lingering, c.due = true, c.server.now
 		c.raw.CloseWrite()
@@ -187,7 +190,8 @@ func (c *Conn) flush() {
 // reads, so closing could reset it. Once it has read all, it closes the connection itself.
 func (c *Conn) mayYetRead() bool {
 	h, ok := c.protocol.(*http2Conn)
-	return ok && h.lastID > 0 && !h.failed && !c.stranger && c.server.now-c.used < c.server.limits.Transfer
+	hasServed := ok && h.lastID > 0 && !h.failed
+	return hasServed && !c.stranger && c.server.now-c.used < c.server.limits.Transfer
 }
 
 // delivering reports whether the client's host has taken more of a backlog since the last call.
@@ -222,7 +226,7 @@ func (c *Conn) owesLastBytes() bool {
 		return false
 	}
 	if c.deservesPatience() {
-		return c.server.now-c.used < c.server.limits.longestPartition()
+		return c.server.now-c.used < longestPartition
 	}
 	return !c.server.overdue(c.used, c.moved)
 }
@@ -230,7 +234,8 @@ func (c *Conn) owesLastBytes() bool {
 func (c *Conn) sweep() {
 	now, limits := c.server.now, &c.server.limits
 	h, _ := c.protocol.(*http2Conn)
-	if c.listed || c.lingering || (h != nil && h.unanswered > 0) {
+	awaitsAnswer := h != nil && h.unanswered > 0
+	if c.listed || c.lingering || awaitsAnswer {
 		c.noteProgress()
 	}
 	c.attend()

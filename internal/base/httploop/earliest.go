@@ -40,12 +40,15 @@ const (
 	slowSpan, fullSocketBytes, drainWithin = 400 * time.Millisecond, 16 << 10, 250 * time.Millisecond
 	// maxFollowUps are sent between two sweeps.
 	maxFollowUps = 3
+	// earlyTimings of the round trip come sooner than Limits.TimeEvery.
+	earlyTimings = 32
 )
 
 // pings is what an HTTP/2 connection knows of its pings. Each ping's data is the time when it was sent.
 type pings struct {
 	pingedAt   time.Duration
 	timedAt    time.Duration // when the latest ping that times a round trip was sent
+	timingGap  time.Duration // until the next. It grows to Limits.TimeEvery, so that a new connection's trips are soon known.
 	timing     bool          // its answer hasn't come
 	unanswered int           // pings that sweeps have sent since the last answer. No pause of ours adds to them.
 	backlogAt  time.Duration // when the client's host last took some of a backlog of answers, and left more
@@ -91,22 +94,21 @@ func (h *http2Conn) ping() {
 
 // pingRegularly is part of each sweep. It sends nothing behind a backlog that is moving, so a slow link isn't taken for a dead one.
 //
-// A client that has answered none for Limits.Silence gets fewer, until they add up to the longest partition. It gets no GOAWAY. On
-// that, gRPC's libraries bring their queued calls on a new connection, where they would pass for new.
+// A client that has answered none for Limits.Silence gets ever fewer, so that they never fill a TCP proxy's socket: about 600 in a
+// year. It gets no GOAWAY. On that, gRPC's libraries bring their queued calls on a new connection, where they would pass for new.
 func (h *http2Conn) pingRegularly() {
 	h.followUps = 0
 	if h.server.now-h.loneSince >= sweepEvery {
 		h.endLone()
 	}
 	limits := &h.server.limits
-	every, most := limits.pingEvery(), pingsPerSilence
-	if h.unanswered >= pingsPerSilence && h.deservesPatience() {
-		every = limits.slack()
-		most += int(limits.longestPartition() / every)
+	every, isSilent := limits.pingEvery(), h.unanswered >= pingsPerSilence
+	if isSilent && h.deservesPatience() {
+		every = (h.server.now - h.earliest.Written) / pingsPerSilence
 	}
 	switch {
 	case h.failed, h.ended, h.isQuiet(), h.server.now-max(h.pingedAt, h.backlogAt) < every:
-	case h.unanswered >= most && !h.raw.Unread():
+	case isSilent && !h.deservesPatience() && !h.raw.Unread():
 		h.Close()
 	default:
 		h.unanswered++
@@ -119,8 +121,9 @@ func (h *http2Conn) pingIfDue() {
 	now, every := h.server.now, h.server.limits.TimeEvery
 	switch {
 	case h.failed, h.isQuiet():
-	case every > 0 && len(h.streams) > 0 && !h.timing && (h.timedAt == 0 || now-h.timedAt >= every):
+	case every > 0 && len(h.streams) > 0 && !h.timing && now-h.timedAt >= h.timingGap:
 		h.timedAt, h.timing = now, true
+		h.timingGap = min(h.timingGap+every/earlyTimings, every)
 		h.ping()
 	case h.followsUp && h.followUps < maxFollowUps:
 		h.followUps++
@@ -188,7 +191,11 @@ func (h *http2Conn) needsProof() bool { return h.server.now-h.earliest.Sent > h.
 // round trips, but only until the second sweep.
 func (h *http2Conn) holdsForProof(x *Exchange) bool {
 	suspect := h.unproven || h.mayHaveFilledItsSocket()
-	if !suspect || !h.needsProof() || len(h.streams) > 1 || x.sending || h.draining {
+	if !suspect || !h.needsProof() {
+		return false
+	}
+	lone := len(h.streams) <= 1 && !x.sending
+	if !lone || h.draining {
 		return false
 	}
 	h.lone, h.loneSince = x, h.server.now

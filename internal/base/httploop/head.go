@@ -25,7 +25,8 @@ func (b *block) scanHead(in []byte) (size int, length int64) {
 	}
 	line, rest, _ := strings.Cut(string(in[len(method):size]), "\r\n")
 	path, ok := strings.CutSuffix(line, version)
-	if !ok || strings.ContainsFunc(path, func(c rune) bool { return c <= ' ' || c > '~' || c == '%' }) {
+	unusual := func(c rune) bool { return c <= ' ' || c > '~' || c == '%' }
+	if !ok || strings.ContainsFunc(path, unusual) {
 		return 0, 0
 	}
 	b.fields, length = append(b.fields[:0], Field{Name: ":method", Value: http.MethodPost}, Field{Name: ":path", Value: path}), -1

@@ -228,7 +228,8 @@ func (h *http1) readBody(x *Exchange, body io.Reader) {
 
 func (h *http1) announce(x *Exchange, status int, header http.Header, length string) {
 	r, b := x.request, &h.server.head
-	losesItsPlace := !x.received && (h.unasked || x.length < 0 || x.length > maxDiscardBytes)
+	undiscardable := h.unasked || x.length < 0 || x.length > maxDiscardBytes
+	losesItsPlace := !x.received && undiscardable
 	if losesItsPlace || h.isOld(status) {
 		h.draining = true
 	}

@@ -52,6 +52,7 @@ type http2Conn struct {
 	greeted, settled bool // the preface has come, and the SETTINGS after it
 	failed           bool
 	warnedAt         time.Duration // see warnIfIdle
+	waking           waking
 	pings
 }
 
@@ -205,6 +206,7 @@ func (h *http2Conn) frame(frame http2.Frame) error {
 	case *http2.PingFrame:
 		if f.IsAck() {
 			h.pingAnswered(f.Data)
+			h.dateArrival()
 		} else {
 			_ = h.framer.WritePing(true, f.Data)
 			h.replied()
@@ -363,7 +365,8 @@ func (h *http2Conn) sweep() {
 	now := h.server.now
 	for _, x := range h.streams {
 		// After the client's last byte, no window will be renewed.
-		switch deaf := x.deaf() || (h.ended && len(x.queue) > 0 && min(h.sendWindow, h.streamWindow+x.credit) <= 0); {
+		blockedForGood := h.ended && len(x.queue) > 0 && min(h.sendWindow, h.streamWindow+x.credit) <= 0
+		switch deaf := x.deaf() || blockedForGood; {
 		case deaf && !x.answered:
 			x.dropQueued()
 		case deaf, x.due != 0 && now > x.due:

@@ -146,7 +146,8 @@ func (x *Exchange) renewIfDue() {
 
 // renew gives the client that much room, unless it has more or needs none.
 func (x *Exchange) renew(room int64) {
-	if room <= x.room || !x.sending || x.answered || x.declined {
+	needsNone := !x.sending || x.answered || x.declined
+	if room <= x.room || needsNone {
 		return
 	}
 	h := x.http2()

@@ -40,7 +40,8 @@ func (s *Server) takeParser() *parser {
 
 // feed parses as many of the bytes as can be parsed now.
 func (c *Conn) feed(data []byte) {
-	for c.in = data; len(c.in) > 0 && !c.closed && (c.parser != nil || c.protocol.wants()); {
+	mayParse := func() bool { return !c.closed && (c.parser != nil || c.protocol.wants()) }
+	for c.in = data; len(c.in) > 0 && mayParse(); {
 		if c.parser == nil {
 			c.parser = c.server.takeParser()
 			c.parser.conn = c

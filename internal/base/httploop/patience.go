@@ -4,7 +4,7 @@ import "time"
 
 // A request may be waiting on any connection whose client is silent. If the connection breaks, curl sends that request again on
 // a new one, and gRPC's libraries do so with the calls that they had queued. There it passes for new, however long it has waited.
-// So no timeout breaks a connection before the client's own kernel would have given it up:
+// So no timeout breaks a connection while the client's host is there:
 //
 //   - An HTTP/1.1 connection ends with a status, and is kept until the client's host has that. See http1.timeOut.
 //   - HTTP/2 has no status for a request that hasn't come, so its connection stays open. What comes on it has its true age.
@@ -16,10 +16,9 @@ const (
 	maxStalled, maxStalledBytes = 32, 4 * maxUnsent
 	// renewEvery is how often an undelivered answer is given more time.
 	renewEvery = time.Second
+	// longestPartition is how long a client's host may take none of our bytes. Its own kernel gives a request up after 15 minutes.
+	longestPartition = 24 * time.Hour
 )
-
-// longestPartition is 20 minutes at a gateway's limits. A client's kernel goes on sending a request for 15.
-func (l *Limits) longestPartition() time.Duration { return 30 * l.Silence }
 
 // deservesPatience reports whether the connection is kept for a request that may be waiting on it.
 func (c *Conn) deservesPatience() bool { return !c.stranger && !c.dismissed && !c.ended }
@@ -92,7 +91,7 @@ func (c *Conn) attend() {
 	}
 	c.noteProgress()
 	c.advanced, c.renewed = max(c.advanced, c.moved), now
-	limit := c.server.limits.longestPartition()
+	limit := longestPartition
 	if c.delivered >= c.answersTo {
 		c.answersTo = 0
 	} else {

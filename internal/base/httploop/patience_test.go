@@ -1,9 +1,11 @@
 package httploop_test
 
 import (
+	"errors"
 	"io"
 	"math"
 	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -42,24 +44,29 @@ func TestARequestWhoseBodyIsHeldUpEndsWithAStatus(t *testing.T) {
 	await(t, "exchanges are open", &e.open, 0)
 }
 
-func TestASilentHTTP2ClientKeepsItsConnectionForTheLongestPartition(t *testing.T) {
+// At a gateway's limits it stands still for over half an hour, as behind a TCP proxy whose other side is cut off.
+func TestASilentHTTP2ClientKeepsItsConnectionAndGetsEverFewerPings(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	const limit, still = 800 * time.Millisecond, 20 * time.Second
-	e, began := startWith(t, true, time.Second, limit), time.Now()
-	back, dead := newPinged(t, e), newPinged(t, e)
-	must(t, dead.conn.SetDeadline(began.Add(2*time.Minute)))
+	const limit, still, mostPings = 800 * time.Millisecond, 45 * time.Second, 160
+	e := startWith(t, true, time.Second, limit)
+	back, silent := newPinged(t, e), newPinged(t, e)
 	time.Sleep(still)
+	must(t, back.conn.SetDeadline(time.Now().Add(time.Minute)))
 	if age := back.age(); age < still*9/10 {
 		t.Errorf("its request counts as %v old", age)
 	}
-	for frame, err := dead.ReadFrame(); err == nil; frame, err = dead.ReadFrame() {
+	must(t, silent.conn.SetDeadline(time.Now().Add(time.Second)))
+	frames := 0
+	for frame, err := silent.ReadFrame(); !errors.Is(err, os.ErrDeadlineExceeded); frame, err = silent.ReadFrame() {
+		must(t, err)
+		frames++
 		if frame.Header().Type == http2.FrameGoAway {
 			t.Error("it was invited to send its calls again")
 		}
 	}
-	if kept := time.Since(began); kept < 30*limit || kept > 120*limit {
-		t.Errorf("it was kept for %v", kept)
+	if frames > mostPings {
+		t.Errorf("it got %d frames", frames)
 	}
 }
 

@@ -105,13 +105,24 @@ func (s *Server) Serve(raw netloop.Raw, http2 bool, age time.Duration, h Handler
 	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now}
 	c.earliest = Earliest{Written: s.now - age, Sent: s.now - age}
 	s.conns[c] = struct{}{}
-	raw.RetryFor(s.limits.longestPartition())
+	raw.RetryFor(longestPartition)
 	if http2 {
 		c.protocol = newHTTP2(c)
 	} else {
 		c.protocol = &http1{Conn: c, lifetime: s.drawLifetime()}
 	}
 	return c
+}
+
+// Retire has each HTTP/1.1 connection that is open now end with an answer, from a moment within that time. Call it ahead of Drain.
+// HTTP/1.1 can announce an end only in an answer, so a request that crosses Drain's close of an idle connection is lost.
+func (s *Server) Retire(within time.Duration) {
+	for c := range s.conns {
+		if h, ok := c.protocol.(*http1); ok {
+			age := s.loop.Now() - h.earliest.Sent
+			h.lifetime = min(h.lifetime, age+time.Duration(s.loop.Rand().Float64()*float64(within)))
+		}
+	}
 }
 
 // Drain has every connection close once it has answered its open requests.

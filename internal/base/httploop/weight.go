@@ -23,7 +23,9 @@ func (c *Conn) SetStranger(on bool) { c.stranger = on }
 
 // weigh follows the parsing of that many bytes. A stranger stays heavy, since the buffers never shrink.
 func (c *Conn) weigh(bytes int) {
-	c.setHeavy(!c.closed && (c.gathering || (c.stranger && (c.heavy || c.parser != nil || bytes > lightBytes))))
+	grown := c.heavy || c.parser != nil || bytes > lightBytes
+	heavy := c.gathering || (c.stranger && grown)
+	c.setHeavy(!c.closed && heavy)
 }
 
 func (c *Conn) setHeavy(on bool) {

@@ -100,7 +100,7 @@ func ReadCSV(f File, want [2]Column, read func(Row)) error {
 		switch width := len(t.header); {
 		case width > 0 && len(r.cells) > width && strings.Join(r.cells[width:], "") != "":
 			doc.failf(r.line, "the row has %d cells and the header has %d; write numbers without commas", len(r.cells), width)
-		case width == 0 && len(r.cells) != len(t.rows[0].cells) && r.numbers() != t.rows[0].numbers() && r.numbers() >= 2:
+		case width == 0 && r.differsInNumbers(t.rows[0]):
 			doc.failf(r.line, "the row has %d numbers and the first has %d; write numbers without commas", r.numbers(), t.rows[0].numbers())
 		}
 		if label, is := t.isLabelledTotal(r, columns); is {
@@ -116,6 +116,10 @@ func ReadCSV(f File, want [2]Column, read func(Row)) error {
 		t.checkSums(rows, columns[1], want[1])
 	}
 	return doc.err
+}
+
+func (r record) differsInNumbers(first record) bool {
+	return len(r.cells) != len(first.cells) && r.numbers() != first.numbers() && r.numbers() >= 2
 }
 
 func readTable(f File, want [2]Column) (*table, error) {
@@ -176,14 +180,16 @@ func (t *table) add(r record, want [2]Column) {
 		return slices.ContainsFunc(cells, want[0].isNamed) || slices.ContainsFunc(cells, want[1].isNamed) || describesBoth(cells, want)
 	}
 	filled := len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }))
+	mayBeHeader := func() bool { return filled >= 2 || (r.cell(0) == "" && t.header == nil) }
+	fitsHeader := func() bool { return r.numbers() > 0 && describesBoth(t.header, want) }
 	switch {
 	case filled == 0:
-	case len(t.rows) > 0 || r.isData() || (r.numbers() > 0 && describesBoth(t.header, want)):
+	case len(t.rows) > 0 || r.isData() || fitsHeader():
 		t.rows = append(t.rows, r)
 		for i, cell := range r.cells {
 			t.numeric[i] = t.numeric[i] || numberLike.MatchString(cell)
 		}
-	case (filled >= 2 || (r.cell(0) == "" && t.header == nil)) && (names(r.cells) || !names(t.header)):
+	case mayBeHeader() && (names(r.cells) || !names(t.header)):
 		t.header, t.headerLine = r.cells, r.line
 	}
 }

@@ -32,6 +32,7 @@ type File struct {
 	path    string
 	builtin bool
 	content []byte // if it came some other way
+	remote  bool   // it came from another host, so it may name only built-in files
 	limit   int    // bytes, if fewer than MaxBytes
 	total   *int   // bytes read so far from this file, the one that named it, and all that those name
 }
@@ -49,6 +50,13 @@ func Bytes(name string, content []byte) File {
 	return File{path: name, content: append([]byte{}, content...), total: new(int)}
 }
 
+// Remote is Bytes for a file that another host sent. It can't make this one read its own disk.
+func Remote(name string, content []byte) File {
+	f := Bytes(name, content)
+	f.remote = true
+	return f
+}
+
 // Find returns the file at path, which is relative to the folder of f. The zero File stands for the working folder.
 // If no file is there, and path is the bare name of one in the built-in folder, it returns that one.
 func (f File) Find(path, folder string) (File, error) {
@@ -57,6 +65,7 @@ func (f File) Find(path, folder string) (File, error) {
 		found = File{path: filepath.Join(filepath.Dir(f.path), path), builtin: f.builtin}
 	}
 	found.total = cmp.Or(f.total, new(int))
+	found.remote = f.remote
 	info, err := found.stat()
 	switch {
 	case err == nil && !info.IsDir():
@@ -96,6 +105,9 @@ func (f File) String() string {
 func (f File) stat() (fs.FileInfo, error) {
 	if f.builtin {
 		return fs.Stat(larkspur.Builtin, f.path)
+	}
+	if f.remote {
+		return nil, &fs.PathError{Err: errors.New("a file that is sent to the controllers can't name another: write its content in place")}
 	}
 	return os.Stat(f.path)
 }

@@ -157,6 +157,13 @@ func TestBadYAML(t *testing.T) {
 	}
 }
 
+func TestAPlaceholderWithoutQuotesIsExplained(t *testing.T) {
+	err := ReadYAML(Bytes("t.yaml", []byte("a: {model}")), func(v Value) { v.Get("a").Text() })
+	if err == nil || !strings.Contains(err.Error(), "needs quotes") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestNamedFilesShareALimit(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "large.csv")
 	if err := os.WriteFile(path, make([]byte, MaxBytes), 0o600); err != nil {

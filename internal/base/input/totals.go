@@ -62,7 +62,8 @@ func (t *table) checkSums(rows []Row, weights int, want Column) {
 		sum += v[1]
 	}
 	rises := values[0][1] < end && slices.IsSortedFunc(values, func(a, b [2]float64) int { return cmp.Compare(a[1], b[1]) })
-	if rises && values[0][1] > 0 && (end == whole || (math.Abs(end-whole) <= shareRounding*whole && sum > (1+2*shareRounding)*whole)) {
+	endsAtWhole := end == whole || (math.Abs(end-whole) <= shareRounding*whole && sum > (1+2*shareRounding)*whole)
+	if rises && values[0][1] > 0 && endsAtWhole {
 		rows[last][1].Failf("the column %.40q rises to 100%%, and looks like running totals; give each row's own, in a column named %s", t.header[weights], want.Name)
 	}
 }
@@ -78,6 +79,6 @@ func sumsUp(row [2]float64, others [][2]float64) bool {
 		size, largest, weight, product = size+o[0], max(largest, o[0]), weight+o[1], product+o[0]*o[1]
 	}
 	near := func(x float64) bool { return math.Abs(x-row[0]) <= 0.5 }
-	return len(others) > 1 && weight > 0 && math.Abs(row[1]-weight) <= rounding*weight &&
-		(near(size) || near(largest) || near(size/float64(len(others))) || near(product/weight) || near(product))
+	sumsWeights := len(others) > 1 && weight > 0 && math.Abs(row[1]-weight) <= rounding*weight
+	return sumsWeights && slices.ContainsFunc([]float64{size, largest, size / float64(len(others)), product / weight, product}, near)
 }

@@ -45,6 +45,17 @@ func (v Value) Blank() bool { return v.tree.blank }
 // IsList reports whether the value is a list.
 func (v Value) IsList() bool { return v.tree.kind == list }
 
+// IsMapping reports whether the value is a set of keys.
+func (v Value) IsMapping() bool { return v.tree.kind == mapping }
+
+// GivenKeys returns the keys that are written here, for a set whose keys are the writer's to choose.
+func (v Value) GivenKeys() (keys []string) {
+	for _, key := range v.tree.keys {
+		keys = append(keys, key.text)
+	}
+	return keys
+}
+
 // Or returns the value, or the default text if none is given.
 func (v Value) Or(text string) Value {
 	if !v.Given() {
@@ -123,6 +134,10 @@ func (v Value) Pair(form string) (first, second Value) {
 
 // Text returns the value as it was written.
 func (v Value) Text() string {
+	if v.tree.kind == mapping {
+		v.Failf(`must be text; text that starts with a brace needs quotes, as in "{model}"`)
+		return ""
+	}
 	if v.is(scalar, "text") && v.tree.text == "" {
 		v.Failf("is empty")
 	}

@@ -70,7 +70,8 @@ func (c *conn) isSendingStrand() bool { return c.link.ticket != "" && c.link.rem
 // awaitRoom has a helper wait up to a millisecond for room in a strand's socket, and reports whether there is any. To hand the
 // socket back would leave it idle for two of the loop's turns, which are longest just when the machine has most to do.
 func (c *conn) awaitRoom(w *workspace) bool {
-	if !c.isSendingStrand() || w == &c.loop.crew.own || c.out.err != nil || c.unsent() == 0 {
+	isStrandsHelper := c.isSendingStrand() && w != &c.loop.crew.own
+	if !isStrandsHelper || c.out.err != nil || c.unsent() == 0 {
 		return false
 	}
 	socket := []unix.PollFd{{Fd: int32(c.link.fd), Events: unix.POLLOUT}}

@@ -14,9 +14,11 @@ import (
 // One socket takes one core at each end, and so carries about 2 GB a second. A very fast machine needs more. So a worker whose
 // connection brings many bytes opens more sockets, called strands, to the same listener. That sends each long frame down a
 // strand, and puts a marker in its place on the connection. The worker delivers the frame when it reaches the marker.
+// A listener that expects so many bytes offers strands unasked.
 //
 // The roles still see one ordered stream, which ends if any of its sockets that is in use does.
 const (
+	// strandCount is how many strands a connection may have, beside its own socket.
 	strandCount = 3
 	// A worker asks for strands once its connection has brought braidBytes within braidSpan.
 	braidBytes = 32 << 20
@@ -60,6 +62,7 @@ type strand struct {
 	end     error
 }
 
+// heldFrame is a frame that has come before its turn, and owns its body.
 type heldFrame struct {
 	kind byte
 	body payload.Ref
@@ -87,16 +90,28 @@ func (c *conn) braidIfBusy(bytes int) {
 	}
 	m.bytes += bytes
 	if m.bytes >= braidBytes && !c.closed {
-		c.mayBraid = nil
-		newBraid(c)
-		c.Doze(false)
+		c.expectStrands()
 		c.Reserve(kindLink, 1, 0)[0] = askForStrands
 	}
 }
 
-// offerStrandsTo answers a worker that has asked. With one core it could write no faster, and the markers would only cost.
-func (l *Loop) offerStrandsTo(c *conn) {
-	if l.crew.cores == 1 {
+// expectStrands readies the worker's end, unless it is ready.
+func (c *conn) expectStrands() {
+	if c.mayBraid != nil {
+		c.mayBraid = nil
+		newBraid(c)
+		c.Doze(false)
+	}
+}
+
+// isFromWorker reports whether this is the listener's end of a connection that a worker has dialled.
+func (c *conn) isFromWorker() bool { return c.Peer().Role == node.Worker && c.link.remote == "" }
+
+// Widen offers strands to a worker, once. See node.Widen. With one core the loop could write no faster, and the markers would only cost.
+func (c *conn) Widen() {
+	l := c.loop
+	pointless := l.crew.cores == 1 || c.braid != nil || c.closed
+	if pointless || !c.isFromWorker() {
 		return
 	}
 	b := newBraid(c)
@@ -120,7 +135,11 @@ func (b *braid) dialStrands(token string) {
 // acceptStrand returns the handler for a socket that has shown a ticket, or nil if the ticket isn't that peer's to use.
 func (l *Loop) acceptStrand(c *conn, ticket string) node.Handler {
 	b, i := l.braids[ticket[:len(ticket)-1]], int(ticket[len(ticket)-1]-'0')
-	if b == nil || b.main.Peer() != c.Peer() || i >= strandCount || b.strands[i].conn != nil || b.strands[i].end != nil {
+	if b == nil || b.main.Peer() != c.Peer() || i >= strandCount {
+		return nil
+	}
+	used := b.strands[i].conn != nil || b.strands[i].end != nil
+	if used {
 		return nil
 	}
 	b.strands[i].conn = c
@@ -257,9 +276,10 @@ func releaseAll(frames *[]heldFrame) {
 // hearOfStrands takes a frame of kindLink that has a body, and reports whether the connection expected it.
 func (c *conn) hearOfStrands(body []byte) bool {
 	switch dialled := c.link.remote != ""; {
-	case len(body) == 1 && body[0] == askForStrands && !dialled && c.braid == nil && c.Peer().Role == node.Worker:
-		c.loop.offerStrandsTo(c)
-	case body[0] == offerStrands && dialled && c.braid != nil:
+	case len(body) == 1 && body[0] == askForStrands && c.isFromWorker(): // it may have crossed an offer
+		c.Widen()
+	case body[0] == offerStrands && dialled && (c.braid != nil || c.mayBraid != nil):
+		c.expectStrands()
 		c.braid.dialStrands(string(body[1:]))
 	case len(body) == 5 && body[0] == reportUnread && c.braid.isSending():
 		c.braid.unread = [2]int{int(binary.LittleEndian.Uint32(body[1:])), c.braid.unread[0]}

@@ -175,3 +175,30 @@ func TestStrandsKeepTheirOrderThroughCutsAndDelays(t *testing.T) {
 		}
 	})
 }
+
+func TestAListenerOffersStrandsBeforeAnyLoad(t *testing.T) {
+	for _, workerAsksToo := range []bool{false, true} {
+		b := &braided{
+			dispatcher: start(t, node.Dispatcher, netloop.Options{}), worker: start(t, node.Worker, netloop.Options{}), listener: newProbe(),
+			sizes: rand.New(rand.NewPCG(3, 3)), heard: make(chan int, 1000), closed: make(chan error, 1),
+		}
+		b.addr = b.dispatcher.listen(t, b.listener)
+		var dialled node.Conn
+		b.worker.do(func() { dialled = b.worker.Dial(b.addr, node.Dispatcher, b) })
+		b.conn = next(t, b.listener.opened)
+		b.dispatcher.do(func() { node.Widen(b.conn) })
+		for began := time.Now(); b.sockets() < 4; time.Sleep(time.Millisecond) {
+			if time.Since(began) > 10*time.Second {
+				t.Fatalf("the connection has %d sockets", b.sockets())
+			}
+		}
+		if workerAsksToo {
+			b.worker.do(func() { netloop.SendAskForStrands(dialled) })
+		}
+		b.send(50)
+		b.expect(t, 50)
+		if len(b.listener.frames) > 0 || b.sockets() != 4 {
+			t.Errorf("the listener's role got %d frames, and it has %d sockets", len(b.listener.frames), b.sockets())
+		}
+	}
+}

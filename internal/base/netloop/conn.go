@@ -26,6 +26,7 @@ const (
 	burstFactor = 8
 )
 
+// conn is a node.Conn. It exists from the call of Dial, so a role may write to it before it has a socket.
 type conn struct {
 	loop     *Loop
 	link     *link // nil until the handshake is over
@@ -36,9 +37,12 @@ type conn struct {
 	mayBraid *inflowMeter                    // nil unless a worker has dialled it, and has yet to ask for strands
 	raw      *rawTap                         // nil if it speaks our frames
 
-	watching  uint32
-	dozing    bool
-	dozer     bool // it is among the loop's dozers
+	// watching has the events that epoll is watching it for, or 0 if it isn't in the set.
+	watching uint32
+	// dozing says that its bytes wake no turn, and are read in those that come anyway. See doze.go.
+	dozing bool
+	dozer  bool // it is among the loop's dozers
+	// dirty says that it is to be written at the end of this turn.
 	dirty     bool
 	full      bool // the socket took no more, and epoll has not reported room since
 	behind    bool // the last write left bytes
@@ -46,7 +50,8 @@ type conn struct {
 	suspended bool // by an Interceptor
 	closed    bool
 
-	alarm   alarm.Alarm // the end of a hold, or the report of err
+	alarm alarm.Alarm // the end of a hold, or the report of err
+	// err is why it has failed. The handler may not have been told yet.
 	err     error
 	waited  time.Duration // in the socket, by the frames being delivered
 	readAt  time.Duration // when bytes last came
@@ -92,6 +97,8 @@ func (c *conn) Pending() int {
 	return pending
 }
 
+// writable reports whether frames may still leave. Those that are written later are thrown away, so that no caller need
+// check.
 func (c *conn) writable() bool { return !c.closed && c.err == nil }
 
 func (c *conn) Reserve(kind byte, size int, hold time.Duration) []byte {
@@ -152,6 +159,7 @@ func (c *conn) noteFrame(hold time.Duration) {
 	}
 }
 
+// markDirty has the connection written at the end of this turn.
 func (c *conn) markDirty() {
 	if !c.dirty {
 		c.dirty = true
@@ -194,7 +202,7 @@ func (c *conn) rewatch() {
 	case c.suspended:
 	case c.raw != nil && c.raw.ended && !c.full:
 		events = unix.EPOLLET // for a reset
-	case c.raw != nil && c.raw.ended, c.full && c.raw == nil && c.link.peer.Role == node.Client && c.Pending() > maxAhead:
+	case c.raw != nil && c.raw.ended, c.full && c.isClientFarAhead():
 		events = unix.EPOLLOUT
 	case c.full:
 		events = unix.EPOLLIN | unix.EPOLLOUT
@@ -211,6 +219,11 @@ func (c *conn) rewatch() {
 	c.watching = events
 }
 
+func (c *conn) isClientFarAhead() bool {
+	return c.raw == nil && c.link.peer.Role == node.Client && c.Pending() > maxAhead
+}
+
+// Close writes what the socket will take, and closes it. The handler isn't told.
 func (c *conn) Close() {
 	if c.closed {
 		return
@@ -258,6 +271,7 @@ func (c *conn) endInflow(err error) {
 	}
 }
 
+// fail closes the connection and tells the handler why, unless it is closed already.
 func (c *conn) fail(err error) {
 	if !c.closed {
 		c.err = err

@@ -46,6 +46,7 @@ func (l *Loop) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 // Conns returns how many accepted connections are open or in their handshake, and how many may be.
 func (l *Loop) Conns() (open, limit int64) { return l.accepted.Load(), int64(l.opts.MaxConns) }
 
+// admit shakes hands with an accepted socket, off the loop, and then gives it to the role.
 func (l *Loop) admit(s *stranger, accept func(node.Conn) node.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	defer cancel()
@@ -134,6 +135,7 @@ func (l *Loop) handOver(k *link, take func()) {
 	})
 }
 
+// adopt gives a connection its socket, and has epoll watch that.
 func (l *Loop) adopt(c *conn, k *link) {
 	c.link = k
 	l.conns.add(k.fd, c)

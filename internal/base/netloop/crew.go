@@ -54,11 +54,14 @@ func costOf(k *link, bytes int) int {
 // crew does a loop's chores on the process's other cores. Helpers start only when enough work waits, and end when none does.
 // The loop does chores too, when it needs one or has nothing else to do. So it never depends on a helper getting a core.
 type crew struct {
-	cores   int       // that the process could use at the start of this turn
-	wake    func()    // wakes the loop
-	own     workspace // for the chores that the loop does, which may be in the middle of another connection's read
-	spared  time.Duration
-	helped  atomic.Uint64
+	cores int       // that the process could use at the start of this turn
+	wake  func()    // wakes the loop
+	own   workspace // for the chores that the loop does, which may be in the middle of another connection's read
+	// spared is as takeSpared returns it.
+	spared time.Duration
+	// helped is as in Stats.
+	helped atomic.Uint64
+	// running has the helpers, for Close to wait for.
 	running sync.WaitGroup
 
 	mu       sync.Mutex // guards the rest, and each chore's stage and cost
@@ -66,9 +69,10 @@ type crew struct {
 	queue    []*chore   // from next on. It may also list chores that the loop has taken out of turn
 	next     int
 	backlog  int // the sum of the chores' costs
-	undone   int
-	helpers  int
-	spaces   []*workspace // that no helper has
+	// undone counts the chores that wait or have been begun, and helpers the goroutines at work on them.
+	undone  int
+	helpers int
+	spaces  []*workspace // that no helper has
 }
 
 func (c *crew) init(wake func()) { c.finished.L, c.wake = &c.mu, wake }

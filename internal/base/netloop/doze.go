@@ -17,7 +17,9 @@ const (
 // Doze implements node.Dozer.
 func (c *conn) Doze(on bool) {
 	on = on && c.readAt >= c.wakefulUntil && c.braid == nil
-	if (c.dozer && on == c.dozing) || c.closed || c.link == nil || c.link.fd < 0 {
+	unchanged := c.dozer && on == c.dozing
+	noSocket := c.closed || c.link == nil || c.link.fd < 0
+	if unchanged || noSocket {
 		return
 	}
 	// This call wakes the runtime's monitor, so it doesn't wait for the first doze, which a whole pool begins together.

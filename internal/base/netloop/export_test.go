@@ -15,3 +15,6 @@ func StrandToken(c node.Conn) string { return c.(*conn).braid.token }
 
 // FD returns a connection's socket.
 func FD(c node.Conn) int { return c.(*conn).link.fd }
+
+// SendAskForStrands writes a worker's request, whatever it has been offered.
+func SendAskForStrands(c node.Conn) { c.Reserve(kindLink, 1, 0)[0] = askForStrands }

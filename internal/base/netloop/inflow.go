@@ -45,6 +45,7 @@ type inflow struct {
 // isBulky reports whether a connection's reads are worth making a chore of.
 func (c *conn) isBulky() bool { return c.in.bulk >= leastChore && c.tap == nil && !c.dozing }
 
+// lendInflow makes this turn's reading of the connection a chore, which may read about so many bytes.
 func (c *conn) lendInflow(events uint32, allowance int) {
 	c.in.ending, c.in.allowance = isEnding(events), allowance
 	c.waited = 0
@@ -91,7 +92,8 @@ func (c *conn) fetch(w *workspace) outcome {
 }
 
 func (c *conn) wantsBytes() bool {
-	return !c.closed && c.in.end == nil && (c.raw == nil || c.raw.wantsBytes())
+	open := !c.closed && c.in.end == nil
+	return open && (c.raw == nil || c.raw.wantsBytes())
 }
 
 // readOnce passes on what one read brings. It returns whether another may bring more, or else why the stream has ended.
@@ -213,6 +215,7 @@ func (c *conn) assemble(data []byte, end error) {
 	}
 }
 
+// found takes a whole frame from assemble.
 func (c *conn) found(f *frame.Frame) {
 	in := &c.in
 	if len(f.Body) < node.MinShared {
@@ -272,6 +275,7 @@ func (c *conn) finishReads() {
 	}
 }
 
+// noteReads moves the counts of the latest reads to the loop's. It runs on the loop, since a chore may not touch those.
 func (c *conn) noteReads() {
 	l, reads, bytes := c.loop, c.in.reads, c.in.bytes
 	c.in.reads, c.in.bytes = 0, 0

@@ -25,6 +25,7 @@ type link struct {
 	tls    *tls.Conn // nil if frames travel in the clear
 	stream *stream
 	early  []byte // read from the socket behind the handshake
+	// closed, if set, is called once the socket has been closed.
 	closed func()
 	// tenure is the dialer's hold on its name, if it has one. It is set only at the listener's end.
 	tenure *tenure

@@ -1,9 +1,3 @@
-// Package netloop is node.Env on real sockets. Every callback runs on one goroutine, in turns, and a turn's frames are all
-// delivered before its timers fire.
-//
-// Small frames cost one read and one write for each ready connection in a turn, on that goroutine. Large ones land in
-// buffers of their own and leave by reference, and the loop shares their reads, writes and TLS with its crew, on the process's
-// other cores. journal/transport.md has the designs that were tried.
 package netloop
 
 import (
@@ -19,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
 	"larkspur/internal/base/node/frame"
@@ -70,11 +65,12 @@ type Options struct {
 
 // Stats counts a loop's work since it started.
 type Stats struct {
-	Turns     uint64
-	Sleeps    uint64 // times that the loop gave up its core, and so had to be woken
-	Reads     uint64
-	Writes    uint64
-	Syscalls  uint64 // reads, writes and all others that the loop itself makes
+	Turns    uint64
+	Sleeps   uint64 // times that the loop gave up its core, and so had to be woken
+	Reads    uint64
+	Writes   uint64
+	Syscalls uint64 // reads, writes and all others that the loop itself makes
+	// FramesIn and FramesOut include the loops' own frames, of kindLink.
 	FramesIn  uint64
 	FramesOut uint64
 	Helped    uint64 // the reads and writes of one connection in one turn that a helper did
@@ -85,26 +81,31 @@ type Stats struct {
 type Loop struct {
 	inTurns atomic.Int64 // the sum of all turns, in nanoseconds; during one, less the time at which it began
 	used    usage        // when Busy was last called
-	beside  []*watched
+	// beside has the loops that Busy covers too. See ServedBy.
+	beside []*watched
 
-	opts        Options
-	start       time.Time
-	rand        *rand.Rand
-	poller      *poller
-	timers      alarm.Queue
-	hooks       []func()
-	conns       table
-	dirty       []*conn
-	ready       []*conn           // those of this turn's events; kept for its capacity
-	bulky       []readyConn       // those of them that bring large frames; likewise
-	lent        []*conn           // those whose outflow may still be lent
-	braids      map[string]*braid // by their tokens, at the listener's end
-	dozers      []*conn           // those that have ever dozed
-	stats       Stats
-	shared      uint64    // the writes that have been added to Options.Writes
-	space       workspace // for the reads and writes that aren't chores
-	crew        crew
-	walker      frame.Walker
+	opts Options
+	// start is the time that Now counts from.
+	start  time.Time
+	rand   *rand.Rand
+	poller *poller
+	timers alarm.Queue
+	// hooks are those of EachTurn.
+	hooks []func()
+	conns table
+	// dirty lists the connections to write at the end of this turn.
+	dirty  []*conn
+	ready  []*conn           // those of this turn's events; kept for its capacity
+	bulky  []readyConn       // those of them that bring large frames; likewise
+	lent   []*conn           // those whose outflow may still be lent
+	braids map[string]*braid // by their tokens, at the listener's end
+	dozers []*conn           // those that have ever dozed
+	stats  Stats
+	shared uint64    // the writes that have been added to Options.Writes
+	space  workspace // for the reads and writes that aren't chores
+	crew   crew
+	walker frame.Walker
+	// unfinished counts the bytes of the frames that have only begun to arrive. See partial.go.
 	unfinished  frame.Budget
 	host        *Loop // whose guest it is, or is about to be; see guest.go
 	guests      []guest
@@ -117,18 +118,22 @@ type Loop struct {
 	spare      int         // what is left of this turn's spareBytes
 	delivering payload.Ref // the buffer of the frame that a handler has, if it has one of its own
 	stopping   bool
-	stalled    bool
-	running    []func() // the posted functions of this turn; kept for its capacity
+	// stalled says that the last turn was so long that it left its timers to this one.
+	stalled bool
+	running []func() // the posted functions of this turn; kept for its capacity
 
-	ctx       context.Context // ends when the loop does
-	cancel    context.CancelFunc
-	helpers   sync.WaitGroup
+	ctx    context.Context // ends when the loop does
+	cancel context.CancelFunc
+	// helpers has the goroutines of Listen, Dial and Go, which Close waits for.
+	helpers sync.WaitGroup
+	// accepted counts the connections that Options.MaxConns bounds.
 	accepted  atomic.Int64
 	strangers strangers
 	names     names
 	outages   outages
 	turnstile turnstile
 
+	// mu guards the rest, which other goroutines use.
 	mu       sync.Mutex
 	posted   []func()
 	arrivals map[*link]struct{} // handshakes on their way to the loop
@@ -140,8 +145,8 @@ var _ node.Env = (*Loop)(nil)
 
 // New returns a loop that does nothing until Run. Call Run or Close to release it.
 func New(opts Options) (*Loop, error) {
-	opts.MaxPending = cmp.Or(opts.MaxPending, DefaultMaxPending)
-	opts.MaxConns = cmp.Or(opts.MaxConns, DefaultMaxConns)
+	opts.MaxPending = memory.Bound(cmp.Or(opts.MaxPending, DefaultMaxPending))
+	opts.MaxConns = cmp.Or(opts.MaxConns, memory.Bound(DefaultMaxConns))
 	opts.HandshakeTimeout = cmp.Or(opts.HandshakeTimeout, DefaultHandshakeTimeout)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	opts.Resolver = cmp.Or[Resolver](opts.Resolver, net.DefaultResolver)
@@ -170,6 +175,9 @@ func (l *Loop) Self() node.Peer { return l.opts.Self }
 
 // Now implements node.Env.
 func (l *Loop) Now() time.Duration { return time.Since(l.start) }
+
+// WallClock implements node.Env.
+func (*Loop) WallClock() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 // Rand implements node.Env.
 func (l *Loop) Rand() *rand.Rand { return l.rand }
@@ -264,6 +272,7 @@ func (l *Loop) turn(polled time.Duration, events []unix.EpollEvent) (began time.
 	return began
 }
 
+// nextTurn returns when a turn is due though no socket is ready, or node.Never.
 func (l *Loop) nextTurn() time.Duration {
 	if l.interceptor != nil {
 		return min(l.timers.Next(), l.interceptor.Next())
@@ -271,6 +280,7 @@ func (l *Loop) nextTurn() time.Duration {
 	return l.timers.Next()
 }
 
+// finishTurn does all that follows a turn's reads. idle says that the wait reported no event.
 func (l *Loop) finishTurn(began time.Duration, idle bool) {
 	l.mu.Lock()
 	l.running, l.posted = l.posted, l.running[:0]

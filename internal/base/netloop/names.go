@@ -25,6 +25,7 @@ const (
 
 var errNameTaken = errors.New("it has fallen silent, and another process has come under its name")
 
+// names knows which process holds each name that is connected to this loop.
 type names struct {
 	process ed25519.PrivateKey // nil if this loop has no name to hold
 
@@ -37,8 +38,9 @@ type tenure struct {
 	names   *names
 	name    node.Peer
 	process string
-	links   int
-	asked   chan struct{} // nil unless a question is open; closed when it is settled
+	// links counts the holder's connections. The tenure ends with the last.
+	links int
+	asked chan struct{} // nil unless a question is open; closed when it is settled
 }
 
 func (n *names) init(opts *Options) {

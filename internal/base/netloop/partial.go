@@ -2,9 +2,10 @@ package netloop
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"slices"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
 )
 
@@ -12,14 +13,14 @@ import (
 // dozen of the largest queries, or three frames of node.MaxFrame.
 const maxPartialBytes = 256 << 20
 
-var errTooManyPartial = fmt.Errorf("unfinished frames take over %d MiB, and this connection's is among the largest", maxPartialBytes>>20)
+var errTooManyPartial = errors.New("unfinished frames take too much memory, and this connection's is among the largest")
 
 // reportUnfinished follows the delivery of some bytes, and tells the handler if they ended inside a frame.
 func (c *conn) reportUnfinished() {
 	if c.closed || !c.in.frames.MidFrame() {
 		return
 	}
-	if c.loop.unfinished.Bytes() > maxPartialBytes {
+	if c.loop.unfinished.Bytes() > memory.Bound(maxPartialBytes) {
 		c.loop.shedUnfinished()
 	}
 	if r, ok := c.handler.(node.Receiver); ok && !c.closed {
@@ -37,7 +38,7 @@ func (l *Loop) shedUnfinished() {
 	}
 	slices.SortFunc(holders, func(a, b *conn) int { return cmp.Compare(b.in.frames.Held(), a.in.frames.Held()) })
 	for _, c := range holders {
-		if l.unfinished.Bytes() > maxPartialBytes {
+		if l.unfinished.Bytes() > memory.Bound(maxPartialBytes) {
 			c.fail(errTooManyPartial)
 			c.in.frames.Reset() // a suspended connection would keep it
 		}

@@ -18,16 +18,20 @@ import (
 // A P is one of the Go scheduler's GOMAXPROCS slots, and the monitor is the runtime's sysmon thread. With several Ps the
 // poller blocks in epoll_wait. For one, see oneCore.
 type poller struct {
+	// These are the descriptors of the epoll set, the timerfd and the eventfd.
 	epoll, timer, wake int
 	events             []unix.EpollEvent
 	guests             int // other loops' epoll sets that are watched
-	armed, yielded     time.Duration
-	blocked            bool // since it yielded
-	stats              *Stats
+	// armed is the time that the timerfd is set for, and yielded when yield last passed through the scheduler.
+	armed, yielded time.Duration
+	blocked        bool // since it yielded
+	stats          *Stats
 
-	cores     int      // the Ps at the last wait
-	one       *oneCore // nil with several Ps
-	check     func(uintptr) bool
+	cores int      // the Ps at the last wait
+	one   *oneCore // nil with several Ps
+	// check is pollBeforeParking, kept so that a wait allocates no closure.
+	check func(uintptr) bool
+	// ready and err are the outcome of the latest poll: how many of events it filled, or why it failed.
 	ready     int
 	err       error
 	busyTurns int // turns since the goroutine last parked
@@ -103,6 +107,7 @@ func signal(eventfd int) {
 	_, _ = transfer(unix.SYS_WRITE, eventfd, one[:]) // it fails only if the counter is full, and then it is readable
 }
 
+// nap sleeps for a time, and isn't woken by any socket.
 func (p *poller) nap(d time.Duration) {
 	if p.one != nil {
 		p.busyTurns = 0
@@ -193,6 +198,7 @@ func (p *poller) pollBeforeParking(uintptr) bool {
 	return false
 }
 
+// poll fetches the events that are ready, without waiting.
 func (p *poller) poll() {
 	p.stats.Syscalls++
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
@@ -211,6 +217,7 @@ func (p *poller) block(timeoutMS int) {
 	p.ready = max(p.ready, 0)
 }
 
+// arm sets the timerfd, unless it is set for that time already.
 func (p *poller) arm(now, at time.Duration) {
 	if at == p.armed {
 		return

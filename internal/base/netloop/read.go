@@ -84,6 +84,7 @@ func (l *Loop) collectReads(group []readyConn) {
 	}
 }
 
+// expect prefetches the state of the ready connections and of their handlers, so that the cache misses overlap.
 func (l *Loop) expect() {
 	if len(l.ready) <= 2 {
 		return

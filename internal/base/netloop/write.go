@@ -69,6 +69,7 @@ func (c *conn) Flush() {
 	}
 }
 
+// lendOutflow makes the writing of what waits a chore.
 func (c *conn) lendOutflow() {
 	l := c.loop
 	c.rewatch() // or epoll would report room in every turn until the chore is done
@@ -190,6 +191,7 @@ func (l *Loop) choresWait() (waits bool) {
 	return waits
 }
 
+// unsent returns the bytes that the socket has yet to take. The caller must have the writing half.
 func (c *conn) unsent() int {
 	if c.link != nil && c.link.tls != nil {
 		return c.out.queue.Len() + c.link.stream.sealed.Len()
@@ -298,7 +300,8 @@ func (c *conn) checkStuck() {
 	if c.unsent() <= l.opts.MaxPending {
 		return
 	}
-	if c.link != nil && c.full && l.Now()-c.takenAt >= stuckAfter && !c.suspended {
+	stuck := c.link != nil && c.full && l.Now()-c.takenAt >= stuckAfter
+	if stuck && !c.suspended {
 		c.send(&l.space, math.MaxInt) // epoll reports room only once there is a lot of it
 		c.countWrites()
 	}

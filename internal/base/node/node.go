@@ -49,6 +49,8 @@ type Env interface {
 	Self() Peer
 	// Now is a monotonic clock with an origin of its own. It keeps running while the process is stopped.
 	Now() time.Duration
+	// WallClock is the host's time since 1970. It runs on through a restart of the node, but it may be wrong, and may jump.
+	WallClock() time.Duration
 	Rand() *rand.Rand
 	Log() *slog.Logger
 	// NewTimer returns a stopped timer that calls fire.
@@ -102,6 +104,13 @@ type Dozer interface {
 func Flush(c Conn) {
 	if f, ok := c.(interface{ Flush() }); ok {
 		f.Flush()
+	}
+}
+
+// Widen readies the connection from a worker for more bytes than one socket carries, if the Env can.
+func Widen(c Conn) {
+	if w, ok := c.(interface{ Widen() }); ok {
+		w.Widen()
 	}
 }
 

@@ -57,7 +57,9 @@ func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept t
 	least, most, drift := uptime-s.Stamp(now), uptime-asked, p.drift(now)
 	p.least, p.most, p.at = p.least-drift, p.most+drift, now
 	behind, ahead, overtaken := most < p.least, least > p.most+UnnoticedSleep, s.Local(asked) < p.since
-	if !p.known || drift > MaxHiddenSleep || most < p.least-ClockBreak/2 || (p.reconnected && (behind || ahead)) {
+	lostTrack := !p.known || drift > MaxHiddenSleep || most < p.least-ClockBreak/2
+	movedWhileAway := p.reconnected && (behind || ahead)
+	if lostTrack || movedWhileAway {
 		p.since, p.vouchesFrom = now, now
 	}
 	p.reconnected, p.asked = false, s.Local(asked)

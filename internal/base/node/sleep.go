@@ -8,12 +8,12 @@ import (
 const (
 	// UnnoticedSleep is about the longest sleep that a Sleep misses, besides what a round trip hides.
 	UnnoticedSleep = time.Millisecond
-	// MaxSleepBacklog is how long after a sleep Earliest still doubts a time. What peers sent during the sleep arrives for
+	// MaxSleepBacklog is how long after a sleep Earliest still moves a time back. What peers sent during the sleep arrives for
 	// about as long again, and is dated as if the clock had run. So after a longer sleep, or several short ones in quick
 	// succession, the connections from before must not be trusted.
 	MaxSleepBacklog = time.Second
 	// sleepsKeptFor is how long a sleep is remembered. No query that is older than this can win its ID.
-	sleepsKeptFor = 70 * time.Second
+	sleepsKeptFor = 62 * time.Minute
 )
 
 // Sleep notices, from peers' clocks, that this node's own has stood still. That happens while a virtual machine is paused or
@@ -35,8 +35,8 @@ type oneSleep struct {
 	backlog      time.Duration // its length, and what was left of the backlog of the sleeps before it
 }
 
-// doubtedUntil is the latest date that something from before the sleep's end can have.
-func (s oneSleep) doubtedUntil() time.Duration { return s.woke + min(s.backlog, MaxSleepBacklog) }
+// backlogUntil is the latest date that something from before the sleep's end can have.
+func (s oneSleep) backlogUntil() time.Duration { return s.woke + min(s.backlog, MaxSleepBacklog) }
 
 // Stamp returns the stamp for a time on the node's clock.
 func (s *Sleep) Stamp(t time.Duration) time.Duration { return t + s.total }
@@ -48,7 +48,7 @@ func (s *Sleep) Local(stamp time.Duration) time.Duration { return stamp - s.tota
 func (s *Sleep) Earliest(t time.Duration) time.Duration {
 	// The backlog of several sleeps in a row is misdated by all of them, so each is judged by the date that later ones leave.
 	for i := len(s.recent) - 1; i >= 0 && t <= s.recent[i].woke+MaxSleepBacklog; i-- {
-		if t <= s.recent[i].doubtedUntil() {
+		if t <= s.recent[i].backlogUntil() {
 			t -= s.recent[i].length
 		}
 	}

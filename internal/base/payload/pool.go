@@ -3,6 +3,8 @@ package payload
 import (
 	"math/bits"
 	"sync"
+
+	"larkspur/internal/base/memory"
 )
 
 // Sizes come in classes, four to each doubling, so that at most a fifth of a buffer is wasted.
@@ -112,8 +114,8 @@ func (s *shelves) give(b *buffer) {
 	s.stacks[b.class] = append(s.stacks[b.class], b)
 	s.bytes += len(b.memory)
 	s.inUse -= len(b.memory)
-	swing := min(swingFactor*s.inUse, swingBytes-MaxIdleBytes-s.inUse)
-	for s.bytes > MaxIdleBytes+max(swing, 0) {
+	swing := min(swingFactor*s.inUse, memory.Bound(swingBytes-MaxIdleBytes)-s.inUse)
+	for s.bytes > memory.Bound(MaxIdleBytes)+max(swing, 0) {
 		s.pop(s.stalest())
 	}
 }

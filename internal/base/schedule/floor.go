@@ -60,7 +60,8 @@ func (f Floor) Check() error {
 
 // Equal reports whether two floors are the same, whatever their time zones.
 func (f Floor) Equal(g Floor) bool {
-	return f.Name == g.Name && f.QPS == g.QPS && f.From.Equal(g.From) && f.Until.Equal(g.Until) && f.EverySeconds == g.EverySeconds
+	sameTimes := f.From.Equal(g.From) && f.Until.Equal(g.Until) && f.EverySeconds == g.EverySeconds
+	return f.Name == g.Name && f.QPS == g.QPS && sameTimes
 }
 
 // Next returns the floor as it is in force now, or else will be next. It reports false if the floor is over.

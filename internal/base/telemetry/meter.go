@@ -16,8 +16,6 @@ const (
 	historyLen   = 300
 	// silence is how long after its last summary a dispatcher is forgotten. That is eight summaries missed.
 	silence = 2 * time.Second
-	// maxTypes bounds the type names that totals are kept for, across changes of catalog.
-	maxTypes = 64
 )
 
 // Cause names the way in which a query with that outcome missed its deadline. For wire.Predicted, it was late.
@@ -52,7 +50,7 @@ func (t *Totals) add(s *config.Summary) {
 	}
 	t.Offered += s.Lent.Queries
 	t.addTenants(s.Tenants)
-	t.addVersions(s.Versions)
+	t.Versions = addVersions(t.Versions, s.Versions...)
 	t.Hedged, t.Ejections = t.Hedged+s.Hedged, t.Ejections+s.Ejections
 	missed := s.Outcomes
 	missed[wire.Predicted] = min(s.Late, s.Outcomes[wire.Predicted])
@@ -72,9 +70,8 @@ func (t *Totals) add(s *config.Summary) {
 		t.Types = map[string]TypeTotals{}
 	}
 	for _, u := range s.Types {
-		if old, known := t.Types[u.Type]; known || len(t.Types) < maxTypes {
-			t.Types[u.Type] = TypeTotals{old.Batches + u.Batches, old.Products + u.Products}
-		}
+		old := t.Types[u.Type]
+		t.Types[u.Type] = TypeTotals{old.Batches + u.Batches, old.Products + u.Products}
 	}
 }
 
@@ -90,6 +87,7 @@ type Meter struct {
 	versions map[catalog.ModelID]VersionRates // the same
 	origins  map[string]ZoneRates             // the same
 	seconds  []*second                        // the recent ones; the last is being filled
+	spells   []spell                          // the same
 	workers  map[string]*sighting
 	departed map[string]departure // by worker
 	slowest  slowest
@@ -135,6 +133,7 @@ func (m *Meter) Observe(now time.Duration, dispatcher string, s *config.Summary)
 	src.counts.add(s)
 	src.zones = append(src.zones, s.Zones...)
 	m.totals.add(s)
+	addVersions(m.spells[len(m.spells)-1].counts, s.Versions...)
 	for miss, n := range s.Misses {
 		m.totals.Misses[miss] += n
 	}
@@ -192,6 +191,7 @@ func (m *Meter) Advance(now time.Duration) {
 		src.span, src.counts, src.zones = 0, Totals{}, nil
 	}
 	m.openSecond(now)
+	m.openSpell(now)
 	m.forgetWorkers(now)
 	for o, qps := range missed {
 		sample.MissedQPS[Cause(wire.Outcome(o))] = qps
@@ -231,33 +231,54 @@ func (m *Meter) Cell(dispatcher string) Cell {
 	return Cell{}
 }
 
-// Work sums what the dispatchers last reported of a type, with the machines that may be moving between two.
-func (m *Meter) Work(machineType string) Work {
-	w := Work{Share: m.shares[machineType]}
+// Work sums what the dispatchers last reported of each type, with the machines that may be moving between two.
+func (m *Meter) Work() map[string]Work {
+	all := map[string]Work{}
+	add := func(machineType string, machines, throttled int, speed float64) {
+		w := all[machineType]
+		w.Serving += machines
+		w.Throttled += throttled
+		w.Speed += speed * float64(machines)
+		all[machineType] = w
+	}
 	for _, src := range m.sources {
 		for _, u := range src.usage {
-			if u.Type == machineType {
-				w.Serving += u.Machines
-				w.Throttled += u.Throttled
-				w.Speed += u.Speed * float64(u.Machines)
-			}
+			add(u.Type, u.Machines, u.Throttled, u.Speed)
 		}
 	}
 	for _, d := range m.departed {
-		if d.Type == machineType {
-			w.Serving++
-			w.Speed += d.Speed
-		}
+		add(d.Type, 1, 0, d.Speed)
 	}
-	w.Speed /= float64(max(w.Serving, 1))
-	return w
+	for name, w := range all {
+		w.Speed /= float64(max(w.Serving, 1))
+		w.Share = m.shares[name]
+		all[name] = w
+	}
+	return all
+}
+
+// Listed says which names the cluster still has.
+type Listed struct {
+	Versions       map[catalog.ModelID]bool
+	Types, Tenants map[string]bool
+}
+
+// KeepOnly drops the totals of all other names, unless they have had traffic in the last sample. Call it now and then, since
+// names come and go for as long as a leader lasts.
+func (m *Meter) KeepOnly(listed Listed) {
+	t := &m.totals
+	maps.DeleteFunc(t.Versions, func(id catalog.ModelID, _ config.VersionUsage) bool {
+		return !listed.Versions[id] && m.versions[id].OfferedQPS == 0
+	})
+	maps.DeleteFunc(t.Types, func(name string, _ TypeTotals) bool { return !listed.Types[name] && m.shares[name] == 0 })
+	maps.DeleteFunc(t.Tenants, func(name string, _ TenantTotals) bool { return !listed.Tenants[name] && m.tenants[name].Offered == 0 })
 }
 
 // Totals returns a copy of the totals.
 func (m *Meter) Totals() Totals {
 	t := m.totals
 	t.Latency, t.Types, t.Tenants = slices.Clone(t.Latency), maps.Clone(t.Types), maps.Clone(t.Tenants)
-	t.Versions, t.Hops = maps.Clone(t.Versions), config.HopTimes{}
+	t.Versions, t.Hops = addVersions(nil, slices.Collect(maps.Values(t.Versions))...), config.HopTimes{}
 	t.Hops.Add(&m.totals.Hops)
 	return t
 }

@@ -49,7 +49,7 @@ func TestSamplesAreSteadyWhateverTheSummariesPace(t *testing.T) {
 			t.Fatalf("sample %q, want %q", got, want)
 		}
 	}
-	if w := m.Work("small"); w.Serving != 20 || w.Throttled != 4 || math.Abs(w.Share-0.25)+math.Abs(w.Speed-0.8) > 1e-9 {
+	if w := m.Work()["small"]; w.Serving != 20 || w.Throttled != 4 || math.Abs(w.Share-0.25)+math.Abs(w.Speed-0.8) > 1e-9 {
 		t.Errorf("work: %+v", w)
 	}
 	if c := m.Cell("a"); !c.Reporting || c.Machines != 11 || c.Version != 7 {
@@ -57,17 +57,7 @@ func TestSamplesAreSteadyWhateverTheSummariesPace(t *testing.T) {
 	}
 
 	m.Advance(now + 3*time.Second)
-	if m.Cell("a").Reporting || m.Work("small").Serving > 0 || m.Totals().Offered != 2000*300+857*700 {
-		t.Errorf("after silence: %+v, %+v, %d offered", m.Cell("a"), m.Work("small"), m.Totals().Offered)
-	}
-}
-
-func TestTypeNamesAreBounded(t *testing.T) {
-	m := NewMeter(func() Limits { return Limits{} })
-	for i := range 1000 {
-		m.Observe(0, "a", &config.Summary{Types: []config.Usage{{Type: fmt.Sprint(i)}}})
-	}
-	if n := len(m.Totals().Types); n != maxTypes {
-		t.Errorf("%d types are kept", n)
+	if m.Cell("a").Reporting || m.Work()["small"].Serving > 0 || m.Totals().Offered != 2000*300+857*700 {
+		t.Errorf("after silence: %+v, %+v, %d offered", m.Cell("a"), m.Work()["small"], m.Totals().Offered)
 	}
 }

@@ -1,6 +1,9 @@
 package telemetry
 
 import (
+	"slices"
+	"time"
+
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 )
@@ -16,6 +19,10 @@ type Model struct {
 	Workload   Workload       `json:"workload"` // that the rating assumes
 	Rollout    *Rollout       `json:"rollout,omitempty"`
 	Versions   []ModelVersion `json:"versions"`
+	MinZones   int            `json:"min_zones,omitempty"` // where models share machines
+	// Rank is 1 for the model that fares worst. Trouble says what is wrong with a model, if anything.
+	Rank    int    `json:"rank"`
+	Trouble string `json:"trouble,omitempty"`
 }
 
 // Rollout is a model's latest rollout.
@@ -36,12 +43,18 @@ type ModelVersion struct {
 	// DemandQPS is for the queries that name it.
 	DemandQPS float64 `json:"demand_qps"`
 	RatedQPS  float64 `json:"rated_qps"`
-	// Machines counts those in the saved pool, and USD is their price. Serving counts the operator's own too.
+	// Machines counts those in the saved pool. Serving and USD cover the operator's own too. Where machines are shared, a version
+	// pays for its part of the pool's rating.
 	Machines int     `json:"machines"`
 	USD      float64 `json:"usd_per_hour"`
 	Serving  int     `json:"serving"`
 	Retired  bool    `json:"retired,omitempty"`
+	// BillShare is its part of all versions' USD.
+	BillShare float64 `json:"bill_share"`
 	VersionRates
+	Over   bool          `json:"over_rating,omitempty"`
+	Recent RecentTraffic `json:"recent"`
+	Copies *Copies       `json:"copies,omitempty"` // nil unless the models share machines
 }
 
 // VersionRates is the last second's traffic of one model version.
@@ -52,18 +65,85 @@ type VersionRates struct {
 	RejectedQPS float64 `json:"rejected_qps"` // by the model, as invalid
 }
 
-// maxVersions bounds the model versions that totals are kept for, as they come and go.
-const maxVersions = 512
+// RecentTraffic is a model version's last half minute. One second has too few of a small model's queries to judge it by.
+type RecentTraffic struct {
+	OfferedQPS float64 `json:"offered_qps"`
+	// Queries leaves out those that the model rejected. Missed counts those of them that got no whole answer in time.
+	Queries uint64 `json:"queries"`
+	Missed  uint64 `json:"missed"`
+	// P50 and P99 are the predictions' latency in milliseconds, as config.Latencies rounds it.
+	P50 float64 `json:"p50_ms"`
+	P99 float64 `json:"p99_ms"`
+}
 
-func (t *Totals) addVersions(usage []config.VersionUsage) {
-	if t.Versions == nil {
-		t.Versions = map[catalog.ModelID]config.VersionUsage{}
+// InTimeShare is 1 if there were no queries.
+func (r RecentTraffic) InTimeShare() float64 { return 1 - float64(r.Missed)/float64(max(1, r.Queries)) }
+
+// Copies are those of one version on shared machines.
+type Copies struct {
+	MemoryGB float64  `json:"memory_gb"` // of each
+	Held     int      `json:"held"`
+	Loading  int      `json:"loading,omitempty"`
+	Failed   int      `json:"failed,omitempty"`
+	Zones    []string `json:"zones,omitempty"` // of those that are held
+	// Failure names one machine on which it failed, and says why.
+	Failure string `json:"failure,omitempty"`
+}
+
+// ZoneCount takes machines without zones to be in one.
+func (c *Copies) ZoneCount() int { return max(len(c.Zones), min(c.Held, 1)) }
+
+// Memory is that of the shared machines.
+type Memory struct {
+	TotalGB float64 `json:"total_gb"`
+	UsedGB  float64 `json:"used_gb"` // by the copies that are held, or are about to be loaded
+}
+
+// versionCounts sums summaries by model version.
+type versionCounts = map[catalog.ModelID]config.VersionUsage
+
+// addVersions returns the counts, which may have been nil.
+func addVersions(counts versionCounts, usage ...config.VersionUsage) versionCounts {
+	if counts == nil {
+		counts = versionCounts{}
 	}
 	for i := range usage {
-		if sum, known := t.Versions[usage[i].ModelID]; known || len(t.Versions) < maxVersions {
-			sum.Add(&usage[i])
-			t.Versions[usage[i].ModelID] = sum
-		}
+		sum := counts[usage[i].ModelID]
+		sum.ModelID = usage[i].ModelID
+		sum.Add(&usage[i])
+		counts[sum.ModelID] = sum
+	}
+	return counts
+}
+
+// The recent traffic is kept in spells of spellLength. A spell is dropped once it began over recentSpells of them ago.
+const spellLength, recentSpells = 5 * time.Second, 6
+
+// spell is the versions' traffic since some time.
+type spell struct {
+	began  time.Duration
+	counts versionCounts
+}
+
+func (m *Meter) openSpell(now time.Duration) {
+	m.spells = slices.DeleteFunc(m.spells, func(s spell) bool { return now-s.began > recentSpells*spellLength })
+	if len(m.spells) == 0 || now-m.spells[len(m.spells)-1].began >= spellLength {
+		m.spells = append(m.spells, spell{now, versionCounts{}})
+	}
+}
+
+// RecentTraffic returns that of a model version. Call Advance first.
+func (m *Meter) RecentTraffic(id catalog.ModelID, now time.Duration) RecentTraffic {
+	var sum config.VersionUsage
+	for _, s := range m.spells {
+		u := s.counts[id]
+		sum.Add(&u)
+	}
+	return RecentTraffic{
+		OfferedQPS: float64(sum.Queries) / max(now-m.spells[0].began, samplePeriod).Seconds(),
+		Queries:    sum.Queries - sum.Rejected, Missed: sum.Queries - sum.Rejected - sum.InTime,
+		P50: float64(sum.Latency.Quantile(0.5)) / float64(time.Millisecond),
+		P99: float64(sum.Latency.Quantile(0.99)) / float64(time.Millisecond),
 	}
 }
 

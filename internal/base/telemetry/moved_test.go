@@ -15,8 +15,8 @@ func TestAMachineThatHasJustMovedIsCountedOnce(t *testing.T) {
 	}
 	for i, dispatcher := range []string{"a", "b", "a"} {
 		m.Observe(time.Duration(i)*time.Millisecond, dispatcher, arrival)
-		if m.Work("cpu").Serving != 1 {
-			t.Errorf("after %d moves, %d machines serve", i, m.Work("cpu").Serving)
+		if m.Work()["cpu"].Serving != 1 {
+			t.Errorf("after %d moves, %d machines serve", i, m.Work()["cpu"].Serving)
 		}
 	}
 }
@@ -35,7 +35,7 @@ func TestAMachineCountsWhileItIsBetweenTwoDispatchersReports(t *testing.T) {
 		serving    int
 	}{{0, "a", arrival, 1}, {250, "a", departure, 1}, {490, "b", arrival, 1}, {740, "b", departure, 1}, {1300, "b", &config.Summary{}, 0}} {
 		m.Observe(step.ms*time.Millisecond, step.dispatcher, step.summary)
-		if got := m.Work("cpu").Serving; got != step.serving {
+		if got := m.Work()["cpu"].Serving; got != step.serving {
 			t.Errorf("after report %d, %d machines serve", i, got)
 		}
 	}
@@ -48,7 +48,7 @@ func TestALateReportFromItsOldDispatcherLeavesAMachineWithTheNew(t *testing.T) {
 	m.Observe(0, "b", &config.Summary{Types: usage, Machines: []config.Machine{serving}})
 	m.Observe(0, "a", &config.Summary{Machines: []config.Machine{serving, gone}})
 	m.Observe(0, "b", &config.Summary{Types: usage})
-	if w := m.Workers(nil, WorkerFilter{}).Workers[0]; m.Work("cpu").Serving != 1 || w.Dispatcher != "b" || w.State != config.WorkerServing {
-		t.Errorf("%d machines serve, and the worker is %+v", m.Work("cpu").Serving, w)
+	if w := m.Workers(nil, WorkerFilter{}).Workers[0]; m.Work()["cpu"].Serving != 1 || w.Dispatcher != "b" || w.State != config.WorkerServing {
+		t.Errorf("%d machines serve, and the worker is %+v", m.Work()["cpu"].Serving, w)
 	}
 }

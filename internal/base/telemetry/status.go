@@ -44,11 +44,14 @@ type Status struct {
 	// Protocol is the one that the rating assumes. MachinesRatedQPS is set while too few dispatchers hold the rating below it.
 	Protocol         string  `json:"protocol"`
 	MachinesRatedQPS float64 `json:"machines_rated_qps,omitempty"`
+	// WantedDispatchers is how many the wanted machines need, or 0 if that isn't known.
+	WantedDispatchers int `json:"wanted_dispatchers,omitempty"`
 
 	Traffic     Sample             `json:"traffic"` // the last second's
 	Types       []Type             `json:"types"`
 	Dispatchers []Dispatcher       `json:"dispatchers"`
-	Models      []Model            `json:"models"` // empty until one has been rolled out
+	Models      []Model            `json:"models"`           // empty until one has been rolled out
+	Memory      *Memory            `json:"memory,omitempty"` // nil unless the models share machines
 	Tenants     []Tenant           `json:"tenants"`
 	Recent      Recent             `json:"recent"`
 	Registrars  []Registrar        `json:"registrars"`
@@ -116,6 +119,12 @@ type Type struct {
 	Booting  int `json:"booting"`
 	Warned   int `json:"warned"`
 	Draining int `json:"draining"`
+	// Own counts those that the operator has started. Wanted is how many the demand needs in all, if that is known.
+	Own    int  `json:"own,omitempty"`
+	Wanted *int `json:"wanted,omitempty"`
+	// Model and Version are what the machines run, unless they are shared or no model has been named.
+	Model   string `json:"model,omitempty"`
+	Version string `json:"version,omitempty"`
 	Work
 }
 

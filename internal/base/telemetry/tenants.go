@@ -28,23 +28,18 @@ func (t TenantTotals) plus(o TenantTotals, scale float64) TenantTotals {
 	return TenantTotals{t.Offered + scale*o.Offered, t.InTime + scale*o.InTime, t.Refused + scale*o.Refused, t.Work + scale*o.Work}
 }
 
-// maxTenantNames bounds the names that totals are kept for, as tenants come and go.
-const maxTenantNames = 4 * config.MaxTenants
-
 func (t *Totals) addTenants(usage []config.TenantUsage) {
 	if t.Tenants == nil {
 		t.Tenants = map[string]TenantTotals{}
 	}
 	for _, u := range usage {
-		if old, known := t.Tenants[u.Name]; known || len(t.Tenants) < maxTenantNames {
-			t.Tenants[u.Name] = old.plus(TenantTotals{float64(u.Queries), float64(u.InTime), float64(u.Refused), u.Work}, 1)
-		}
+		t.Tenants[u.Name] = t.Tenants[u.Name].plus(TenantTotals{float64(u.Queries), float64(u.InTime), float64(u.Refused), u.Work}, 1)
 	}
 }
 
-// Tenants describes the tenants, from the last sample.
-func (m *Meter) Tenants(list config.Tenants) []Tenant {
-	work, usd := 0.0, m.limits().CommittedUSD
+// Tenants describes the tenants, from the last sample. They share machines that cost usd an hour.
+func (m *Meter) Tenants(list config.Tenants, usd float64) []Tenant {
+	work := 0.0
 	for _, rates := range m.tenants {
 		work += rates.Work
 	}

@@ -47,7 +47,10 @@ type WorkerFilter struct {
 
 func (f *WorkerFilter) picks(w *Worker) bool {
 	has := func(field string) bool { return strings.Contains(field, f.Match) }
-	return (!f.Troubled || w.State.Troubled()) && (has(w.Name) || has(w.Type) || has(string(w.State)) || has(w.Model) || has(w.Dispatcher))
+	if f.Troubled && !w.State.Troubled() {
+		return false
+	}
+	return slices.ContainsFunc([]string{w.Name, w.Type, string(w.State), w.Model, w.Dispatcher}, has)
 }
 
 // sighting is the latest report of a worker.

@@ -103,7 +103,13 @@ func RequestBytes(rows *wire.Rows) []byte {
 func HashParameters(rows *wire.Rows) (hash uint64) {
 	ranking := !rows.Format.IsColumnar()
 	for _, c := range rows.Columns {
-		if (ranking && !isRequestBytes(c)) || (!ranking && (holdsParameters(c) || holdsOutputParameters(c))) {
+		var counts bool
+		if ranking {
+			counts = !isRequestBytes(c)
+		} else {
+			counts = holdsParameters(c) || holdsOutputParameters(c)
+		}
+		if counts {
 			hash = (hash+xxhash.Sum64(c.Label))*xxhash.Sum64(c.Data) | 1
 		}
 	}

@@ -58,6 +58,8 @@ type Signature struct {
 	Ranking Ranking `json:"ranking,omitzero"`
 	// Whole says that the model's usual query is neither merged nor split, which its machines are then rated for.
 	Whole bool `json:"whole,omitempty"`
+	// RawAnswers says that the model's server answers every gRPC request with raw tensors, which its callers then rely on.
+	RawAnswers bool `json:"raw_answers,omitempty"`
 	// Weights is a hash of the model's answer to a fixed request, if its server names no version and its queries are split.
 	// Machines with other signatures never share a query.
 	Weights string `json:"weights,omitempty"`
@@ -67,6 +69,8 @@ type Signature struct {
 type Ranking struct {
 	// Roles names the tensors for the shopper, the products, the features and the scores. Those not in use are empty.
 	Roles [4]string `json:"roles"`
+	// Width is how many features the model declares for each product, or 0 if it takes none or any number.
+	Width int `json:"width,omitempty"`
 	// Whole says that it is neither merged nor split.
 	Whole bool `json:"whole,omitempty"`
 	// AsSent says that the model takes a ranking query's own tensors, with the shopper only once, where they fit its inputs.
@@ -167,7 +171,10 @@ func Names(specs []Spec) []string {
 // MayHaveRows reports whether the tensor of that name, among the signature's inputs or outputs, may have a row for each product.
 func (s *Signature) MayHaveRows(specs []Spec, name string) bool {
 	spec := Lookup(specs, name)
-	return !slices.Contains(s.PerQuery, name) && (spec == nil || (len(spec.Shape) > 0 && spec.Shape[0] < 0))
+	if slices.Contains(s.PerQuery, name) {
+		return false
+	}
+	return spec == nil || (len(spec.Shape) > 0 && spec.Shape[0] < 0)
 }
 
 // HasRows reports whether an input is declared to have a row for each product.
@@ -233,7 +240,8 @@ func (s *Signature) Check(inputs []Tensor, outputs []string) error {
 
 // TakesAsSent reports whether a request that has the form of a ranking query is also one of the model's own. The signature may be nil.
 func (s *Signature) TakesAsSent(inputs []Tensor, outputs []string) bool {
-	return s != nil && (s.Ranking.AsSent || !s.Ranker) && s.Check(inputs, outputs) == nil
+	takesOwn := s != nil && (s.Ranking.AsSent || !s.Ranker)
+	return takesOwn && s.Check(inputs, outputs) == nil
 }
 
 // Query checks a query's tensors, each of which has passed its own Check, and finds those that have a row for each

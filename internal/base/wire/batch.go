@@ -9,10 +9,13 @@ import (
 
 // Hello introduces a worker. Its name is the connection's peer name.
 type Hello struct {
+	// Type is the machine's type in the catalog.
 	Type  string `json:"type"`
 	Model Model  `json:"model"` // that scores every batch on this connection
 	// Shared says that the machine holds whichever versions an Order names. Its Model then says only whether they are Real.
 	Shared bool `json:"shared,omitempty"`
+	// Ordered says that such a machine has had an Order.
+	Ordered bool `json:"ordered,omitempty"`
 	// LargestBatch, unless it is 0, is the most products that it takes in a batch, whatever the catalog says by now.
 	LargestBatch int `json:"largest_call,omitempty"`
 	// Own marks a machine that the operator started, and that no cloud bills.
@@ -64,6 +67,7 @@ type Running struct {
 
 // Batch is one run of the model.
 type Batch struct {
+	// ID comes back in the Result.
 	ID         uint64
 	Version    uint64        // the Model.Key of the version that must score it, or 0 on a machine that isn't shared
 	Sent       time.Duration // on the dispatcher's clock
@@ -74,6 +78,7 @@ type Batch struct {
 	// Alone says that the server must run nothing else meanwhile. Another batch can crash it, take its memory, or be merged with
 	// this one there, and this batch's failure may end its query.
 	Alone bool
+	// Parts are slices of queries. The Result has their scores in this order.
 	Parts []Rows
 }
 

@@ -97,7 +97,8 @@ func TableOf(columns []Column) Table {
 
 // CutTable returns the table at the start of b, which must be well formed for that many rows.
 func CutTable(b []byte, rows int) (t Table, rest []byte, err error) {
-	if len(b) < tableHeader || le.Uint32(b) < tableHeader || uint64(le.Uint32(b)) > uint64(len(b)) || rows < 1 {
+	whole := len(b) >= tableHeader && le.Uint32(b) >= tableHeader && uint64(le.Uint32(b)) <= uint64(len(b))
+	if !whole || rows < 1 {
 		return nil, nil, ErrMalformed
 	}
 	t, rest = b[:le.Uint32(b)], b[le.Uint32(b):]
@@ -146,6 +147,7 @@ func (c Column) Slice(rows, from, count int) Column {
 // cover every row. They overlap if some rows were scored twice. A ranking query's Body may have pieces after its scores,
 // which hold the model's parameters.
 type Piece struct {
+	// From is the first of the query's rows that it answers, and Count how many it does.
 	From, Count int
 	Table       Table
 }

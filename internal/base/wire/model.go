@@ -70,8 +70,9 @@ func (m Model) String() string { return m.Name + "/" + m.Version }
 
 // Check says why a reply couldn't name the model, if it couldn't.
 func (m Model) Check() error {
+	fits := func(word string) bool { return word != "" && len(word) <= MaxModelBytes }
 	switch {
-	case m.Name == "" || m.Version == "" || len(m.Name) > MaxModelBytes || len(m.Version) > MaxModelBytes:
+	case !fits(m.Name) || !fits(m.Version):
 		return fmt.Errorf("a model's name and version need 1 to %d bytes each, and these are %.64q and %.64q", MaxModelBytes, m.Name, m.Version)
 	case m.Features > FP64 || m.Scores > FP64:
 		return fmt.Errorf("model %q has an unknown precision", m)
@@ -91,7 +92,8 @@ func (m *Model) put(b []byte) (rest []byte) {
 }
 
 func (m *Model) parse(b []byte) (rest []byte, err error) {
-	if len(b) < modelHeader || len(b) < modelHeader+int(b[0])+int(b[1]) || b[2] > 1 || Precision(max(b[3], b[4])) > FP64 {
+	cutShort := len(b) < modelHeader || len(b) < modelHeader+int(b[0])+int(b[1])
+	if cutShort || b[2] > 1 || Precision(max(b[3], b[4])) > FP64 {
 		return nil, ErrMalformed
 	}
 	m.Real, m.Features, m.Scores = b[2] == 1, Precision(b[3]), Precision(b[4])

@@ -14,6 +14,7 @@ const (
 
 func (r *Rows) size() int { return rowsHeader + r.PayloadBytes() }
 
+// appendParts writes the parts in that order.
 func appendParts(d *node.Draft, parts []Rows) {
 	mostColumns := 0
 	for i := range parts {

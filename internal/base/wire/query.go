@@ -16,7 +16,8 @@ type Query struct {
 	Due     time.Duration // when its deadline started to run, on the client's clock
 	// Sent is the earliest that its caller may have sent it, on the same clock. Its ID is judged by this, so no hop moves it
 	// as it may move Due. 0 stands for Due.
-	Sent     time.Duration
+	Sent time.Duration
+	// Deadline is a length of time, which runs from Due.
 	Deadline time.Duration
 	Reserved bool   // the sender, which must be a dispatcher, reserves the ID itself
 	Strike   Strike // only a Reserved query has one
@@ -145,6 +146,7 @@ func RespondWithin(deadline time.Duration) time.Duration { return GiveUpAfter(de
 
 // Ping shows that a client is alive, and lets the dispatcher read its clock.
 type Ping struct {
+	// Now is the client's clock. The Status that answers has it as its Echo.
 	Now       time.Duration
 	RoundTrip time.Duration // the quickest that the client has seen lately; 0 at first
 	// Registrars says that some dispatcher which the client hears from reaches a majority of the registrars.

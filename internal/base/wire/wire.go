@@ -1,8 +1,3 @@
-// Package wire encodes the frames on a query's path: client to dispatcher, and dispatcher to worker. Frames sent for every
-// query or batch are fixed little-endian layouts, read in place. The rare ones are JSON.
-//
-// A client may send one query ID several times, and each sending is an attempt. An attempt wins the ID when a majority of
-// the registrars has reserved it for that attempt. Only the winner gets a response.
 package wire
 
 import (

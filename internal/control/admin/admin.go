@@ -9,11 +9,14 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/schedule"
 	"larkspur/internal/base/telemetry"
+	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/members"
 )
 
 // Change is an operator's request. All that it sets is saved as one version. Prices are in dollars an hour.
 type Change struct {
+	// Apply goes only with BaseVersion and DryRun.
+	Apply     *Apply   `json:"apply,omitempty"`
 	BudgetUSD *float64 `json:"budget_usd_per_hour,omitempty"`
 	// DemandQPS is the rate to rent for. 0 asks for the most capacity that the budget buys.
 	DemandQPS *float64 `json:"demand_qps,omitempty"`
@@ -68,6 +71,8 @@ type Result struct {
 	// Before is the pool as it was, and After the planner's, which the cluster moves to as machines boot and drain.
 	Before Pool `json:"before"`
 	After  Pool `json:"after"`
+	// Fields is set for an Apply.
+	Fields *manifest.Report `json:"fields,omitempty"`
 	// Token is a tenant's new token.
 	Token string `json:"token,omitempty"`
 	// Short says that the budget or the quotas don't reach the demand.
@@ -97,6 +102,8 @@ type Error struct {
 	// Code is the HTTP status. 409 and 503 mean that nothing was saved, and 504 that the change may have been.
 	Code    int    `json:"code"`
 	Message string `json:"error"`
+	// Fields is set if an Apply was refused for some of them.
+	Fields *manifest.Report `json:"fields,omitempty"`
 	// SlackSeconds is how much longer than usual the controllers wait for each other, because their disks are slow.
 	SlackSeconds float64 `json:"slack_s,omitempty"`
 	// Controllers is set by a controller that has been removed, and has the operator addresses of the present ones.

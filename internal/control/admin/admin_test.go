@@ -86,6 +86,7 @@ func TestRequests(t *testing.T) {
 	}{
 		{"/", "", "", 200, "Spend against budget"},
 		{"/metrics", "", "", 200, `larkspur_pool_machines{type="box"} 4`},
+		{"/metrics", "", "", 200, `larkspur_wanted_machines{model="",type="box",version=""} 4`},
 		{statusPath + "?history=true", "", "", 200, `"versions":[`},
 		{backupPath, "", "", 401, "token is required"},
 		{backupPath, password, "", 200, "sha256"},

@@ -13,7 +13,7 @@ import (
 	"larkspur/internal/base/durable"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/store"
 )
 
 const (
@@ -54,7 +54,7 @@ func (b *Backup) check() error {
 	if b.SHA256 != b.sum() {
 		return errors.New("is damaged: its checksum is wrong")
 	}
-	_, held, err := controller.Replay(new(consensus.Found(1, 1, b.State)))
+	_, held, err := store.Replay(new(consensus.Found(1, 1, b.State)))
 	if err == nil && held.Number != b.Version {
 		err = fmt.Errorf("it says version %d, and holds version %d", b.Version, held.Number)
 	}
@@ -140,16 +140,16 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
 	var state []byte
-	var own controller.Version
+	var own store.Version
 	log, err := disk.Load()
 	if err == nil {
-		state, own, err = controller.Replay(&log)
+		state, own, err = store.Replay(&log)
 	}
 	damaged := errors.Is(err, consensus.ErrDamaged) && opts.File != ""
 	switch {
 	case damaged:
 		log = consensus.State{}
-		state, own, _ = controller.Replay(&log) // an empty log has nothing to fail on
+		state, own, _ = store.Replay(&log) // an empty log has nothing to fail on
 	case err != nil:
 		return r, err
 	case opts.File == "" && own.Number == 0:
@@ -157,7 +157,7 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 	case opts.File == "":
 		source = newBackup(log.Members(), own.Number, state)
 	}
-	start, err := controller.Restore(source.State, state, opts.Now)
+	start, err := store.Restore(source.State, state, opts.Now)
 	r = Restored{From: source.Version, Version: start.Version.Number, Members: cmp.Or(opts.Members, source.Members), Kept: start.Kept}
 	switch {
 	case err != nil:

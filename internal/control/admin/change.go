@@ -5,7 +5,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/telemetry"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
 )
 
 // maxUSD bounds a budget, well inside what catalog.Money holds.
@@ -18,32 +18,36 @@ func (s *Service) change(c Change, resent bool, done func(reply)) {
 	}
 	edit, err := c.Edit()
 	if err != nil {
-		done(s.failure(fmt.Errorf("%w: %w", controller.ErrInvalid, err)))
+		done(s.failure(fmt.Errorf("%w: %w", edits.ErrInvalid, err)))
 		return
 	}
 	edit.ID, edit.Resent = c.id(), resent
 	before := Pool{Limits: brief(s.Config().Version).Limits, Pool: map[string]int{}}
-	for _, t := range s.types() {
+	for _, t := range s.types(nil) {
 		if t.Machines > 0 {
 			before.Pool[t.Name] = t.Machines
 		}
 	}
-	s.Change(edit, c.DryRun, func(o controller.Outcome, err error) {
+	s.Change(edit, c.DryRun, func(o edits.Outcome, err error) {
 		if err != nil {
 			done(s.failure(err))
 			return
 		}
 		limits := telemetry.Limits{RatedQPS: o.Plan.RatedQPS, BudgetUSD: o.Version.Budget.USD(), CommittedUSD: o.Plan.Price.USD()}
+		repeat := o.Report != nil && o.Report.Repeat
 		done(value(Result{
-			Saved: !c.DryRun, Version: brief(o.Version), Before: before, After: Pool{limits, o.Plan.Pool},
+			Saved: !c.DryRun && !repeat, Fields: o.Report, Version: brief(o.Version), Before: before, After: Pool{limits, o.Plan.Pool},
 			Token: token, Short: o.Plan.Short, NoCloud: s.noCloud, CutPending: !c.DryRun && s.cutPending(),
 		}))
 	})
 }
 
 // Edit checks what must be checked before the change is put in the controller's units.
-func (c *Change) Edit() (controller.Edit, error) {
-	e := controller.Edit{
+func (c *Change) Edit() (edits.Edit, error) {
+	if c.Apply != nil {
+		return c.applyEdit()
+	}
+	e := edits.Edit{
 		Base: c.BaseVersion, DemandQPS: c.DemandQPS, Auto: c.AutoDemand, InTime: c.InTimeTarget, Protocol: c.Protocol,
 		Drain: c.Drain, Undrain: c.Undrain, RemoveDispatcher: c.RemoveDispatcher, Floor: c.Floor, RemoveFloor: c.RemoveFloor,
 		Model: c.Model, Rollback: c.Rollback, Retire: c.Retire, InsureZone: c.InsureZone, Members: c.Members,

@@ -169,7 +169,10 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 // absent reports whether an error is what a controller gives while it is stuck or restarting.
 func absent(err error) bool {
 	socket, failed := errors.AsType[*net.OpError](err)
-	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, io.EOF) || (failed && socket.Op != "remote error") // which is a TLS alert
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, io.EOF) {
+		return true
+	}
+	return failed && socket.Op != "remote error" // which is a TLS alert
 }
 
 // failed returns the error of an exchange whose last try was refused. That proves nothing about an earlier one.

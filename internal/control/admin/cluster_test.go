@@ -21,6 +21,7 @@ import (
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/controller"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
 	"larkspur/lab/inject"
@@ -36,7 +37,7 @@ types:
 type cluster struct {
 	t           *testing.T
 	credentials string
-	initial     controller.Settings
+	initial     store.Settings
 	cloud       string
 	listen      string // for the operator API
 	peers, dirs []string
@@ -73,9 +74,9 @@ func startCluster(t *testing.T) *cluster {
 	}
 	must(0, auth.Generate(c.credentials))
 	class := catalog.Class{Name: "all", Share: 1, Deadline: 60 * time.Millisecond, Sizes: []catalog.Size{{Products: 100, Weight: 1}}}
-	c.initial = controller.Settings{
+	c.initial = store.Settings{
 		Budget: 4 * catalog.Dollar, Catalog: *must(catalog.Parse("test", []byte(testCatalog))), Policy: "kairos-guarded",
-		Traffic: controller.Traffic{Workload: catalog.Workload{Classes: []catalog.Class{class}, GapCV: 1}},
+		Traffic: store.Traffic{Workload: catalog.Workload{Classes: []catalog.Class{class}, GapCV: 1}},
 	}
 	for range 3 {
 		c.peers, c.dirs = append(c.peers, freeAddr()), append(c.dirs, t.TempDir())

@@ -15,7 +15,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/consensus/fixture"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/store"
 	"larkspur/lab/long"
 )
 
@@ -23,10 +23,10 @@ import (
 const format1Backup, format2Backup = "testdata/format1.backup", "testdata/format2.backup"
 
 // held returns the state that a folder's log leads to, with its version.
-func held(dir string) (state map[string]any, v controller.Version) {
+func held(dir string) (state map[string]any, v store.Version) {
 	disk := must(consensus.OpenDisk(dir))
 	defer func() { must(0, disk.Close()) }()
-	snapshot, v, err := controller.Replay(new(must(disk.Load())))
+	snapshot, v, err := store.Replay(new(must(disk.Load())))
 	must(0, err)
 	must(0, json.Unmarshal(snapshot, &state))
 	return state, v
@@ -61,7 +61,7 @@ func restoresWhole(t *testing.T, backup, log string, version uint64) {
 	var old map[string]any
 	must(0, json.Unmarshal(must(readBackup(backup)).State, &old))
 	var opened map[string]any // a restore leaves the pool to the cloud's listings
-	snapshot, _, err := controller.Replay(new(consensus.Found(1, 1, must(readBackup(backup)).State)))
+	snapshot, _, err := store.Replay(new(consensus.Found(1, 1, must(readBackup(backup)).State)))
 	must(0, errors.Join(err, json.Unmarshal(snapshot, &opened)))
 	settings := func(state map[string]any) any { return state["config"].(map[string]any)["settings"] }
 	var patch struct{ Types catalog.Changes } // where today's format keeps the catalog's types

@@ -16,8 +16,8 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/health"
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/controller"
 	"larkspur/internal/control/dashboard"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/metrics"
 )
 
@@ -103,6 +103,7 @@ func (s *Server) routes(loopback bool) http.Handler {
 	mux.Handle("GET "+workersPath, read(http.HandlerFunc(s.workers), node.Operator))
 	mux.Handle("GET "+slowestPath, read(http.HandlerFunc(s.slowest), node.Operator))
 	mux.Handle("GET "+backupPath, s.guard(http.HandlerFunc(s.get), node.Operator))
+	mux.Handle("GET "+exportPath, s.guard(http.HandlerFunc(s.get), node.Operator))
 	mux.Handle("POST "+changesPath, s.guard(http.HandlerFunc(s.change), node.Operator))
 	return mux
 }
@@ -160,7 +161,7 @@ func (s *Server) change(w http.ResponseWriter, r *http.Request) {
 	} else if err != nil {
 		write(w, reply{Error: errorf(http.StatusBadRequest, "reading the change: %v", err)})
 	} else if _, err := change.Edit(); err != nil { // here, so that a bad catalog takes none of a controller's time
-		write(w, reply{Error: errorf(http.StatusBadRequest, "%v: %v", controller.ErrInvalid, err)})
+		write(w, reply{Error: errorf(http.StatusBadRequest, "%v: %v", edits.ErrInvalid, err)})
 	} else {
 		s.pass(w, request{Path: changesPath, Change: change, Resent: r.Header.Get(resentHeader) != ""})
 	}

@@ -7,11 +7,14 @@ import (
 	"net/http"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 )
 
 // Service is a controller that also answers operators. Call its methods on the node's goroutine.
@@ -21,6 +24,7 @@ type Service struct {
 	meter   *telemetry.Meter
 	noCloud bool
 	disk    *watchedDisk
+	swept   time.Duration // when the meter last dropped what the cluster no longer has
 }
 
 // request is an HTTP request on its way to the leader.
@@ -42,7 +46,7 @@ type reply struct {
 func NewService(env node.Env, opts controller.Options) (*Service, error) {
 	s := &Service{env: env, noCloud: opts.Provider == nil}
 	s.meter = telemetry.NewMeter(s.limits)
-	opts.OnSummary = func(dispatcher string, summary *config.Summary) { s.meter.Observe(env.Now(), dispatcher, summary) }
+	opts.OnSummary = s.observe
 	opts.Consensus.Serve = func(body json.RawMessage, done func(json.RawMessage)) {
 		s.serve(body, func(r reply) { done(value(r).Value) })
 	}
@@ -56,6 +60,34 @@ func NewService(env node.Env, opts controller.Options) (*Service, error) {
 	var err error
 	s.Controller, err = controller.New(env, opts)
 	return s, err
+}
+
+// sweepEvery is how often the totals of retired versions, types and tenants are dropped.
+const sweepEvery = time.Minute
+
+func (s *Service) observe(dispatcher string, summary *config.Summary) {
+	now := s.env.Now()
+	s.meter.Observe(now, dispatcher, summary)
+	if now-s.swept >= sweepEvery {
+		s.swept = now
+		s.meter.KeepOnly(listedIn(&s.Config().Settings))
+	}
+}
+
+func listedIn(s *store.Settings) telemetry.Listed {
+	listed := telemetry.Listed{Versions: map[catalog.ModelID]bool{}, Types: map[string]bool{}, Tenants: map[string]bool{}}
+	for i := range s.Models {
+		for _, v := range s.Models[i].Versions {
+			listed.Versions[catalog.ModelID{Model: s.Models[i].Name, Version: v.Version}] = true
+		}
+	}
+	for _, name := range s.Catalog.TypeNames() {
+		listed.Types[name] = true
+	}
+	for _, t := range s.Tenants {
+		listed.Tenants[t.Name] = true
+	}
+	return listed
 }
 
 // pass has the leader answer a request.
@@ -113,6 +145,8 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 			done(value(s.workers(q.Workers)))
 		case q.Path == slowestPath:
 			done(value(s.meter.Slowest(s.env.Now(), q.Slowest)))
+		case q.Path == exportPath:
+			s.export(done)
 		case q.Path == backupPath:
 			afterEdits(func() any { // and so after a roll call, which may find that this state is an old one
 				return newBackup(len(s.Member().Roster().Voters()), s.Config().Version.Number, s.Snapshot())
@@ -134,9 +168,9 @@ func (s *Service) health() reply {
 func (s *Service) failure(err error) reply {
 	code, text := http.StatusInternalServerError, err.Error()
 	switch {
-	case errors.Is(err, controller.ErrConflict):
+	case errors.Is(err, edits.ErrConflict):
 		code = http.StatusConflict
-	case errors.Is(err, controller.ErrInvalid):
+	case errors.Is(err, edits.ErrInvalid):
 		code = http.StatusBadRequest
 	case errors.Is(err, controller.ErrBusy):
 		code = http.StatusServiceUnavailable
@@ -149,6 +183,9 @@ func (s *Service) failure(err error) reply {
 		}
 	}
 	refusal := &Error{Code: code, Message: text, SlackSeconds: s.Member().Slack().Seconds()}
+	if fields, ok := errors.AsType[*edits.Refusal](err); ok {
+		refusal.Fields = &fields.Report
+	}
 	if s.Member().Removed() {
 		refusal.Controllers = s.operatorAddrs()
 	}

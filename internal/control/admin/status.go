@@ -5,9 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/telemetry"
-	"larkspur/internal/control/controller"
 	"larkspur/internal/control/metrics"
+	"larkspur/internal/control/store"
 )
 
 // shownVersions is how many versions go with a status that has its history.
@@ -28,6 +29,9 @@ func (s *Service) cutPending() bool {
 func (s *Service) status(withHistory bool) telemetry.Status {
 	s.meter.Advance(s.env.Now())
 	c, live, history := s.Config(), s.Status(), s.meter.History(s.env.Now())
+	wanted := s.Wanted()
+	copies, memory := s.Copies()
+	types := s.types(wanted.Machines)
 	status := telemetry.Status{
 		Controller: s.self(), Version: c.Version.Number, Hash: c.Version.Hash, Policy: c.Settings.Policy, Ready: live.Ready,
 		BudgetUSD: c.Version.Budget.USD(), CommittedUSD: c.Version.Spend.USD(),
@@ -35,11 +39,10 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 		PredecessorsUSD: c.Predecessors.Bill.USD(), Predecessors: c.Predecessors.Clusters,
 		DemandQPS: c.Settings.Demand(), AutoDemand: c.Settings.Auto, RatedQPS: c.Rating.QPS, Workloads: workloads(&c.Settings),
 		Reserve: describeReserve(&c.Settings), Protocol: c.Settings.Protocol.String(), MachinesRatedQPS: c.Rating.MachinesQPS,
-		Traffic: history[len(history)-1], Types: s.types(), Dispatchers: []telemetry.Dispatcher{},
+		Traffic: history[len(history)-1], Types: types, WantedDispatchers: wanted.Dispatchers, Dispatchers: []telemetry.Dispatcher{},
 		Forecast: s.forecast(), Floors: s.floors(),
-		Models:  s.models(),
-		Tenants: s.meter.Tenants(c.Settings.Tenants),
-		Recent:  s.meter.Recent(), Workers: s.workers(telemetry.WorkerFilter{Troubled: true, Limit: maxTroubled}),
+		Models: s.models(types, copies), Memory: memory,
+		Recent: s.meter.Recent(), Workers: s.workers(telemetry.WorkerFilter{Troubled: true, Limit: maxTroubled}),
 	}
 	m := s.members()
 	status.Controllers, status.Registrars, status.MembersChange = m.Controllers, m.Registrars, m.Change
@@ -51,6 +54,7 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 			telemetry.Dispatcher{Name: d.Name, Addr: d.Addr, HTTP: d.HTTP, GRPC: d.GRPC, Cell: s.meter.Cell(d.Name)})
 	}
 	status.AllIn = s.allIn(&status)
+	status.Tenants = s.meter.Tenants(c.Settings.Tenants, status.AllIn.MachinesUSD)
 	status.Zones, status.InsureZone = s.zones(), c.Settings.InsureZone
 	if withHistory {
 		versions := s.versions()
@@ -59,33 +63,52 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 	return status
 }
 
-func describeReserve(s *controller.Settings) telemetry.Reserve {
+func describeReserve(s *store.Settings) telemetry.Reserve {
 	state := s.ReserveState()
 	return telemetry.Reserve{InTimeTarget: s.InTimeTarget(), Share: state.Share, State: string(state.Phase), IncurableShare: state.Incurable}
 }
 
 // types lists the catalog's types, then any others whose machines are still draining.
-func (s *Service) types() []telemetry.Type {
+func (s *Service) types(wanted map[string]int) []telemetry.Type {
 	known, counts := &s.Config().Settings.Catalog, s.Config().Counts()
-	names := known.TypeNames()
+	names, own, runs := known.TypeNames(), s.OwnMachines(), s.versionsByTag()
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		if known.Type(name) == nil {
+		if known.Find(name) == nil {
 			names = append(names, name)
 		}
 	}
+	work := s.meter.Work()
 	types := make([]telemetry.Type, len(names))
 	for i, name := range names {
 		n := counts[name]
 		types[i] = telemetry.Type{
-			Name: name, Work: s.meter.Work(name),
-			Machines: n[controller.Requested] + n[controller.Booting] + n[controller.Serving] + n[controller.Warned] + n[controller.Draining],
-			Booting:  n[controller.Requested] + n[controller.Booting], Warned: n[controller.Warned], Draining: n[controller.Draining] + n[controller.Evicted],
+			Name: name, Work: work[name],
+			Machines: n[store.Requested] + n[store.Booting] + n[store.Serving] + n[store.Warned] + n[store.Draining],
+			Booting:  n[store.Requested] + n[store.Booting], Warned: n[store.Warned], Draining: n[store.Draining] + n[store.Evicted],
 		}
-		if t := known.Type(name); t != nil {
+		id := runs[catalog.TagOf(name)]
+		types[i].Model, types[i].Version, types[i].Own = id.Model, id.Version, own[name]
+		if n, planned := wanted[name]; planned {
+			types[i].Wanted = &n
+		}
+		if t := known.Find(name); t != nil {
 			types[i].PriceUSD = t.Price.USD()
 		}
 	}
 	return types
+}
+
+// versionsByTag returns the named versions that have machines of their own.
+func (s *Service) versionsByTag() map[string]catalog.ModelID {
+	ids, settings := map[string]catalog.ModelID{}, &s.Config().Settings
+	for i := range settings.Models {
+		if m := &settings.Models[i]; !m.Open() && !settings.SharesMachines {
+			for _, v := range m.Versions {
+				ids[v.Tag] = catalog.ModelID{Model: m.Name, Version: v.Version}
+			}
+		}
+	}
+	return ids
 }
 
 func (s *Service) versions() []telemetry.Version {
@@ -96,7 +119,7 @@ func (s *Service) versions() []telemetry.Version {
 	return versions
 }
 
-func brief(v controller.Version) telemetry.Version {
+func brief(v store.Version) telemetry.Version {
 	return telemetry.Version{
 		Version: v.Number, Hash: v.Hash, Reason: v.Reason, Machines: v.Machines,
 		Limits: telemetry.Limits{RatedQPS: v.RatedQPS, BudgetUSD: v.Budget.USD(), CommittedUSD: v.Spend.USD()},

@@ -6,12 +6,12 @@ import (
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/config"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
 )
 
 // TenantChange adds, changes or revokes one tenant.
 type TenantChange struct {
-	controller.TenantEdit
+	edits.TenantEdit
 	// NewToken asks for a token in place of the tenant's own. Add implies it. The token is in the Result, and nowhere
 	// else ever again. A caller that makes its own token sets TokenHash instead, and can then safely send the change twice.
 	NewToken bool `json:"new_token,omitempty"`
@@ -27,10 +27,11 @@ func (c *Change) issue() (token string) {
 }
 
 func (t *TenantChange) wantsToken() bool {
-	return t.TokenHash == "" && (t.NewToken || t.Add && t.Name != config.DefaultTenant)
+	newTenant := t.Add && t.Name != config.DefaultTenant
+	return t.TokenHash == "" && (t.NewToken || newTenant)
 }
 
-func (t *TenantChange) edit(e *controller.Edit) error {
+func (t *TenantChange) edit(e *edits.Edit) error {
 	if t == nil {
 		return nil
 	}

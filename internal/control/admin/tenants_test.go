@@ -3,11 +3,11 @@ package admin
 import (
 	"testing"
 
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
 )
 
 func TestTheLeaderIssuesANewTokenOnRequest(t *testing.T) {
-	operator, web := startCluster(t).client(), controller.TenantEdit{Name: "web", Add: true}
+	operator, web := startCluster(t).client(), edits.TenantEdit{Name: "web", Add: true}
 	first := must(operator.ChangeTenant(t.Context(), Change{Tenant: &TenantChange{TenantEdit: web}}))
 	web.Add = false
 	next, err := operator.Change(t.Context(), Change{Tenant: &TenantChange{TenantEdit: web, NewToken: true}})

@@ -8,7 +8,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/telemetry"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/store"
 )
 
 const workersPath = "/v1/workers"
@@ -44,9 +44,9 @@ func (s *Service) workers(f telemetry.WorkerFilter) telemetry.Workers {
 	for _, m := range s.Config().Pool() {
 		w := config.WorkerReport{Name: m.Name, Type: m.Type}
 		switch m.Stage {
-		case controller.Requested, controller.Booting:
+		case store.Requested, store.Booting:
 			w.State, w.Reason = config.WorkerBooting, "it is "+string(m.Stage)+", and has not reached a dispatcher yet"
-		case controller.Draining, controller.Evicted:
+		case store.Draining, store.Evicted:
 			w.State, w.Reason = config.WorkerDraining, "it is being released"
 		default:
 			w.State, w.Reason = config.WorkerGone, "it is in the saved pool, and no dispatcher has reported it lately"

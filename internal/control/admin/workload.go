@@ -7,7 +7,8 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/telemetry"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 )
 
 // Declaration changes the declared workload. Fields that are unset leave things as they are.
@@ -20,7 +21,7 @@ type Declaration struct {
 }
 
 // edit puts a declaration, which may be nil, in the controller's units.
-func (d *Declaration) edit(e *controller.Edit) error {
+func (d *Declaration) edit(e *edits.Edit) error {
 	if d == nil {
 		return nil
 	}
@@ -34,11 +35,11 @@ func (d *Declaration) edit(e *controller.Edit) error {
 		}
 		return new(time.Duration(math.Round(*ms * float64(time.Millisecond))))
 	}
-	e.Workload = &controller.Declaration{Path: duration(d.DelayMS), Jitter: duration(d.JitterMS), AcceptMix: d.AcceptMix}
+	e.Workload = &edits.Declaration{Path: duration(d.DelayMS), Jitter: duration(d.JitterMS), AcceptMix: d.AcceptMix}
 	return err
 }
 
-func workloads(s *controller.Settings) telemetry.Workloads {
+func workloads(s *store.Settings) telemetry.Workloads {
 	return telemetry.Workloads{
 		Declared: telemetry.SumUp(s.DeclaredWorkload()), Rated: telemetry.SumUp(&s.Workload), Planned: telemetry.SumUp(s.PlannedWorkload()),
 	}

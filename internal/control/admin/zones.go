@@ -32,7 +32,7 @@ func (s *Service) zones() (zones []telemetry.Zone) {
 	return zones
 }
 
-// allIn prices the saved pool, the planned cores of the nodes in a status, and the traffic of the last second. Each product
+// allIn prices the machines, the planned cores of the nodes in a status, and the traffic of the last second. Each product
 // that crossed is priced at the default model's bytes.
 func (s *Service) allIn(status *telemetry.Status) catalog.AllIn {
 	c := s.Config()
@@ -42,5 +42,11 @@ func (s *Service) allIn(status *telemetry.Status) catalog.AllIn {
 	}
 	cores := plan.Relay{Protocol: c.Settings.Protocol}.ClusterCores(known, w, len(status.Dispatchers), len(status.Registrars)+len(status.Controllers))
 	traffic := s.meter.Crossing(known, c.Membership.Dispatchers) * plan.CrossingPrice(known, w)
-	return catalog.NewAllIn(status.CommittedUSD, cores, traffic, status.Traffic.InTimeQPS)
+	ownUSD := 0.0
+	for _, t := range status.Types {
+		ownUSD += float64(t.Own) * t.PriceUSD
+	}
+	all := catalog.NewAllIn(status.CommittedUSD+ownUSD, cores, traffic, status.Traffic.InTimeQPS)
+	all.OwnUSD = ownUSD
+	return all
 }

@@ -18,6 +18,7 @@ const (
 // rosterChange is one of Raft's membership changes, and the roster that it makes.
 type rosterChange struct {
 	kind pb.ConfChangeType
+	// id is the member that is added, promoted or removed.
 	id   uint64
 	next Roster
 }
@@ -48,6 +49,8 @@ func (m *Member) Approach(wanted []string) (waitsFor string) {
 	return ""
 }
 
+// promote makes a learner a voter, once it has nearly all of the log. A voter that lacked it would raise the size of a
+// majority without helping to make one.
 func (m *Member) promote(r Roster, learner Peer) (waitsFor string) {
 	has := m.raft.Status().Progress[learner.ID].Match
 	if has < r.Index || has+caughtUpWithin < m.stored.Commit || !m.takesPart(learner.Addr) {
@@ -58,6 +61,7 @@ func (m *Member) promote(r Roster, learner Peer) (waitsFor string) {
 	return m.change(rosterChange{pb.ConfChangeAddNode, learner.ID, r})
 }
 
+// remove takes a member out. A leader never removes itself: it hands over, and its successor takes the step.
 func (m *Member) remove(r Roster, leaver Peer) (waitsFor string) {
 	r.Peers = slices.DeleteFunc(slices.Clone(r.Peers), func(p Peer) bool { return p == leaver })
 	r.Former = slices.Concat(r.Former[max(0, len(r.Former)+1-maxFormer):], []string{leaver.Addr})
@@ -68,6 +72,8 @@ func (m *Member) remove(r Roster, leaver Peer) (waitsFor string) {
 	return m.change(rosterChange{pb.ConfChangeRemoveNode, leaver.ID, r})
 }
 
+// change proposes one step, unless the voters after it would have no working majority. Such a cluster couldn't even
+// save the step back.
 func (m *Member) change(c rosterChange) (waitsFor string) {
 	if err := m.CheckMajority(c.next.Voters()); err != nil {
 		return "a majority, since " + err.Error()

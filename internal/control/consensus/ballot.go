@@ -14,8 +14,10 @@ import (
 // that comes late starts a new ballot in the same term, and Raft is shown the votes only once one ballot has a majority.
 // A request and its answer carry the ballot's number in their Commit field, which Raft leaves alone in both.
 type ballot struct {
-	number   uint64 // from 0 in each term
-	opened   time.Duration
+	number uint64 // from 0 in each term
+	// opened is when its requests were sent.
+	opened time.Duration
+	// requests are kept, to be sent again if a new ballot is needed.
 	requests []*pb.Message
 	votes    map[uint64]*pb.Message // by voter
 }

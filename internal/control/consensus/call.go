@@ -13,6 +13,7 @@ var ErrNoAnswer = errors.New("the leader didn't answer: the change may or may no
 
 // envelope carries a request for the leader, or its reply.
 type envelope struct {
+	// ID pairs a reply with its request. It is unique on one link.
 	ID   uint64          `json:"id"`
 	Body json.RawMessage `json:"body"`
 }
@@ -59,6 +60,8 @@ func (l *link) onReply(e envelope) {
 	}
 }
 
+// failCalls ends every call that waits on a connection that has gone. None is sent again, since the leader may have
+// acted on it.
 func (l *link) failCalls() {
 	calls := l.calls
 	l.calls = nil

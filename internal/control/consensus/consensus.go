@@ -1,8 +1,3 @@
-// Package consensus keeps a replicated log that survives members returning with an empty, old or damaged disk.
-//
-// It drives etcd's Raft on a node.Env. Raft alone trusts every disk, so each start begins with a recovery (see
-// recovery.go), during which the member neither votes nor counts towards a majority. Members are added and removed by Raft's
-// own membership changes (see Approach), and a recovery takes its list of members from the best log (see electorate).
 package consensus
 
 import (
@@ -33,7 +28,8 @@ type Options struct {
 	Index int
 	// Listen is the address to bind. The default is Peers[Index].
 	Listen string
-	Disk   Disk
+	// Disk holds this member's log. Saves run on the Env's goroutine, so the member is silent during one. See slack.go.
+	Disk Disk
 	// NewCluster lets this member found a cluster if every member's disk is empty. It does nothing otherwise.
 	NewCluster bool
 	Machine    StateMachine
@@ -52,6 +48,9 @@ type Options struct {
 	Identify func(*State) Identity
 	// FinishRestore amends a restored snapshot with what the other members' logs know. These three may be nil.
 	FinishRestore func(snapshot []byte, others []Identity) ([]byte, error)
+	// CheckRestart, if set, is given the best log when a majority is recovering at once. Their disks may all be from before a change
+	// of the members, which only nodes outside the log can show. The member joins only once obstacle returns "".
+	CheckRestart func(log *State) (obstacle func() string)
 	// Accept gets the connections of peers that aren't controllers. If it is nil they are turned away.
 	Accept func(node.Conn) node.Handler
 	// Serve answers a request from CallLeader, once.

@@ -56,7 +56,10 @@ func (c *crossCheck) verdict() (*State, error) {
 	c.changed = false
 	self, peers := c.m.opts.Index, c.m.opts.Peers
 	if slices.ContainsFunc(c.logs, func(log *State) bool {
-		return log.Restoring || log.Founding && log.Term > c.logs[self].Term && !log.Unverified
+		if log.Restoring {
+			return true
+		}
+		return log.Founding && log.Term > c.logs[self].Term && !log.Unverified
 	}) {
 		return &State{}, nil // a restore replaces it, right or wrong
 	}

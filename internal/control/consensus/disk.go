@@ -25,13 +25,16 @@ type Disk interface {
 
 // State is what a member stores, or a change to it. The snapshot and the entries are never modified once stored.
 type State struct {
+	// Term, Vote and Commit are Raft's hard state. Commit may lag on disk, since a change of it alone is seldom worth a
+	// sync.
 	Term, Vote, Commit uint64
 	// Founding marks the disk that starts a new or restored cluster, until that cluster has had a leader.
 	Founding bool
 	// Restoring marks a disk from Refound, until its member has heard from the others.
 	Restoring bool
-	Snapshot  *pb.Snapshot
-	Entries   []*pb.Entry
+	// Snapshot stands for the log up to its index, and Entries follow it without a gap.
+	Snapshot *pb.Snapshot
+	Entries  []*pb.Entry
 
 	// Load sets these, and they aren't stored. Damaged says that the disk is empty because it was set aside.
 	// Unverified says that the state was stored without checksums.
@@ -49,6 +52,7 @@ func (p position) after(q position) bool {
 	return p.Term > q.Term || p.Term == q.Term && p.Index > q.Index
 }
 
+// end returns the position of the last entry, or of the snapshot if there is none.
 func (s *State) end() position {
 	if n := len(s.Entries); n > 0 {
 		return position{s.Entries[n-1].GetTerm(), s.Entries[n-1].GetIndex()}

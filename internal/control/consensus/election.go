@@ -27,6 +27,7 @@ const (
 	handoverTimeout = 4 * heartbeat
 )
 
+// onPulse sends a leader's heartbeats, or has a follower campaign once its timeout and any slack have passed.
 func (m *Member) onPulse() {
 	now, slack := m.env.Now(), m.Slack()
 	switch due := max(m.timeout, m.savedAt) + slack; {
@@ -51,10 +52,12 @@ func (m *Member) onPulse() {
 	m.advance()
 }
 
+// jitter keeps two followers from campaigning at the same moment, and splitting the vote.
 func (m *Member) jitter() time.Duration {
 	return time.Duration(m.env.Rand().Int64N(int64(electionJitter)))
 }
 
+// electAfter starts a follower's wait for its leader again.
 func (m *Member) electAfter(wait time.Duration) {
 	m.timeout = m.env.Now() + wait
 	m.pulse.Set(m.timeout + m.jitter())
@@ -102,6 +105,7 @@ func (m *Member) step(msg *pb.Message) {
 	m.stepRaft(msg)
 }
 
+// stepRaft hands Raft a message that needs no more checks.
 func (m *Member) stepRaft(msg *pb.Message) {
 	if m.raft == nil { // a save has failed
 		return

@@ -16,8 +16,8 @@ type electorate struct {
 	voters  []survey // the answers, for each of those
 	// unshown says that a peer has told of a committed roster that the best log lacks. That roster is then the only one.
 	unshown bool
-	// leftOut says that the member knows of a saved roster, and the best log has none. That log comes from a restore which didn't ask
-	// this member, or it would have saved one. So this member's flags aren't that cluster's list.
+	// leftOut says that the member knows of a saved roster, and the best log has none. That log comes from a restore, which
+	// didn't ask this member. So this member's flags aren't that cluster's list.
 	leftOut bool
 }
 
@@ -34,7 +34,8 @@ func (r *recovery) electorate(cluster string, ours survey) (e electorate) {
 		}
 	}
 	if !e.rosters[0].saved() {
-		e.rosters[0], e.leftOut = r.m.given, told.saved() && !otherCluster(told.Cluster, cluster)
+		e.rosters[0] = r.m.given
+		e.leftOut = told.saved() && !otherCluster(told.Cluster, cluster) && !r.inRestore
 	}
 	for _, roster := range e.rosters {
 		var voters survey
@@ -55,6 +56,7 @@ func (r *recovery) include(addr string) int {
 	return slices.Index(r.addrs, addr)
 }
 
+// has reports whether an address is a voter in any of the rosters.
 func (e electorate) has(addr string) bool {
 	return slices.ContainsFunc(e.rosters, func(r Roster) bool { return slices.Contains(r.Voters(), addr) })
 }
@@ -64,10 +66,13 @@ func (e electorate) alone() bool {
 	return !slices.ContainsFunc(e.voters, func(s survey) bool { return len(s) > 1 })
 }
 
+// complete reports whether every voter of every roster has answered.
 func (e electorate) complete() bool {
 	return !slices.ContainsFunc(e.voters, func(s survey) bool { return !s.complete() })
 }
 
+// vouched reports whether survey.vouched holds for every roster. One isn't enough, since any of them may be the one in
+// force.
 func (e electorate) vouched(term uint64) bool {
 	return !e.unshown && !slices.ContainsFunc(e.voters, func(s survey) bool { return !s.vouched(term) })
 }
@@ -82,8 +87,15 @@ func (e electorate) mostlyEmpty() survey {
 	return nil
 }
 
+// mostlyRecovering reports whether a majority of some roster is recovering.
+func (e electorate) mostlyRecovering() bool {
+	isRecovering := func(a *answer) bool { return a.Recovering }
+	return slices.ContainsFunc(e.voters, func(s survey) bool { return s.majority(isRecovering) })
+}
+
 func isEmpty(a *answer) bool { return a.Empty }
 
+// lossTerm is the highest survey.lossTerm of any roster.
 func (e electorate) lossTerm(term uint64) (lossTerm uint64) {
 	for _, s := range e.voters {
 		lossTerm = max(lossTerm, s.lossTerm(term))

@@ -66,6 +66,7 @@ func (d *FileDisk) Load() (s State, err error) {
 	return s, nil
 }
 
+// decodeFile reads a log of either format, and checks that Raft could use it.
 func decodeFile(data []byte) (State, error) {
 	read := readFormat1
 	if !format1.Is(data) {
@@ -98,6 +99,7 @@ func readFormat1(file []byte) (State, error) {
 	}, nil
 }
 
+// readChanges plays a file's records on a MemoryDisk, so that both kinds of disk give a change the same meaning.
 func readChanges(content []byte) (State, error) {
 	var disk MemoryDisk
 	for line := range bytes.Lines(content) {

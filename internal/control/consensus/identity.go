@@ -34,6 +34,7 @@ func (id *Identity) name() string {
 	return id.Cluster
 }
 
+// otherCluster reports whether two names are known to differ. An empty one may be either.
 func otherCluster(a, b string) bool { return a != b && a != "" && b != "" }
 
 // identify returns the identity of a log, or with nil that of the machine.
@@ -95,7 +96,10 @@ func (s survey) cluster(self int) (name string) {
 
 // strangers returns a test for the answers of members that are sure to be another cluster's than the named one.
 func (s survey) strangers(cluster string) func(*answer) bool {
-	return func(a *answer) bool { return a != nil && a.name() != "" && a.name() != cluster && !s.replaced(a) }
+	return func(a *answer) bool {
+		named := a != nil && a.name() != ""
+		return named && a.name() != cluster && !s.replaced(a)
+	}
 }
 
 // within returns the answers as one cluster takes them. A log without its name holds nothing that the named ones lack,
@@ -104,10 +108,15 @@ func (s survey) within(cluster string) survey {
 	all := s
 	s = slices.Clone(s)
 	for i, a := range s {
-		if a == nil || a.Cluster == cluster || (cluster == "" && a.Unsure) {
+		if a == nil {
 			continue
 		}
-		behind := !a.Empty && a.Cluster == "" && !otherCluster(a.Becomes, cluster) &&
+		mayBeOurs := a.Cluster == cluster || (cluster == "" && a.Unsure)
+		if mayBeOurs {
+			continue
+		}
+		unnamedLog := !a.Empty && a.Cluster == ""
+		behind := unnamedLog && !otherCluster(a.Becomes, cluster) &&
 			all.count(func(named *answer) bool { return named.Cluster == cluster && named.End.after(a.End) }) > 0
 		s[i] = &answer{Settled: a.Settled, Recovering: true, Empty: !behind, Damaged: a.Damaged}
 		if a.name() == "" { // it may be ours, and have voted

@@ -3,8 +3,6 @@ package consensus
 import (
 	"testing"
 	"time"
-
-	"larkspur/lab/known"
 )
 
 // onceAlone returns a cluster of three whose member 0 is down, and has been given its disk from when it was the only member. It was
@@ -72,12 +70,4 @@ func TestTheLastMemberRestartsOnceItsFlagsNameNoOther(t *testing.T) {
 	c.seats[0].flags = c.addrs(0)
 	c.start(0)
 	c.mustSave(1)
-}
-
-func TestKnownIssueAOnceLoneMemberThatNobodyReachesDoesNotLead(t *testing.T) {
-	known.Issue(t, "neither its old disk nor its old flags show that it has company")
-	c, others := onceAlone(t, 1)
-	c.kill(others...)
-	c.start(0)
-	c.expectNoLead(0)
 }

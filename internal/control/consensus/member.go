@@ -15,6 +15,7 @@ import (
 type Member struct {
 	env  node.Env
 	opts Options
+	// addr is the bound address. The others know the member by about.Addr, which may differ.
 	addr string
 	mesh *mesh
 
@@ -29,9 +30,11 @@ type Member struct {
 
 	recovery *recovery     // nil once the member takes part
 	raft     *raft.RawNode // nil until then, and after a stop
-	log      *raft.MemoryStorage
-	stored   State // the term, vote, commit index and founding mark; the rest is in log
-	applied  position
+	// log mirrors the disk's snapshot and entries, for Raft to read.
+	log    *raft.MemoryStorage
+	stored State // the term, vote, commit index and founding mark; the rest is in log
+	// applied is the last entry that has been applied, of any kind.
+	applied position
 	// machineAt is the index that the machine has reached. A member that is removed and added again goes over entries twice.
 	machineAt uint64
 	status    Status
@@ -41,8 +44,10 @@ type Member struct {
 	// latest command applied (lossterm.go).
 	lossTerm, commandTerm uint64
 
-	heard    time.Duration // when the leader was last heard
-	timeout  time.Duration // when a follower campaigns, before any slack for slow disks (slack.go) is added
+	heard   time.Duration // when the leader was last heard
+	timeout time.Duration // when a follower campaigns, before any slack for slow disks (slack.go) is added
+	// savedAt is when its latest save ended. It heard nothing during that, so with slow disks its wait for a leader runs
+	// from then.
 	savedAt  time.Duration
 	slowSave slowSave
 	// suspectsDisks says that a leader has been heard since the last tryDisk.
@@ -55,17 +60,21 @@ type Member struct {
 	unsent    []*request // not yet handed to Raft
 	proposals []*request // in log order
 	reads     []*request // in the order asked
-	lastRead  uint64
-	stopping  func()
+	// lastRead numbers the latest round of heartbeats that reads wait for.
+	lastRead uint64
+	// stopping is Stop's callback, until the member has halted.
+	stopping func()
 }
 
 // request is a call of Propose, a change of the roster, or with neither a call of Confirm.
 type request struct {
 	command []byte
 	change  *rosterChange
-	term    uint64
-	id      uint64 // a proposal's log index, or a read's number
-	done    func(any, error)
+	// term is the one that this member led when it was asked, or 0. The request fails in any other.
+	term uint64
+	id   uint64 // a proposal's log index, or a read's number
+	// done is called exactly once.
+	done func(any, error)
 }
 
 // New starts a member. It takes part once it has recovered.
@@ -144,6 +153,7 @@ func (m *Member) Confirm(done func(error)) {
 	m.submit(&request{done: func(_ any, err error) { done(err) }})
 }
 
+// submit queues a request for advance, which runs from a timer. That keeps callbacks out of the caller's own call.
 func (m *Member) submit(r *request) {
 	if m.status.Leading {
 		r.term = m.status.Term
@@ -175,6 +185,8 @@ func (m *Member) halt() {
 	}
 }
 
+// fail stops a member whose disk or snapshot has failed. To go on, it would have to acknowledge what it may not have
+// saved.
 func (m *Member) fail(err error) {
 	m.env.Log().Error("leaving the cluster", "err", err)
 	m.halt()

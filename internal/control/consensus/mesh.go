@@ -102,6 +102,7 @@ func (h *mesh) conn(addr string) node.Conn {
 	return nil
 }
 
+// sendRaft drops a message for a peer that has no working link. Raft sends again whatever it still needs to.
 func (h *mesh) sendRaft(msg *pb.Message) {
 	if c := h.conn(h.m.Roster().withID(msg.GetTo()).Addr); c != nil {
 		payload, err := proto.Marshal(msg)
@@ -139,22 +140,27 @@ func (h *mesh) close() {
 
 // link is the connection that a member keeps dialed to one peer.
 type link struct {
-	mesh     *mesh
-	addr     string
-	about    About // as the peer last said
-	timer    node.Timer
-	conn     node.Conn
+	mesh  *mesh
+	addr  string
+	about About // as the peer last said
+	// timer runs check.
+	timer node.Timer
+	// conn is nil between dials.
+	conn node.Conn
+	// welcomed says that the peer has answered on this connection. Until then it is sent no Raft message, question or call.
 	welcomed bool
 	asking   bool     // a question of the recovery awaits its answer
 	checks   int      // since the last answer
 	slowSave slowSave // as the peer last reported
 	failures int      // dials in a row that weren't welcomed
+	// calls are those of CallLeader that await a reply, and lastCall is the latest ID that one was given.
 	calls    []call
 	lastCall uint64
 	// takesPartUntil is a while after the last Raft message from the peer.
 	takesPartUntil time.Duration
 }
 
+// check pings the peer, or dials it afresh if it has been silent for too long.
 func (l *link) check() {
 	m := l.mesh.m
 	l.timer.Set(m.env.Now() + linkCheck)
@@ -192,6 +198,8 @@ func (l *link) Frame(c node.Conn, kind byte, body []byte) {
 	}
 }
 
+// frame takes an answer. The first one on a connection starts a recovery's round again, since the peer may have
+// restarted.
 func (l *link) frame(kind byte, body []byte) error {
 	body, err := checked.Read(kind, body)
 	if err != nil {
@@ -224,6 +232,7 @@ func (l *link) frame(kind byte, body []byte) error {
 	return err
 }
 
+// Closed dials again after a pause, which grows with each failure up to linkCheck.
 func (l *link) Closed(node.Conn, error) {
 	l.conn = nil
 	l.hangUp()
@@ -233,10 +242,11 @@ func (l *link) Closed(node.Conn, error) {
 
 // inbound handles a connection that a peer dialed.
 type inbound struct {
-	mesh    *mesh
-	conn    node.Conn
-	addr    string // the peer's
-	reads   int    // as in Options
+	mesh  *mesh
+	conn  node.Conn
+	addr  string // the peer's
+	reads int    // as in Options
+	// greeted says that its hello has been accepted.
 	greeted bool
 	// cluster is the peer's, as it dialed. One of another cluster is told whose this member is, and is never obeyed.
 	cluster  string
@@ -265,7 +275,7 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 	case kind == kindNews:
 		_, err = m.readNews(body)
 		return err
-	case kind != kindPing && kind != kindAsk && (in.stranger || otherCluster(in.cluster, m.named)):
+	case !openToStrangers(kind) && (in.stranger || otherCluster(in.cluster, m.named)):
 		return fmt.Errorf("it belongs to another cluster, %s", in.cluster)
 	case kind == kindPing:
 		if back := in.mesh.link(in.addr); back != nil {
@@ -283,6 +293,9 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 		if err := json.Unmarshal(body, &a); err != nil {
 			return err
 		}
+		if a.InRestore && m.recovery != nil {
+			m.recovery.inRestore = true
+		}
 		checked.SendJSON(c, kindAnswer, m.answer(a))
 	case kind == kindCall && m.opts.Serve != nil:
 		var e envelope
@@ -296,6 +309,9 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 	return nil
 }
 
+// openToStrangers reports whether another cluster's member may send a kind of frame.
+func openToStrangers(kind byte) bool { return kind == kindPing || kind == kindAsk }
+
 // step passes on a Raft message, unless it is from or for an ID that has been removed.
 func (in *inbound) step(msg *pb.Message) {
 	m := in.mesh.m
@@ -308,6 +324,7 @@ func (in *inbound) step(msg *pb.Message) {
 	m.step(msg)
 }
 
+// greet takes the hello that must come first on a connection.
 func (in *inbound) greet(c node.Conn, body []byte) error {
 	var h hello
 	if err := json.Unmarshal(body, &h); err != nil {
@@ -348,7 +365,8 @@ func (m *Member) dialerOf(h *hello) (string, error) {
 		return h.Addr, nil
 	}
 	peers := m.opts.Peers
-	fits := h.Members == len(peers) && h.To == m.opts.Index && h.From >= 0 && h.From < h.Members && h.From != h.To
+	fromPeer := h.From >= 0 && h.From < h.Members && h.From != h.To
+	fits := h.Members == len(peers) && h.To == m.opts.Index && fromPeer
 	// A newcomer may list itself in the place of the member that it is to replace. It must not pass for that one.
 	if !fits || (h.Dialed == m.about.Addr && h.Addr != peers[h.From]) {
 		return "", fmt.Errorf("the lists of controllers differ: %s, number %d of %d, took number %d of %d for number %d. "+

@@ -32,7 +32,8 @@ func (m *Member) advance() {
 	}
 	m.followRoster()
 	// A leader that is handing over stays until its successor has won, which may take its vote.
-	if m.stopping != nil && !m.status.Leading && (m.raft == nil || m.status.Leader != NoLeader) {
+	leaving := m.stopping != nil && !m.status.Leading
+	if leaving && (m.raft == nil || m.status.Leader != NoLeader) {
 		m.halt()
 	}
 }
@@ -79,6 +80,7 @@ func (m *Member) propose(r *request, index uint64) error {
 	return m.raft.ProposeConfChange(&pb.ConfChange{Type: &c.kind, NodeId: &c.id, Context: c.next.encode()})
 }
 
+// handle does one batch of Raft's work: it saves, then sends, and then applies.
 func (m *Member) handle(rd raft.Ready) error {
 	// Nothing leaves before it is on disk: recovery counts on a leader holding every entry that it has sent.
 	if err := m.persist(rd); err != nil {
@@ -128,6 +130,8 @@ func (m *Member) handle(rd raft.Ready) error {
 	return errors.Join(m.noteName(), m.compact())
 }
 
+// persist saves what Raft needs on disk before its messages may go. A commit index alone is usually left out, since a
+// restarted member learns it again.
 func (m *Member) persist(rd raft.Ready) error {
 	if !raft.IsEmptyHardState(rd.HardState) {
 		m.stored.Term, m.stored.Vote, m.stored.Commit = rd.GetTerm(), rd.GetVote(), rd.GetCommit()
@@ -151,6 +155,8 @@ func (m *Member) persist(rd raft.Ready) error {
 	return errors.Join(m.save(change), m.log.Append(rd.Entries))
 }
 
+// noteLeadership reports Raft's state. A leader counts as Leading only once it has applied an entry of its own term.
+// Before that its machine may lack commands that are committed, and it would propose changes to an old state.
 func (m *Member) noteLeadership() {
 	s := m.raft.BasicStatus()
 	m.setStatus(Status{
@@ -160,6 +166,7 @@ func (m *Member) noteLeadership() {
 	})
 }
 
+// apply runs one committed entry, and answers its proposer if that is this member.
 func (m *Member) apply(e *pb.Entry) error {
 	m.applied = position{e.GetTerm(), e.GetIndex()}
 	m.logBytes += len(e.GetData())
@@ -189,6 +196,7 @@ func (m *Member) apply(e *pb.Entry) error {
 	return nil
 }
 
+// restore sets the machine, the roster and the applied position from a snapshot.
 func (m *Member) restore(s *pb.Snapshot) error {
 	m.applied = position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}
 	m.logBytes = 0
@@ -205,6 +213,7 @@ func (m *Member) restore(s *pb.Snapshot) error {
 	return nil
 }
 
+// compact replaces the applied entries with a snapshot, if they have grown past a limit.
 func (m *Member) compact() error {
 	if first, _ := m.log.FirstIndex(); m.applied.Index < first+snapshotEvery && m.logBytes < maxLogBytes {
 		return nil

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// askEvery is how often a recovering member repeats its question, and looks again at whether it may join.
 	askEvery = heartbeat
 	// unlistedAskEvery is for one that isn't in the roster. The leader dials it when it is added.
 	unlistedAskEvery = 5 * time.Second
@@ -40,25 +41,42 @@ const (
 // This is safe while fewer than half of the members have lost data at once. A member counts as whole again when it has
 // joined, and restarts that lose nothing don't count at all. model_test.go checks that exhaustively.
 type recovery struct {
-	m        *Member
+	m *Member
+	// disk is what the member's disk held, which nothing yet vouches for.
 	disk     State
 	identity Identity // of the disk
-	round    uint64
-	addrs    []string    // Options.Peers, and then any others that it has learned of
-	answers  survey      // by place in addrs
-	check    *crossCheck // nil unless the disk is unverified
-	started  time.Duration
-	askedAt  time.Duration
-	timer    node.Timer
+	// round numbers the questions. An answer to an earlier round is thrown away.
+	round   uint64
+	addrs   []string    // Options.Peers, and then any others that it has learned of
+	answers survey      // by place in addrs
+	check   *crossCheck // nil unless the disk is unverified
+	// started is when the recovery began, and askedAt when it last asked.
+	started time.Duration
+	askedAt time.Duration
+	timer   node.Timer
+	restart restartCheck
+	// inRestore says that a restore has this member among its own.
+	inRestore bool
 }
 
+// restartCheck is what Options.CheckRestart returned for a cluster's log with that end.
+type restartCheck struct {
+	cluster  string
+	end      position
+	obstacle func() string
+}
+
+// ask is a recovering member's question.
 type ask struct {
-	Round uint64   `json:"round"`
-	Have  position `json:"have"`
+	Round uint64 `json:"round"`
+	// Have is the end of the best log that the asker has seen. A peer sends its own only if that is more up to date.
+	Have position `json:"have"`
 	// Settled says that the asker had been up for ballotWait.
 	Settled bool `json:"settled"`
 	// Compare asks for the log in any case, to check the asker's own against.
 	Compare bool `json:"compare"`
+	// InRestore says that the asker has a restore to finish, and that its flags list the member that is asked.
+	InRestore bool `json:"in_restore,omitempty"`
 }
 
 func newRecovery(m *Member, disk State) *recovery {
@@ -97,6 +115,7 @@ func (r *recovery) ask() {
 	for peer, addr := range r.addrs {
 		if c, l := r.m.mesh.conn(addr), r.m.mesh.link(addr); c != nil && !l.asking {
 			l.asking, q.Compare = true, r.check.lacks(peer)
+			q.InRestore = r.disk.Restoring && peer < len(r.m.opts.Peers)
 			checked.SendJSON(c, kindAsk, q)
 		}
 	}
@@ -110,6 +129,7 @@ func (r *recovery) survey() (cluster string, ours survey) {
 	return cluster, r.answers.within(cluster)
 }
 
+// answer says what this member holds, whether or not it has recovered itself.
 func (m *Member) answer(q ask) answer {
 	var s State
 	var id Identity
@@ -126,12 +146,15 @@ func (m *Member) answer(q ask) answer {
 	if m.recovery != nil {
 		a.Idle = m.env.Now() - m.recovery.started + m.opts.DiskIdle
 	}
-	if q.Compare || !s.Unverified && !s.Restoring && s.end().after(q.Have) {
+	trusted := !s.Unverified && !s.Restoring
+	if q.Compare || trusted && s.end().after(q.Have) {
 		a.Log = &s
 	}
 	return a
 }
 
+// onAnswer takes a peer's answer. A peer sends its log only while the asker lacks as good a one, so an answer without a
+// log keeps the one that came before it in the round.
 func (r *recovery) onAnswer(peer int, a answer) {
 	if a.Round != r.round {
 		r.ask()
@@ -144,7 +167,8 @@ func (r *recovery) onAnswer(peer int, a answer) {
 	if r.check != nil {
 		r.check.hear(peer, &a, old == nil)
 	}
-	if old != nil && a.Log == nil && a.Cluster == old.Cluster && !old.Unverified {
+	oldLogStands := old != nil && a.Cluster == old.Cluster && !old.Unverified
+	if oldLogStands && a.Log == nil {
 		a.Log = old.Log
 	}
 	r.answers[peer] = &a
@@ -154,7 +178,8 @@ func (r *recovery) onAnswer(peer int, a answer) {
 // isOutsider reports whether an answer comes from another cluster, which now has the address of a former member.
 func (r *recovery) isOutsider(peer int, a *answer) bool {
 	roster, own := r.m.latest, r.identity.name()
-	return roster.has(r.m.about.Addr) && !roster.has(r.addrs[peer]) && otherCluster(a.name(), own) && !slices.Contains(a.Replaces, own)
+	formerMember := roster.has(r.m.about.Addr) && !roster.has(r.addrs[peer])
+	return formerMember && otherCluster(a.name(), own) && !slices.Contains(a.Replaces, own)
 }
 
 // obstacle says why the member can't join yet, or returns "". s is the answers as the cluster to join takes them.
@@ -210,6 +235,18 @@ func (r *recovery) loneObstacle(s survey, e electorate) string {
 	return ""
 }
 
+// restartObstacle is like obstacle, and gives the word of Options.CheckRestart.
+func (r *recovery) restartObstacle(cluster string, s survey, e electorate) string {
+	best := s.best()
+	if r.m.opts.CheckRestart == nil || best.Empty() || !e.mostlyRecovering() {
+		return ""
+	}
+	if r.restart.cluster != cluster || r.restart.end != best.end() {
+		r.restart = restartCheck{cluster, best.end(), r.m.opts.CheckRestart(&best)}
+	}
+	return r.restart.obstacle()
+}
+
 // names lists the addresses of the members whose answers match.
 func (r *recovery) names(match func(*answer) bool) string {
 	var names []string
@@ -238,6 +275,7 @@ func (r *recovery) decide() {
 	}
 }
 
+// tryToJoin joins if nothing stands in the way, and otherwise reports the first obstacle in the member's Status.
 func (r *recovery) tryToJoin() error {
 	m := r.m
 	if r.check != nil {
@@ -258,7 +296,7 @@ func (r *recovery) tryToJoin() error {
 	}
 	cluster, ours := r.survey()
 	e := r.electorate(cluster, ours)
-	why = cmp.Or(why, r.strangerObstacle(cluster, ours, e), r.obstacle(ours, e), r.loneObstacle(ours, e))
+	why = cmp.Or(why, r.strangerObstacle(cluster, ours, e), r.obstacle(ours, e), r.loneObstacle(ours, e), r.restartObstacle(cluster, ours, e))
 	if why != "" {
 		m.setStatus(Status{Term: r.disk.Term, Leader: NoLeader, Recovering: why})
 		return nil
@@ -284,7 +322,8 @@ func (r *recovery) join(cluster string, ours survey, e electorate) error {
 		m.named = cluster
 	}
 	for _, a := range ours {
-		if a != nil && a.End == s.end() && a.Idle > 0 && m.opts.OnIdleLog != nil {
+		sameLog := a != nil && a.End == s.end()
+		if sameLog && a.Idle > 0 && m.opts.OnIdleLog != nil {
 			m.opts.OnIdleLog(&s, a.Idle)
 		}
 	}

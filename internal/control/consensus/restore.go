@@ -53,7 +53,8 @@ func (r *recovery) finishRestore() (obstacle string, err error) {
 	}
 	epoch, others := r.disk.Term, []Identity(nil)
 	for peer, a := range s {
-		if a.Restoring && (a.Term > r.disk.Term || a.Term == r.disk.Term && peer < m.opts.Index) {
+		later := a.Term > r.disk.Term || a.Term == r.disk.Term && peer < m.opts.Index
+		if a.Restoring && later {
 			return "waiting for " + r.addrs[peer] + ", which was restored later", nil
 		}
 		if peer != m.opts.Index {
@@ -74,7 +75,7 @@ func (r *recovery) finishRestore() (obstacle string, err error) {
 		roster.Index, roster.Cluster = epoch, r.identity.Cluster
 	}
 	r.disk = Found(len(m.given.Peers), epoch, joinSnapshot(roster, snapshot))
-	r.identity = m.identify(&r.disk)
+	r.identity, r.inRestore = m.identify(&r.disk), true
 	if err := m.save(r.disk); err != nil {
 		return "", err
 	}

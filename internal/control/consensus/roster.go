@@ -26,6 +26,7 @@ type Roster struct {
 
 // Peer is one member.
 type Peer struct {
+	// ID is the member's in Raft. It is never 0.
 	ID   uint64 `json:"id"`
 	Addr string `json:"addr"`
 	// Learner says that it gets the log, and counts towards no majority.
@@ -113,6 +114,7 @@ func changesRoster(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange 
 // rosterMark begins the data of a snapshot that has a saved roster. That fills the first line, and the machine's state follows.
 const rosterMark = "roster "
 
+// joinSnapshot puts a saved roster ahead of a machine's snapshot, and splitSnapshot takes the two apart.
 func joinSnapshot(r Roster, machine []byte) []byte {
 	if !r.saved() {
 		return machine

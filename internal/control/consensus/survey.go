@@ -4,19 +4,22 @@ import "time"
 
 // answer is what a member tells a recovering one.
 type answer struct {
-	Round      uint64   `json:"round"`   // the question's
-	Settled    bool     `json:"settled"` // the question's
-	Term       uint64   `json:"term"`
-	Recovering bool     `json:"recovering"`
-	Leading    bool     `json:"leading"`
-	Empty      bool     `json:"empty"`
-	Damaged    bool     `json:"damaged"`
-	Unverified bool     `json:"unverified"`
-	Founding   bool     `json:"founding"`
-	LossTerm   uint64   `json:"doubt"`
-	Restoring  bool     `json:"restoring,omitempty"`
-	Rostered   bool     `json:"rostered,omitempty"` // it knows of a saved roster
-	End        position `json:"end"`
+	Round   uint64 `json:"round"`   // the question's
+	Settled bool   `json:"settled"` // the question's
+	// Term is the highest that it has seen. The flags that follow are as in Status and State.
+	Term       uint64 `json:"term"`
+	Recovering bool   `json:"recovering"`
+	Leading    bool   `json:"leading"`
+	Empty      bool   `json:"empty"`
+	Damaged    bool   `json:"damaged"`
+	Unverified bool   `json:"unverified"`
+	Founding   bool   `json:"founding"`
+	// LossTerm is its Member.lossTerm.
+	LossTerm  uint64 `json:"doubt"`
+	Restoring bool   `json:"restoring,omitempty"`
+	Rostered  bool   `json:"rostered,omitempty"` // it knows of a saved roster
+	// End is where its log ends, whether or not Log is sent.
+	End position `json:"end"`
 	// Idle is how long a recovering member's log has been as it is, at the least.
 	Idle time.Duration `json:"idle,omitempty"`
 	Identity
@@ -62,7 +65,11 @@ func (s survey) term() (term uint64) {
 // best returns the most up-to-date log that has been received and can be trusted.
 func (s survey) best() (best State) {
 	for _, a := range s {
-		if a != nil && a.Log != nil && !a.Unverified && !a.Restoring && a.Log.end().after(best.end()) {
+		if a == nil || a.Log == nil {
+			continue
+		}
+		trusted := !a.Unverified && !a.Restoring
+		if trusted && a.Log.end().after(best.end()) {
 			best = *a.Log
 		}
 	}
@@ -76,7 +83,8 @@ func (s survey) best() (best State) {
 // election is either dead, or won and so known to someone in every majority.
 func (s survey) vouched(term uint64) bool {
 	working := func(a *answer) bool { return a.Settled && !a.Recovering }
-	return s.majority(working) && s.count(func(a *answer) bool { return working(a) && a.Leading && a.Term == term }) > 0
+	leads := func(a *answer) bool { return working(a) && a.Leading && a.Term == term }
+	return s.majority(working) && s.count(leads) > 0
 }
 
 // lossTerm returns the value of Member.lossTerm for a member that joins in a term.

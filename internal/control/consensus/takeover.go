@@ -3,7 +3,9 @@ package consensus
 // OutOfTouch returns a bit for each voter that this member has no working link to.
 func (m *Member) OutOfTouch() (members uint64) {
 	for _, p := range m.Roster().Peers {
-		if l := m.mesh.link(p.Addr); l != nil && !p.Learner && (!l.welcomed || l.checks > 1) {
+		l := m.mesh.link(p.Addr)
+		toVoter := l != nil && !p.Learner
+		if toVoter && (!l.welcomed || l.checks > 1) {
 			members |= bitOf(p.ID)
 		}
 	}

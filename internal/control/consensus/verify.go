@@ -61,7 +61,8 @@ func (m *Member) load() (State, error) {
 	if errors.Is(err, ErrDamaged) {
 		return m.setAside(err)
 	}
-	if err != nil || s.Empty() || s.Unverified || m.opts.Audit == nil || s.bytesUpTo(s.Commit) < maxLogBytes {
+	usable := err == nil && !s.Empty() && !s.Unverified
+	if !usable || m.opts.Audit == nil || s.bytesUpTo(s.Commit) < maxLogBytes {
 		return s, err
 	}
 	return m.shorten(&s, s.Commit) // an earlier release's log may be too long to send
@@ -83,6 +84,7 @@ func (s *State) bytesUpTo(index uint64) (n int) {
 	return n
 }
 
+// setAside gives up a damaged disk, and returns the empty state that takes its place.
 func (m *Member) setAside(cause error) (State, error) {
 	path, err := m.opts.Disk.SetAside()
 	if err != nil {

@@ -9,8 +9,10 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
@@ -20,10 +22,10 @@ func TestARestoredClusterRentsNothingUntilTheListingsHaveCaughtUp(t *testing.T) 
 	long.Test(t)
 	r := readyOn(t, settings(30, 300), cloud.Habits{ListLag: 40 * time.Second})
 	backup := r.leader().Snapshot()
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.await("the launches", 5*time.Second, func() bool { return r.billed == 30*catalog.Dollar })
 	r.restoreFrom(backup)
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.RunFor(20 * time.Second)
 	r.leader().member.Yield()
 	r.await("the largest pool", 3*time.Minute, func() bool { return r.steady() && r.billed == 30*catalog.Dollar })
@@ -33,9 +35,9 @@ func TestARestoredClusterRentsNothingUntilTheListingsHaveCaughtUp(t *testing.T) 
 func TestAnotherClustersInstancesUnderTheSameTagAreLeftAlone(t *testing.T) {
 	r := ready(t, settings(100, 2000))
 	ours := r.store.Entries[0].Request
-	r.expect(!r.leader().Config().foreign(ours.Token) && (&Config{Lineage: Lineage{Cluster: "other"}}).foreign(ours.Token), "%s names no cluster", ours.Token)
+	r.expect(!r.leader().Config().Foreign(ours.Token) && (&store.Config{Lineage: store.Lineage{Cluster: "other"}}).Foreign(ours.Token), "%s names no cluster", ours.Token)
 
-	r.pool["theirs"], r.asked["theirs"] = Machine{}, true // so that the rig lets it be rented
+	r.pool["theirs"], r.asked["theirs"] = store.Machine{}, true // so that the rig lets it be rented
 	theirs := provider.Request{Token: "0123456789ab:v2-0-0", Type: "cheap", MaxPrice: catalog.Dollar, Machines: []provider.Machine{{Name: "theirs"}}}
 	r.stranger().Launch(theirs, node.Never, func(provider.Outcome, error) {})
 	r.RunFor(time.Minute)
@@ -44,9 +46,9 @@ func TestAnotherClustersInstancesUnderTheSameTagAreLeftAlone(t *testing.T) {
 
 // renumber turns a snapshot into a restored one under a version, which no witness has added to.
 func renumber(data []byte, version uint64) ([]byte, error) {
-	s, err := open(data)
+	s, err := store.Open(data)
 	if err == nil {
-		err = s.renumber(version, version)
+		err = s.Renumber(version, version)
 	}
 	return s.Snapshot(), err
 }
@@ -87,12 +89,12 @@ func restoreBesideReplacements(t *testing.T, dispatchersAway time.Duration) {
 
 func TestACatalogsPricesHoldForEveryModelVersion(t *testing.T) {
 	r := ready(t, settings(100, 1000))
-	r.change(Edit{Rollout: &RolloutEdit{ModelID: catalog.ModelID{Model: "ranker", Version: "2"}, Weight: config.WholeWeight / 2}})
+	r.change(edits.Edit{Rollout: &edits.RolloutEdit{ModelID: catalog.ModelID{Model: "ranker", Version: "2"}, Weight: config.WholeWeight / 2}})
 	next := r.initial.Catalog
 	next.Types = slices.Clone(next.Types)
 	next.Type("cheap").Price = 2 * catalog.Dollar
-	r.change(Edit{Catalog: &next})
-	cheap := slices.DeleteFunc(slices.Clone(r.leader().Config().Settings.Catalog.Types), func(t catalog.Type) bool { return plainType(t.Name) != "cheap" })
+	r.change(edits.Edit{Catalog: &next})
+	cheap := slices.DeleteFunc(slices.Clone(r.leader().Config().Settings.Catalog.Types), func(t catalog.Type) bool { return store.PlainType(t.Name) != "cheap" })
 	r.expect(len(cheap) == 2 && cheap[0].Price == 2*catalog.Dollar && cheap[1].Price == cheap[0].Price, "the types are %+v", cheap)
 }
 
@@ -100,10 +102,10 @@ func TestAFixedPoolGivesUpOnlyWhatTheBudgetCannotPayFor(t *testing.T) {
 	s := settings(10, 0)
 	s.Pool = plan.Pool{"dear": 1, "cheap": 2}
 	r := ready(t, s)
-	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 3 * catalog.Dollar}})
+	r.change(edits.Edit{Prices: map[string]catalog.Money{"cheap": 3 * catalog.Dollar}})
 	r.RunFor(time.Minute)
 	r.expect(r.count(cloud.Released) == 0, "a price for new machines released old ones")
-	r.change(Edit{Budget: new(9 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(9 * catalog.Dollar)})
 	r.RunFor(time.Minute)
 	r.expect(r.billed == 9*catalog.Dollar, "the pool is %v", r.live)
 }
@@ -113,7 +115,7 @@ func TestANewInstanceIsToldOfTheDispatchersThatReportFirst(t *testing.T) {
 	first := r.leader().Config().Membership.Dispatchers[0].Name
 	r.dispatchers[slices.IndexFunc(r.dispatchers, func(d *standIn) bool { return d.name == first })].node.Kill()
 	r.RunFor(5 * time.Second)
-	r.change(Edit{DemandQPS: new(1000.0)})
+	r.change(edits.Edit{DemandQPS: new(1000.0)})
 	r.RunFor(time.Second)
 	told := r.sent[len(r.sent)-1].Membership.Dispatchers
 	r.expect(len(told) == 3 && told[2].Name == first, "it is told of %v", told)
@@ -124,10 +126,10 @@ func TestACutAfterAPriceRiseKeepsTheMachinesThatFit(t *testing.T) {
 	s.Catalog.Types = s.Catalog.Types[1:]
 	r := ready(t, withoutReserve(s))
 	r.must(r.cloud.SetPrice("cheap", 2*catalog.Dollar))
-	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}})
-	r.change(Edit{DemandQPS: new(2500.0)})
+	r.change(edits.Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}})
+	r.change(edits.Edit{DemandQPS: new(2500.0)})
 	r.await("the larger pool", time.Minute, r.steady)
-	r.change(Edit{Budget: new(18 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(18 * catalog.Dollar)})
 	r.RunFor(time.Minute)
 	r.expect(r.latest().Spend > 16*catalog.Dollar, "the pool costs %d", r.latest().Spend)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/edits"
 	"larkspur/lab/cloud"
 )
 
@@ -34,13 +35,13 @@ func TestAShortBudgetLeavesEachSmallModelItsMachine(t *testing.T) {
 		r.addModel(name, 10)
 	}
 	spend := r.latest().Spend
-	r.change(Edit{Budget: &spend})
+	r.change(edits.Edit{Budget: &spend})
 	for _, demand := range []float64{1200, 50000} {
-		r.change(Edit{DemandQPS: &demand})
+		r.change(edits.Edit{DemandQPS: &demand})
 		r.RunFor(20 * time.Second)
 		r.expect(r.count(cloud.Released) == 0 && r.latest().Spend == spend, "a demand of %.0f had %d machines released", demand, r.count(cloud.Released))
 	}
-	r.change(Edit{Budget: new(spend / 2)})
+	r.change(edits.Edit{Budget: new(spend / 2)})
 	r.RunFor(20 * time.Second)
 	r.expect(!slices.ContainsFunc(append(small, "ranker"), func(name string) bool { return r.modelRating(name) == 0 }), "a cut left a model with no machine")
 }
@@ -76,7 +77,7 @@ func TestAFloodTakesNoMachineFromAFixedDemand(t *testing.T) {
 	r := ready(t, quick(30, 1000))
 	r.addModel("ads", 1000)
 	r.qps = func(time.Duration) float64 { return 20000 }
-	r.change(Edit{Auto: true})
+	r.change(edits.Edit{Auto: true})
 	r.await("the spare money in use", time.Minute, func() bool { return r.latest().Spend == 30*catalog.Dollar })
 	had := r.runningAs("ads/1")
 	r.RunFor(20 * time.Second)

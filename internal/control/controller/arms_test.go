@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 )
 
 const testShoppers = 4000
@@ -18,7 +21,7 @@ const testShoppers = 4000
 // armsOf returns each version's shoppers, by routes that have crossed the wire. A table and VersionFor must agree on them.
 func armsOf(t tester, models []config.Model) map[string]map[uint64]bool {
 	var routes config.Routes
-	if err := json.Unmarshal(encode(config.Routes{Models: models}), &routes); err != nil {
+	if err := json.Unmarshal(store.Encode(config.Routes{Models: models}), &routes); err != nil {
 		t.Fatalf("%v", err)
 	}
 	table := config.NewTable(&routes, func(_ *config.Model, v *config.ModelVersion) string { return v.Version })
@@ -38,20 +41,20 @@ func armsOf(t tester, models []config.Model) map[string]map[uint64]bool {
 
 func common(a, b map[uint64]bool) (n int) {
 	for shopper := range a {
-		n += count(b[shopper])
+		n += sets.OneIf(b[shopper])
 	}
 	return n
 }
 
 // settleOn makes a change, and returns each version's shoppers once the dispatchers have its last weights.
-func (r *rig) settleOn(e Edit) map[string]map[uint64]bool {
+func (r *rig) settleOn(e edits.Edit) map[string]map[uint64]bool {
 	r.change(e)
 	r.await("the rollout's end", 2*time.Minute, func() bool { return !r.model("").Rollout.Active() })
 	r.RunFor(time.Second)
 	return armsOf(r.t, r.dispatchers[0].snapshot.Models)
 }
 
-func experiment(version string, weight int) Edit {
+func experiment(version string, weight int) edits.Edit {
 	e := canaryOf("ranker/"+version, 0, 0)
 	e.Rollout.Weight = weight
 	return e
@@ -61,7 +64,7 @@ func TestEachExperimentDrawsItsOwnShoppers(t *testing.T) {
 	t.Parallel()
 	r := ready(t, quick(100, 500))
 	first := r.settleOn(experiment("2", whole/10))["2"]
-	r.settleOn(Edit{Rollback: &RollbackEdit{}})
+	r.settleOn(edits.Edit{Rollback: &edits.RollbackEdit{}})
 	again := r.settleOn(experiment("2", whole/10))["2"]
 	r.expect(common(first, again) < len(again)/5, "%d of %d shoppers were in the same version's earlier test", common(first, again), len(again))
 
@@ -89,7 +92,7 @@ func TestAChangeToOneArmMovesNoShopperOfAnother(t *testing.T) {
 				r.nodes[leader].Kill()
 				r.RunFor(time.Second)
 				r.start(leader)
-				is = r.settleOn(Edit{Rollback: &RollbackEdit{Now: random.IntN(2) == 0}})
+				is = r.settleOn(edits.Edit{Rollback: &edits.RollbackEdit{Now: random.IntN(2) == 0}})
 				r.expect(maps.EqualFunc(is, was, maps.Equal), "seed %d: a rollback of %s left shoppers elsewhere", seed, version)
 			}
 			was = is
@@ -103,25 +106,25 @@ func TestTheWeightsThatTheLastReleaseSavedKeepTheirShoppers(t *testing.T) {
 		`{"version":"2","tag":"ranker/2","weight":30,"goal":19,"before":38},{"version":"3","tag":"ranker/3","weight":40,"goal":100}],` +
 		`"rollout":{"version":"3","weight":100,"phase":"shifting"}}`
 	const digestNow, digestBefore uint64 = 0xa0322f229c727655, 0xebe0f370edf3f608
-	c := newConfig()
-	c.Settings.Models = make([]Model, 1)
+	c := store.NewConfig()
+	c.Settings.Models = make([]store.Model, 1)
 	m := &c.Settings.Models[0]
 	if err := json.Unmarshal([]byte(saved), m); err != nil {
 		t.Fatal(err)
 	}
 	digest := func() uint64 {
-		sum, listed := fnv.New64(), c.listModels()
+		sum, listed := fnv.New64(), c.ConfigSnapshot().Models
 		for shopper := range uint64(testShoppers) {
 			sum.Write([]byte(listed[0].VersionFor(shopper).Version))
 		}
 		return sum.Sum64()
 	}
-	was := armsOf(t, c.listModels())
+	was := armsOf(t, c.ConfigSnapshot().Models)
 	if got := digest(); got != digestNow {
 		t.Errorf("the upgrade moved shoppers: the digest is %#x", got)
 	}
 	m.SetWeights([]int{81, 19, 100})
-	if is := armsOf(t, c.listModels()); common(is["3"], was["3"]) != len(was["3"]) || common(is["2"], was["2"]) != len(is["2"]) {
+	if is := armsOf(t, c.ConfigSnapshot().Models); common(is["3"], was["3"]) != len(was["3"]) || common(is["2"], was["2"]) != len(is["2"]) {
 		t.Error("the rollout went on by moving shoppers that it had no need to")
 	}
 	m.SetWeights([]int{162, 38, 0})

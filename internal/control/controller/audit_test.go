@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/store"
 	"larkspur/lab/virtual"
 )
 
@@ -21,9 +22,9 @@ func (d *format1Disk) Load() (consensus.State, error) {
 
 func TestALoneLogOfFormat1NeedsAReasonForItsBudget(t *testing.T) {
 	for reason, starts := range map[string]bool{"first settings": false, "budget set to $6.00 an hour": true} {
-		s := newState()
-		s.Apply(encode(change{Format: 1, Reason: reason, Settings: new(settings(6, 0))}))
-		for _, given := range []Settings{settings(2, 0), settings(6, 0)} {
+		s := store.NewState()
+		s.Apply(store.Encode(store.Change{Format: 1, Reason: reason, Settings: new(settings(6, 0))}))
+		for _, given := range []store.Settings{settings(2, 0), settings(6, 0)} {
 			var disk format1Disk
 			var failure error
 			world := virtual.NewWorld(1)

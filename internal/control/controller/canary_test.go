@@ -1,18 +1,18 @@
 package controller
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
 )
 
 // canaryOf is a rollout to every shopper, after a canary of that weight.
-func canaryOf(id string, weight int, bake time.Duration) Edit {
+func canaryOf(id string, weight int, bake time.Duration) edits.Edit {
 	e := rolloutOf(id)
 	e.Rollout.Canary, e.Rollout.Bake = weight, bake
 	return e
@@ -35,7 +35,7 @@ func (r *rig) canaryGets(u config.VersionUsage) {
 
 func TestACanaryThatIsAskedForIsGiven(t *testing.T) {
 	t.Parallel()
-	rolledOut := func(r *rig, e Edit) {
+	rolledOut := func(r *rig, e edits.Edit) {
 		r.change(e)
 		r.awaitPhase(rollout.Done, time.Minute)
 	}
@@ -50,7 +50,7 @@ func TestACanaryThatIsAskedForIsGiven(t *testing.T) {
 		},
 		"in another version's rollback": func(r *rig) {
 			rolledOut(r, canaryOf("ranker/bad", 0, 0))
-			r.change(Edit{Rollback: &RollbackEdit{}})
+			r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
 		},
 		"at the share that it has": func(r *rig) {
 			e := canaryOf("ranker/2", 0, 0)
@@ -138,6 +138,28 @@ func TestACanaryWhoseMachinesKeepDyingIsRolledBack(t *testing.T) {
 	}
 }
 
+func TestAVersionWithNoCanaryIsRolledBackOnlyIfItsMachinesKeepFailingToStart(t *testing.T) {
+	t.Parallel()
+	for failsFor, want := range map[time.Duration]rollout.Phase{3 * time.Second: rollout.Done, time.Hour: rollout.RolledBack} {
+		r := ready(t, quick(40, 3000))
+		r.change(canaryOf("ranker/2", 0, 0))
+		began := r.Now()
+		r.await("the rollout's end", 4*time.Minute, func() bool {
+			for name, m := range r.running {
+				if m.Runs != nil && r.Now() < began+failsFor {
+					delete(r.running, name)
+				}
+			}
+			return !r.model("").Rollout.Active()
+		})
+		end := r.model("").Rollout
+		r.expect(end.Phase == want, "%+v", end)
+		r.expect(strings.Contains(end.Cause, "died or never came up") == (want == rollout.RolledBack), "%+v", end)
+		r.expect(r.lowestRating(began) >= 3000, "the rating fell to %.0f", r.lowestRating(began))
+		t.Logf("%s after %v", end.Phase, r.Now()-began)
+	}
+}
+
 func TestTimeBakedOutlastsLeadersAndSilences(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*rig){
@@ -173,7 +195,7 @@ func TestAFailedCanaryLosesItsShoppersEvenIfTheOthersAreShort(t *testing.T) {
 	r := ready(t, quick(50, 3000))
 	r.change(canaryOf("ranker/2", whole/5, time.Hour))
 	r.awaitWeight("2", whole/5)
-	r.change(Edit{Budget: new(20 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(20 * catalog.Dollar)})
 	r.RunFor(10 * time.Second)
 	r.canaryGets(config.VersionUsage{Queries: 50})
 	r.awaitPhase(rollout.RolledBack, 3*time.Second)
@@ -191,25 +213,4 @@ func TestACanaryWhoseMachinesKeepCrashingAndComingBackIsRolledBack(t *testing.T)
 		}
 		return r.model("").Rollout.Phase == rollout.RolledBack
 	})
-}
-
-func TestRetiringAVersionLeavesTheOthersUnearnedWeights(t *testing.T) {
-	for retired, want := range map[string][]int{"idle": {0, 0, -300, 300}, "drained": {0, 0, -200, 200}} {
-		c := newConfig()
-		c.Settings.Models = []Model{{Name: "ranker", Versions: []ModelVersion{
-			{Version: "idle"}, {Version: "drained"}, {Version: "1", Weight: whole / 2, Ahead: -300}, {Version: "2", Weight: whole / 2, Ahead: 300},
-		}}}
-		if v := c.Settings.Models[0].Versions; retired == "drained" {
-			v[1].Ahead, v[2].Ahead = -100, -200
-		}
-		d := newDraft(&c)
-		err := retireModel(d, catalog.ModelID{Model: "ranker", Version: retired})
-		var got []int
-		for _, v := range d.settings().Model("").Versions {
-			got = append(got, v.Ahead)
-		}
-		if err != nil || !slices.Equal(got, want) {
-			t.Errorf("retiring %s left %v, %v", retired, got, err)
-		}
-	}
 }

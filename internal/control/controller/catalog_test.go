@@ -8,28 +8,29 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/plan"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
 
 // edited returns a copy of the rig's first catalog, with a change.
-func (r *rig) edited(change func(c *catalog.Catalog)) Edit {
+func (r *rig) edited(change func(c *catalog.Catalog)) edits.Edit {
 	c := r.initial.Catalog
 	c.Types = slices.Clone(c.Types)
 	change(&c)
-	return Edit{Catalog: &c}
+	return edits.Edit{Catalog: &c}
 }
 
 func withoutCheap(c *catalog.Catalog) { c.Types = c.Types[:1] }
 
 func renamed(c *catalog.Catalog) { c.Types[0].Name, c.Types[1].Name = "large", "small" }
 
-func (r *rig) expectRefusal(e Edit, cause string) {
+func (r *rig) expectRefusal(e edits.Edit, cause string) {
 	r.t.Helper()
 	before := r.latest()
 	_, err := r.try(e, false)
-	r.expect(errors.Is(err, ErrInvalid) && strings.Contains(err.Error(), cause), "got %v, and wanted %q", err, cause)
+	r.expect(errors.Is(err, edits.ErrInvalid) && strings.Contains(err.Error(), cause), "got %v, and wanted %q", err, cause)
 	r.expect(r.latest() == before, "it saved a version")
 }
 
@@ -58,7 +59,7 @@ func TestACatalogThatLeavesNothingAbleToServeIsRefused(t *testing.T) {
 
 func TestFeaturesChangeOnceNoMachineIsLeft(t *testing.T) {
 	r := ready(t, settings(100, 3000))
-	r.change(Edit{Budget: new(money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.await("an empty pool", 3*time.Second, func() bool { return len(r.leader().Config().Counts()) == 0 })
 	r.change(r.edited(func(c *catalog.Catalog) { c.Features = 5 }))
 }
@@ -109,7 +110,7 @@ func TestTheOperatorsMachinesAreRenamedInTwoSteps(t *testing.T) {
 	r.change(r.edited(func(c *catalog.Catalog) { c.Types = append(c.Types, final.Types...) }))
 	r.startOwn("new", final.Types[0], true)
 	r.RunFor(time.Second)
-	r.change(Edit{Catalog: final})
+	r.change(edits.Edit{Catalog: final})
 	r.RunFor(time.Minute)
 	r.expect(r.latest().RatedQPS > 1.5*one, "the old machine left the rating while it served")
 	delete(r.running, "old")

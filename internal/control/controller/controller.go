@@ -1,21 +1,3 @@
-// Package controller is the controller role: the versioned configuration, and the leader that keeps the pool true to it.
-//
-// Its invariant is that nothing is rented, released or promised before a version that says so is saved, within the budget.
-//
-// The leader works in rounds (leader.go). It notes what happened to each machine (stages.go) and to the traffic (package watch),
-// divides the budget (package budget), has each pool choose and rate its machines (pools.go, package pool), moves the model versions'
-// weights (package rollout), and saves all that before it calls the cloud (package ledger). None of those packages can reach the leader.
-//
-// These words recur:
-//
-//   - A version is one saved state of the configuration. A draft is the next version, while a round works on it.
-//   - The pool is the rented machines. The target is the pool that the planner wants. The demand is the load to rent
-//     for.
-//   - A pool's limit is its throughput by arithmetic on its profiles. Its rating is the load that it promises to answer
-//     in time, found by a rehearsal: a short simulation of the real policy. Its efficiency is the rating ÷ the limit.
-//   - The reserve is capacity that the rating leaves out, so that queries stay in time on hosts that stall.
-//   - A notice is the cloud's warning that it will reclaim a machine, which is then warned.
-//   - The ledger is what the cloud bills. An orphan is a machine that is on the ledger and in no saved pool.
 package controller
 
 import (
@@ -28,7 +10,10 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/members"
+	"larkspur/internal/control/oldformat"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 )
 
 // Options configure a Controller. Callbacks may be nil.
@@ -42,7 +27,7 @@ type Options struct {
 	// which proves the bill to be 0 without a wait for the listings.
 	NewTag bool
 	// Initial becomes version 1. It is ignored once there is one.
-	Initial Settings
+	Initial store.Settings
 	// Dispatchers is how many to wait for, a few seconds at most, before the first pool is planned.
 	Dispatchers int
 	// NoInitial says why there is no Initial. It stops the controller if it turns out to need them.
@@ -54,7 +39,7 @@ type Options struct {
 	// Clock gives the time of day, which floors and the history of the load go by. The default is time.Now.
 	Clock func() time.Time
 	// OnSaved is called on every controller as it applies a version, and again for those it replays after a restart.
-	OnSaved func(*Config)
+	OnSaved func(*store.Config)
 	// OnSummary is called on the leader with each dispatcher's summaries.
 	OnSummary func(dispatcher string, s *config.Summary)
 }
@@ -63,9 +48,11 @@ type Options struct {
 type Controller struct {
 	env    node.Env
 	opts   Options
-	state  state
+	state  store.State
 	member *consensus.Member
-	term   uint64 // the latest that it knows of
+	// restart decides whether a majority that has restarted may lead again. See replaced.go.
+	restart *members.Restart
+	term    uint64 // the latest that it knows of
 	// Once this member leads the Raft log, it may first need a roll call of the dispatchers (rollcall.go). After that it
 	// has a leader, unless it has halted.
 	rollCall *rollCall
@@ -98,7 +85,7 @@ type Status struct {
 
 // New starts a controller.
 func New(env node.Env, opts Options) (*Controller, error) {
-	if err := new(opts.Initial.listed()).check(); err != nil {
+	if err := new(opts.Initial.Listed()).Check(); err != nil {
 		return nil, err
 	}
 	if opts.Clock == nil {
@@ -106,24 +93,25 @@ func New(env node.Env, opts Options) (*Controller, error) {
 	}
 	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}, onDisk: map[string]time.Duration{}}
 	c.takeoverWatch = newTakeoverWatch(c)
-	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable}
-	c.state.onHalted = func() { env.Log().Error(c.state.halted()) }
-	c.state.onWaits = func() { c.waitsAsOf = env.Now() }
+	c.state = store.State{Config: store.NewConfig(), OnSaved: c.saved, OnUnreadable: c.unreadable}
+	c.state.OnHalted = func() { env.Log().Error(c.state.Halted()) }
+	c.state.OnWaits = func() { c.waitsAsOf = env.Now() }
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
-	raft.Reads = latestFormat
+	raft.Reads = store.LatestFormat
 	raft.DiskIdle, raft.OnIdleLog = max(0, opts.DiskIdle), func(log *consensus.State, idle time.Duration) {
-		s, _ := replay(log) // which has been audited
+		s, _ := store.StateOf(log) // which has been audited
 		c.dateVersions(s, idle)
 	}
 	raft.Audit = func(log *consensus.State) ([]byte, error) {
-		s, err := replay(log)
+		s, err := store.StateOf(log)
 		if c.member == nil && err == nil { // the log is this controller's own
 			c.dateVersions(s, raft.DiskIdle)
 		}
 		return s.Snapshot(), err
 	}
 	raft.Identify, raft.FinishRestore, raft.CheckAlone = c.identify, c.finishRestore, c.checkAlone
+	c.restart, raft.CheckRestart = members.NewRestart(env), c.checkRestart
 	if raft.Serve != nil {
 		raft.Serve = c.afterRestore(raft.Serve)
 	}
@@ -135,12 +123,13 @@ func New(env node.Env, opts Options) (*Controller, error) {
 	return c, nil
 }
 
+// identify is consensus.Options.Identify. A nil log stands for this controller's present state.
 func (c *Controller) identify(log *consensus.State) consensus.Identity {
 	if log == nil {
-		return c.state.identity()
+		return c.state.Identity()
 	}
-	s, _ := replay(log) // which has been audited
-	return s.identity()
+	s, _ := store.StateOf(log) // which has been audited
+	return s.Identity()
 }
 
 // Addr is where the controller listens.
@@ -150,12 +139,12 @@ func (c *Controller) Addr() string { return c.member.Addr() }
 func (c *Controller) Member() *consensus.Member { return c.member }
 
 // Config returns the latest version that this controller has applied. Its number is 0 before the first.
-func (c *Controller) Config() *Config { return &c.state.Config }
+func (c *Controller) Config() *store.Config { return &c.state.Config }
 
 // History returns the latest versions, oldest first. Before them come the earlier ones that operators made.
-func (c *Controller) History() []Version {
+func (c *Controller) History() []store.Version {
 	s := &c.state
-	earlier := slices.DeleteFunc(slices.Clone(s.Edits), func(v Version) bool { return v.Number >= s.History[0].Number })
+	earlier := slices.DeleteFunc(slices.Clone(s.Edits), func(v store.Version) bool { return v.Number >= s.History[0].Number })
 	return append(earlier, s.History...)
 }
 
@@ -165,17 +154,20 @@ func (c *Controller) Snapshot() []byte { return c.state.Snapshot() }
 // Status returns this controller's state. If the controllers have halted, Recovering says why.
 func (c *Controller) Status() Status {
 	s := Status{Status: c.member.Status()}
-	s.Recovering = cmp.Or(s.Recovering, c.state.halted())
+	s.Recovering = cmp.Or(s.Recovering, c.state.Halted())
 	s.LedgerRate = c.state.Liability() + c.state.Predecessors.Bill
+	if c.rollCall != nil && c.opts.Provider != nil { // a count follows, and until then the bill may lack machines
+		s.CountsIn = new(time.Duration)
+	}
 	if l := c.leader; l != nil {
-		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.ledger.OrphansPrice()+l.ledger.Predecessors().Bill, l.cloudAnswers()
+		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.ledger.OrphansPrice()+l.ledger.Predecessors().Bill, l.ledger.Answers()
 		if knowsBill := c.state.Counted() && l.ledger.Listed(); c.opts.Provider != nil && !knowsBill {
 			s.CountsIn = new(l.ledger.CountsIn())
 		}
 		s.Dispatchers = map[string]uint64{}
 		s.Ready = c.state.Ready()
 		for _, link := range l.links {
-			if link.version > 0 && l.health.reporting(link.join.Name, c.env.Now()) {
+			if link.version > 0 && l.presence.Reporting(link.join.Name, c.env.Now()) {
 				s.Dispatchers[link.join.Name] = link.version
 				s.Ready = s.Ready && link.version == c.state.Version.Number
 			}
@@ -187,6 +179,8 @@ func (c *Controller) Status() Status {
 // Stop hands the leadership over, and calls done.
 func (c *Controller) Stop(done func()) { c.member.Stop(done) }
 
+// changed is consensus.Options.OnChange. A leader never outlives its term, even if this member wins the next one too,
+// because another may have led and called the cloud in between.
 func (c *Controller) changed(s consensus.Status) {
 	if !s.Leading || s.Term != c.term {
 		c.leaveOffice()
@@ -201,9 +195,11 @@ func (c *Controller) changed(s consensus.Status) {
 // inOffice reports whether this controller leads, or is about to.
 func (c *Controller) inOffice() bool { return c.leader != nil || c.rollCall != nil }
 
+// takeOffice starts a leader or a roll call, if this member leads the log and has neither.
 func (c *Controller) takeOffice() {
+	elected := c.member.Status().Leading && !c.inOffice()
 	switch {
-	case !c.member.Status().Leading || c.inOffice() || c.halting || c.state.Loss != nil:
+	case !elected || c.halting || c.state.Loss != nil:
 	case c.state.Version.Number == 0 && c.opts.NoInitial != nil:
 		c.unreadable(c.opts.NoInitial)
 	case c.changesTag() && c.state.Settings.Budget+c.state.Liability() > 0:
@@ -215,6 +211,7 @@ func (c *Controller) takeOffice() {
 	}
 }
 
+// leaveOffice ends whichever of the two it has.
 func (c *Controller) leaveOffice() {
 	if c.leader != nil {
 		c.leader.resign()
@@ -225,11 +222,12 @@ func (c *Controller) leaveOffice() {
 	}
 }
 
+// saved runs on every controller after each version.
 func (c *Controller) saved() {
 	c.takeoverWatch.arm()
 	c.timeEdits()
 	if p := c.opts.Provider; p != nil {
-		p.Sign(c.state.mark(c.state.Version.Number), c.state.Restoration.Inherits...)
+		p.Sign(c.state.Mark(c.state.Version.Number), c.state.Restoration.Inherits...)
 	}
 	if c.opts.OnSaved != nil {
 		c.opts.OnSaved(&c.state.Config)
@@ -241,6 +239,7 @@ func (c *Controller) saved() {
 	}
 }
 
+// unreadable stops a controller that can't go on from its log, and reports why.
 func (c *Controller) unreadable(err error) {
 	c.env.Log().Error("stopping", "err", err)
 	c.env.Post(func() {
@@ -252,6 +251,7 @@ func (c *Controller) unreadable(err error) {
 	})
 }
 
+// accept takes the connections that aren't from other controllers.
 func (c *Controller) accept(conn node.Conn) node.Handler {
 	switch {
 	case conn.Peer().Role == node.Dispatcher:
@@ -261,4 +261,25 @@ func (c *Controller) accept(conn node.Conn) node.Handler {
 		return c.opts.Consensus.Accept(conn)
 	}
 	return nil
+}
+
+// checkAlone is consensus.Options.CheckAlone.
+func (c *Controller) checkAlone(log *consensus.State) error {
+	s, err := store.StateOf(log)
+	if err != nil || s.Version.Number == 0 {
+		return err
+	}
+	var reasons []string
+	for _, v := range s.History {
+		reasons = append(reasons, v.Reason)
+	}
+	if err := oldformat.CheckLoneBudget(s.Settings.Budget, c.opts.Initial.Budget, reasons); err != nil {
+		return cmp.Or(c.opts.NoInitial, err)
+	}
+	return nil
+}
+
+// propose saves a change in the latest format that every controller is known to read.
+func (c *Controller) propose(ch *store.Change, done func(result any, err error)) {
+	c.member.Propose(c.state.Command(ch, c.member.AllRead()), done)
 }

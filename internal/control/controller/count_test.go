@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
@@ -32,7 +35,7 @@ func playEpochs(t *testing.T, seed uint64) {
 	var copies [][3]consensus.MemoryDisk
 	restore := func() {
 		r.killControllers()
-		r.restore(draw.IntN(3), backups[draw.IntN(len(backups))], time.UnixMilli(int64(r.latest().Number)+10*skippedVersions+r.Now().Milliseconds()))
+		r.restore(draw.IntN(3), backups[draw.IntN(len(backups))], time.UnixMilli(int64(r.latest().Number)+10*store.SkippedVersions+r.Now().Milliseconds()))
 		r.startControllers()
 	}
 	for range 12 {
@@ -43,7 +46,7 @@ func playEpochs(t *testing.T, seed uint64) {
 		}
 		backups = append(backups, r.leader().Snapshot())
 		copies = append(copies, [3]consensus.MemoryDisk{*r.disks[0].Copy(), *r.disks[1].Copy(), *r.disks[2].Copy()})
-		r.leader().Change(Edit{DemandQPS: new([]float64{0, 300, 1500}[draw.IntN(3)])}, false, func(Outcome, error) {})
+		r.leader().Change(edits.Edit{DemandQPS: new([]float64{0, 300, 1500}[draw.IntN(3)])}, false, func(edits.Outcome, error) {})
 		r.RunFor(time.Duration(draw.ExpFloat64() * float64(25*time.Second)))
 		switch draw.IntN(4) {
 		case 0:
@@ -58,7 +61,7 @@ func playEpochs(t *testing.T, seed uint64) {
 			r.versions = r.versions[:1] // the rig expects rising numbers, and nothing is left that knows of the lost ones
 			r.startControllers()
 		case 2:
-			serving := slices.DeleteFunc(sortedKeys(r.live), func(name string) bool { return r.pool[name].Stage != Serving })
+			serving := slices.DeleteFunc(sets.Sorted(r.live), func(name string) bool { return r.pool[name].Stage != store.Serving })
 			restore()
 			r.RunFor(25 * time.Second)
 			r.expect(r.stillRented(serving) == len(serving), "a restore left %d of %d serving machines", r.stillRented(serving), len(serving))
@@ -66,7 +69,7 @@ func playEpochs(t *testing.T, seed uint64) {
 	}
 	restore()
 	r.await("a saved demand", time.Minute, func() bool { // a leader starts again once it lists a version that the restore gave up
-		_, err := r.try(Edit{DemandQPS: new(0.0)}, false)
+		_, err := r.try(edits.Edit{DemandQPS: new(0.0)}, false)
 		return err == nil
 	})
 	r.await("the whole budget's pool", 10*time.Minute, func() bool { return r.steady() && r.billed > 25*catalog.Dollar })

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/store"
 )
 
 // A leader may have a majority and still be cut off from the cloud, or from every dispatcher. It can't know whether the
@@ -23,52 +24,35 @@ const (
 	relayAfter = 2*pingEvery + takeoverAfter + 250*time.Millisecond
 )
 
-// Cutoff says what the leader of one term can't reach. It means nothing in a later term.
-type Cutoff struct {
-	Term        uint64 `json:"term"`
-	Cloud       bool   `json:"cloud,omitempty"`
-	Dispatchers bool   `json:"dispatchers,omitempty"`
-	// Controllers goes with Cloud. It has a bit for each controller that can't be told so by this leader.
-	Controllers uint64 `json:"controllers,omitempty"`
-}
-
-// in returns the cutoff as it stands in a term.
-func (c Cutoff) in(term uint64) Cutoff {
-	if c.Term != term {
-		return Cutoff{Term: term}
-	}
-	return c
-}
-
 // lacksProvider reports whether this controller was started without the cloud that the pool is rented from.
 func (c *Controller) lacksProvider() bool {
-	rents := len(c.state.tallies) > 0 || (c.state.Rebuilding && c.state.CountedEpoch > 0)
+	rents := c.state.GroupCount() > 0 || (c.state.Rebuilding && c.state.CountedEpoch > 0)
 	return rents && c.opts.Provider == nil
 }
 
 // noteCutoff writes into a draft any change in what the leader can't reach.
-func (l *leader) noteCutoff(d *draft, now time.Duration) {
-	was, is := d.base.Cutoff.in(l.term), Cutoff{
+func (l *leader) noteCutoff(d *store.Draft, now time.Duration) {
+	was, is := d.Base.Cutoff.In(l.term), store.Cutoff{
 		Term:        l.term,
 		Cloud:       l.lacksProvider() || l.ledger.CutOff(),
-		Dispatchers: len(d.base.Membership.Dispatchers) > 0 && now-l.health.heard > dispatchersTimeout,
+		Dispatchers: len(d.Base.Membership.Dispatchers) > 0 && now-l.presence.Heard() > dispatchersTimeout,
 	}
 	if is.Cloud {
 		is.Controllers = l.member.OutOfTouch()
 	}
 	note := func(what string, was, is bool) {
 		if is && !was {
-			d.note("the leader can't reach %s", what)
+			d.Note("the leader can't reach %s", what)
 		} else if was && !is {
-			d.note("the leader reaches %s again", what)
+			d.Note("the leader reaches %s again", what)
 		}
 	}
 	if is != was {
-		d.change.Cutoff = &is
+		d.Change.Cutoff = &is
 		note("the cloud", was.Cloud, is.Cloud)
 		note("any dispatcher", was.Dispatchers, is.Dispatchers)
-		if d.empty() {
-			d.note("the controllers that the leader reaches have changed")
+		if d.Empty() {
+			d.Note("the controllers that the leader reaches have changed")
 		}
 	}
 }
@@ -99,11 +83,11 @@ func newTakeoverWatch(c *Controller) *takeoverWatch {
 }
 
 // lacks returns what the present leader can't reach, if this controller follows it.
-func (u *takeoverWatch) lacks() Cutoff {
+func (u *takeoverWatch) lacks() store.Cutoff {
 	if u.c.leader != nil {
-		return Cutoff{}
+		return store.Cutoff{}
 	}
-	return u.c.state.Cutoff.in(u.c.member.Status().Term)
+	return u.c.state.Cutoff.In(u.c.member.Status().Term)
 }
 
 // arm schedules a ping of the cloud, if the latest version says that the leader can't reach it. The jitter gives every

@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/edits"
 	"larkspur/lab/cut"
 )
 
@@ -36,7 +37,7 @@ func TestACutIsMetIfAnyControllerReachesTheCloudAfterAnOutage(t *testing.T) {
 		heal, leader := r.cutOff(node.Cloud), r.leading()
 		r.RunFor(30 * time.Second)
 		r.expect(r.leading() == leader, "the leader changed, though no controller reached the cloud")
-		v := r.change(Edit{Budget: new(20 * catalog.Dollar)}).Version
+		v := r.change(edits.Edit{Budget: new(20 * catalog.Dollar)}).Version
 		heal((leader + lucky) % len(r.nodes))
 		r.await("the ledger under the budget", 8*time.Second, func() bool { return r.billed <= v.Budget })
 	}
@@ -56,7 +57,7 @@ func TestTheOneControllerThatDispatchersReachTakesOver(t *testing.T) {
 func TestTheLedgerRateIsTrueWithoutTheCloud(t *testing.T) {
 	r := ready(t, settings(50, 0))
 	r.cloudNode.Pause()
-	r.change(Edit{Budget: new(10 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
 	for range 5 {
 		r.RunFor(8 * time.Second)
 		s := r.leader().Status()

@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
 )
 
@@ -15,9 +16,9 @@ func TestEveryCutIsSavedBesideAnAutomaticDemand(t *testing.T) {
 		r := ready(t, quick(40, 2500))
 		r.addModel("ads", 250)
 		r.odd = []config.Offered{{Model: "ranker", Deadline: r.deadline, Queries: 180, Products: 180 * uint64(r.size)}}
-		r.change(Edit{Auto: true})
+		r.change(edits.Edit{Auto: true})
 		r.RunFor(5 * time.Second)
-		v := r.change(Edit{Budget: new(budget * catalog.Dollar)}).Version
+		v := r.change(edits.Edit{Budget: new(budget * catalog.Dollar)}).Version
 		r.expect(v.RatedQPS < 100*float64(budget) && r.modelRating("ads") > 0 && r.modelRating("ranker") > 0, "a cut to $%d gave %+v", budget, v)
 		r.await("the cut", 10*time.Second, func() bool { return r.billed <= v.Budget })
 	}

@@ -8,40 +8,36 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/store"
 )
 
 // dispatchersRating returns the queries a second that the dispatchers which still report are rated for.
-func (l *leader) dispatchersRating(d *draft) float64 {
+func (l *leader) dispatchersRating(d *store.Draft) float64 {
 	reporting := 0
-	for _, member := range d.membership().Dispatchers {
-		reporting += count(l.stillReports(member.Name))
+	for _, member := range d.Membership().Dispatchers {
+		reporting += sets.OneIf(l.presence.StillReports(member.Name, l.env.Now()))
 	}
-	s, layout := d.settings(), plan.Layout{Dispatchers: max(1, reporting), Cells: d.membership().Cells}
-	relay := d.relay()
+	s, layout := d.Settings(), plan.Layout{Dispatchers: max(1, reporting), Cells: d.Membership().Cells}
+	relay := relayOf(d)
 	relay.Speed = l.gauges.dispatchers.Speed(s.Protocol)
-	return s.overModels(func(c *catalog.Catalog, w *catalog.Workload) float64 { return relay.Rating(layout, c, w) })
+	return overModels(s, func(c *catalog.Catalog, w *catalog.Workload) float64 { return relay.Rating(layout, c, w) })
 }
 
-// stillReports reports whether a dispatcher counts as working. A leader that is too new to know takes it to be.
-func (l *leader) stillReports(dispatcher string) bool {
-	c := l.health.cells[dispatcher]
-	return !l.health.informed(l.env.Now()) || c != nil && l.health.heard-c.heard < lostAfter
-}
-
-// relay returns what is assumed of the dispatchers. They use TLS unless all of them are on loopback.
-func (d *draft) relay() plan.Relay {
+// relayOf returns what is assumed of the dispatchers. They use TLS unless all of them are on loopback.
+func relayOf(d *store.Draft) plan.Relay {
 	usesTLS := func(member config.Dispatcher) bool {
 		addr, err := netip.ParseAddrPort(member.Addr)
 		return err != nil || !addr.Addr().IsLoopback()
 	}
-	members := d.membership().Dispatchers
-	return plan.Relay{Protocol: d.settings().Protocol, Plaintext: len(members) > 0 && !slices.ContainsFunc(members, usesTLS)}
+	members := d.Membership().Dispatchers
+	return plan.Relay{Protocol: d.Settings().Protocol, Plaintext: len(members) > 0 && !slices.ContainsFunc(members, usesTLS)}
 }
 
 // overModels returns a rate of the dispatchers', for the models' queries in the mix of their demands. Each model's queries
 // take the time that its own sizes and bytes do.
-func (s *Settings) overModels(rate func(*catalog.Catalog, *catalog.Workload) float64) float64 {
+func overModels(s *store.Settings, rate func(*catalog.Catalog, *catalog.Workload) float64) float64 {
 	var queries, seconds float64
 	for i := range s.Models {
 		m := &s.Models[i]
@@ -57,9 +53,9 @@ func (s *Settings) overModels(rate func(*catalog.Catalog, *catalog.Workload) flo
 }
 
 // limitToDispatchers makes a draft's rating the lesser of its machines' and its dispatchers'.
-func (l *leader) limitToDispatchers(d *draft, dispatchersQPS float64) {
-	r, was := *cmp.Or(d.change.Rating, &d.base.Rating), &d.base.Rating
-	if d.change.Rating == nil && !l.health.informed(l.env.Now()) {
+func (l *leader) limitToDispatchers(d *store.Draft, dispatchersQPS float64) {
+	r, was := *cmp.Or(d.Change.Rating, &d.Base.Rating), &d.Base.Rating
+	if d.Change.Rating == nil && !l.presence.Informed(l.env.Now()) {
 		return // the previous leader knew more
 	}
 	r.QPS, r.MachinesQPS = r.OfMachines(), 0
@@ -68,11 +64,11 @@ func (l *leader) limitToDispatchers(d *draft, dispatchersQPS float64) {
 	}
 	switch {
 	case r.MachinesQPS > 0 && r.QPS != was.QPS:
-		d.note("the dispatchers limit the rating to %.0f queries a second by %v", r.QPS, d.settings().Protocol)
+		d.Note("the dispatchers limit the rating to %.0f queries a second by %v", r.QPS, d.Settings().Protocol)
 	case r.MachinesQPS == 0 && was.MachinesQPS > 0:
-		d.note("the dispatchers no longer limit the rating")
-	case d.change.Rating == nil:
+		d.Note("the dispatchers no longer limit the rating")
+	case d.Change.Rating == nil:
 		return
 	}
-	d.change.Rating = &r
+	d.Change.Rating = &r
 }

@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/plan"
 )
 
@@ -28,7 +29,7 @@ func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
 	byJSON := func(dispatchers int) float64 {
 		return plan.Relay{Protocol: catalog.REST}.Rating(plan.Layout{Dispatchers: dispatchers}, &s.Catalog, &s.Workload)
 	}
-	o := r.change(Edit{Protocol: new(catalog.REST)})
+	o := r.change(edits.Edit{Protocol: new(catalog.REST)})
 	r.expect(o.Version.RatedQPS == byJSON(3) && o.Plan.RatedQPS == byJSON(3), "by JSON: %+v", o)
 
 	r.dispatchers[2].node.Kill()
@@ -44,6 +45,6 @@ func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
 	expectRating("dispatchers that carry half", byJSON(3)/2)
 
 	r.edit = nil
-	r.change(Edit{Protocol: new(catalog.Native)})
+	r.change(edits.Edit{Protocol: new(catalog.Native)})
 	expectRating("the native protocol again", machines.RatedQPS)
 }

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 )
 
@@ -31,7 +32,7 @@ type ec2Rig struct {
 	sent    []provider.Request
 }
 
-func onEC2(t *testing.T, s Settings) *ec2Rig {
+func onEC2(t *testing.T, s store.Settings) *ec2Rig {
 	t.Helper()
 	e := new(ec2Rig)
 	e.heal()

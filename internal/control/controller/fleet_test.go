@@ -8,15 +8,16 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
 	"larkspur/lab/virtual"
 )
 
-// fleet is what controllers can see of dispatchers and workers. Each dispatcher has a real uplink, and reports the
+// fakeFleet is what controllers can see of dispatchers and workers. Each dispatcher has a real uplink, and reports the
 // running machines that prefer it among those that they can reach.
-type fleet struct {
+type fakeFleet struct {
 	world       *virtual.World
 	dispatchers []*standIn
 	running     map[string]cloud.Machine
@@ -43,7 +44,7 @@ type fleet struct {
 }
 
 type standIn struct {
-	*fleet
+	*fakeFleet
 	name        string
 	node        *virtual.Node
 	uplink      *uplink.Link
@@ -53,8 +54,8 @@ type standIn struct {
 	unreachable bool              // by workers
 }
 
-func newFleet(w *virtual.World, dispatchers int) *fleet {
-	f := &fleet{
+func newFakeFleet(w *virtual.World, dispatchers int) *fakeFleet {
+	f := &fakeFleet{
 		world: w, running: map[string]cloud.Machine{}, own: map[string]bool{}, frozen: map[string]bool{},
 		real: map[string]bool{}, notices: map[string]time.Duration{}, holdings: map[string]wire.Holdings{},
 		qps: func(time.Duration) float64 { return 0 }, size: 100, deadline: 100 * time.Millisecond, answered: 1,
@@ -65,8 +66,8 @@ func newFleet(w *virtual.World, dispatchers int) *fleet {
 	return f
 }
 
-func (f *fleet) addDispatcher() {
-	d := &standIn{fleet: f, name: fmt.Sprint("d", len(f.dispatchers)), types: map[string]string{}}
+func (f *fakeFleet) addDispatcher() {
+	d := &standIn{fakeFleet: f, name: fmt.Sprint("d", len(f.dispatchers)), types: map[string]string{}}
 	f.dispatchers = append(f.dispatchers, d)
 	d.boot()
 }
@@ -91,16 +92,16 @@ func (d *standIn) Frame(c node.Conn, _ byte, body []byte) {
 	}
 }
 
-func (f *fleet) Start(m cloud.Machine)                { f.running[m.Name] = m }
-func (f *fleet) Warn(name string, left time.Duration) { f.notices[name] = f.world.Now() + left }
+func (f *fakeFleet) Start(m cloud.Machine)                { f.running[m.Name] = m }
+func (f *fakeFleet) Warn(name string, left time.Duration) { f.notices[name] = f.world.Now() + left }
 
 // startOwn starts a machine of the operator's.
-func (f *fleet) startOwn(name string, t catalog.Type, realModel bool) {
+func (f *fakeFleet) startOwn(name string, t catalog.Type, realModel bool) {
 	f.running[name] = cloud.Machine{Name: name, Type: t, Seat: len(f.own)}
 	f.own[name], f.real[name] = true, realModel
 }
 
-func (f *fleet) Kill(name string) {
+func (f *fakeFleet) Kill(name string) {
 	if slices.ContainsFunc(f.dispatchers, func(d *standIn) bool { return d.reported[name] == config.Serving }) {
 		f.undrained = append(f.undrained, name)
 	}
@@ -144,7 +145,7 @@ func (d *standIn) typeOf(m cloud.Machine) (name string, listed bool) {
 func (d *standIn) summarize(full bool) config.Summary {
 	s := config.Summary{Version: d.snapshot.Version, Span: uplink.SummaryEvery}
 	states := map[string]config.MachineState{}
-	for _, name := range sortedKeys(d.running) {
+	for _, name := range sets.Sorted(d.running) {
 		m := d.running[name]
 		machineType, listed := d.typeOf(m)
 		switch {
@@ -174,13 +175,13 @@ func (d *standIn) summarize(full bool) config.Summary {
 			s.Machines = append(s.Machines, report)
 		}
 	}
-	for _, name := range sortedKeys(d.reported) {
+	for _, name := range sets.Sorted(d.reported) {
 		if states[name] == "" && !full {
 			s.Machines = append(s.Machines, config.Machine{Name: name, Type: d.types[name], State: config.Gone})
 		}
 	}
 	d.reported = states
-	for _, name := range sortedKeys(d.speeds) {
+	for _, name := range sets.Sorted(d.speeds) {
 		s.Types = append(s.Types, config.Usage{Type: name, Machines: 1, Speed: d.speeds[name], Parked: d.parked[name]})
 	}
 	if n := uint64(d.qps(d.world.Now()) * s.Span.Seconds() / float64(len(d.dispatchers))); n > 0 {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/pool"
+	"larkspur/internal/control/store"
 )
 
 // asReleased lays a snapshot's models, types and ratings out as formats 1 to 5 did. It is the inverse of state.migrate.
@@ -18,25 +20,25 @@ func asReleased(snapshot []byte) []byte {
 		}
 		return fields
 	}
-	s, err := open(snapshot)
+	s, err := store.Open(snapshot)
 	if err != nil {
 		panic(err)
 	}
-	fields, config := fieldsOf(snapshot), fieldsOf(encode(s.Config))
-	settings, rating := fieldsOf(encode(s.Settings)), fieldsOf(encode(s.Rating.Rating))
+	fields, config := fieldsOf(snapshot), fieldsOf(store.Encode(s.Config))
+	settings, rating := fieldsOf(store.Encode(s.Settings)), fieldsOf(store.Encode(s.Rating.Rating))
 	if m := s.Settings.Model(""); m != nil && m.Open() {
 		delete(settings, "models")
-		settings["sole_model"] = encode(m.Name)
+		settings["sole_model"] = store.Encode(m.Name)
 	} else {
 		versions := map[string]pool.Rating{}
-		s.Settings.eachVersion(func(m *Model, v *ModelVersion) { versions[m.ID(v)] = s.VersionRating(v) })
-		rating["versions"] = encode(versions)
+		s.Settings.EachVersion(func(m *store.Model, v *store.ModelVersion) { versions[m.ID(v)] = s.VersionRating(v) })
+		rating["versions"] = store.Encode(versions)
 	}
-	config["settings"], config["rating"] = encode(settings), encode(rating)
-	fields["config"] = encode(config)
+	config["settings"], config["rating"] = store.Encode(settings), store.Encode(rating)
+	fields["config"] = store.Encode(config)
 	delete(fields, "patch")
 	delete(fields, "edits")
-	return encode(fields)
+	return store.Encode(fields)
 }
 
 // inFormat4 returns a snapshot without what later formats have added to say whose it is, and where its limits come from.
@@ -49,8 +51,8 @@ func inFormat4(snapshot []byte) []byte {
 		delete(fields, later)
 		delete(config, later)
 	}
-	fields["format"], fields["config"] = encode(4), encode(config)
-	return encode(fields)
+	fields["format"], fields["config"] = store.Encode(4), store.Encode(config)
+	return store.Encode(fields)
 }
 
 // startOnFormat4 stops every node, and starts them on disks that hold a snapshot in that format.
@@ -77,17 +79,17 @@ func upgrading(t *testing.T) *rig {
 
 func TestTheFirstLeaderRaisesTheFormatThoughAControllerIsDown(t *testing.T) {
 	r := upgrading(t)
-	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true}})
 	c := r.leader().Config()
-	r.expect(c.format == latestFormat && c.Cluster != "", "the format is %d, and the name %q", c.format, c.Cluster)
+	r.expect(c.Format() == store.LatestFormat && c.Cluster != "", "the format is %d, and the name %q", c.Format(), c.Cluster)
 }
 
 func TestABackupFromBeforeTheUpgradeIsRestoredUnderTheUpgradesName(t *testing.T) {
 	r := upgrading(t)
 	backup := r.controllers[2].Snapshot()
-	start, err := Restore(inFormat4(backup), r.leader().Snapshot(), time.UnixMilli(1<<40))
+	start, err := store.Restore(inFormat4(backup), r.leader().Snapshot(), time.UnixMilli(1<<40))
 	r.must(err)
-	s, err := open(start.Snapshot)
+	s, err := store.Open(start.Snapshot)
 	r.must(err)
 	r.expect(s.Cluster == r.leader().Config().Cluster && !start.OtherCluster, "it is named %s", s.Cluster)
 }

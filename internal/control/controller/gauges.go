@@ -7,24 +7,30 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/fleet"
 	"larkspur/internal/control/observe"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 	"larkspur/internal/control/watch"
 )
 
 // gauges measure what the models have in common: the machines' speeds, and the dispatchers'.
 type gauges struct {
-	next        time.Duration
-	meter       observe.Meter
+	// next is when the next sample is due.
+	next  time.Duration
+	meter observe.Meter
+	// origins follows which zones the load comes from.
 	origins     observe.Origins
 	speeds      observe.Speeds
 	dispatchers observe.DispatcherSpeed
 	boots       boots
-	shares      watch.Shares
+	// shares follows each model's part of a common demand.
+	shares watch.Shares
 	// flooded names the models whose queries a shared pool's watcher doesn't hear, so that they can't move its mix or its reserve.
 	flooded map[string]bool
-	// inUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
+	// InUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
 	// plan alone, unlike a speed: more machines would only add to those hosts' load.
 	inUse   map[string]float64
 	parking observe.Speeds
@@ -46,16 +52,17 @@ func (g *gauges) unparked(p plan.Pool) plan.Pool {
 
 // modelState is what a leader keeps for one model from round to round.
 type modelState struct {
-	saved    *Model
+	saved    *store.Model
 	watcher  *watch.Watcher
 	rollouts *rollout.Driver
 }
 
-func (l *leader) stateOf(m *Model) *modelState {
-	s := l.models[stream(m)]
+// stateOf returns a model's state, and starts one if it has none.
+func (l *leader) stateOf(m *store.Model) *modelState {
+	s := l.models[store.Stream(m)]
 	if s == nil {
 		s = &modelState{m, watch.New(watch.Loop{Go: l.offLoop, Wake: l.wake, Log: l.env.Log()}), new(rollout.Driver)}
-		l.models[stream(m)] = s
+		l.models[store.Stream(m)] = s
 	}
 	return s
 }
@@ -72,7 +79,7 @@ func (l *leader) offLoop(work, next func()) {
 // stateNamed returns the state of the model that a summary names, or nil.
 func (l *leader) stateNamed(name string) *modelState {
 	if first := &l.state.Settings.Models[0]; name == first.Name || name == "" {
-		name = stream(first)
+		name = store.Stream(first)
 	}
 	return l.models[name]
 }
@@ -91,7 +98,7 @@ func (l *leader) hearTraffic(dispatcher string, s *config.Summary) {
 		}
 	}
 	if settings := &l.state.Settings; settings.SharesMachines {
-		l.stateOf(&settings.pooled()[0]).watcher.Hear(dispatcher, watch.Without(s, l.gauges.flooded, settings.Models[0].Name))
+		l.stateOf(&settings.Pooled()[0]).watcher.Hear(dispatcher, watch.Without(s, l.gauges.flooded, settings.Models[0].Name))
 	}
 	for name, products := range s.Places {
 		if m := l.stateNamed(name); m != nil {
@@ -106,46 +113,46 @@ func (l *leader) hearTraffic(dispatcher string, s *config.Summary) {
 }
 
 // readGauges writes into a draft whatever the measurements call for.
-func (l *leader) readGauges(d *draft, now time.Duration) {
+func (l *leader) readGauges(d *store.Draft, now time.Duration) {
 	g := l.gauges
-	for i := range d.settings().pooled() {
-		if m := &d.settings().pooled()[i]; l.stateOf(m).watcher.HasVetted() {
-			s := d.settings().poolSettings(m, m.Tags()...)
-			d.noteFor(m, nil, l.stateOf(m).watcher.AdoptVetted(&s))
-			*d.editTraffic(m) = s.Traffic
+	for i := range d.Settings().Pooled() {
+		if m := &d.Settings().Pooled()[i]; l.stateOf(m).watcher.HasVetted() {
+			s := d.Settings().PoolSettings(m, m.Tags()...)
+			d.NoteFor(m, nil, l.stateOf(m).watcher.AdoptVetted(&s))
+			*d.EditTraffic(m) = s.Traffic
 		}
 	}
 	if now < g.next {
 		return
 	}
 	g.next = max(g.next+observe.Every, now+observe.Every/2)
-	parts := l.takeSamples(d.settings().Models)
+	parts := l.takeSamples(d.Settings().Models)
 	pooled := parts
-	if d.settings().SharesMachines {
-		pooled = l.takeSamples(d.settings().pooled())
-		g.flooded = d.flooded(parts)
+	if d.Settings().SharesMachines {
+		pooled = l.takeSamples(d.Settings().Pooled())
+		g.flooded = flooded(d, parts)
 	}
 	sample := g.meter.Take()
-	l.troubles.speeds = sample.Degraded
+	l.fleet.NoteDegradedSpeeds(sample.Degraded)
 	l.followZones(d, sample)
 	g.boots.time(d, now)
-	c := l.takeCensus(d)
+	c := l.fleet.TakeCensus(d)
 	for i, part := range pooled {
 		part.Heard, part.Delay, part.Dispatchers = sample.Heard, sample.Delay, sample.Dispatchers
-		l.followModel(d, c, &d.settings().pooled()[i], part)
+		l.followModel(d, c, &d.Settings().Pooled()[i], part)
 	}
 	for i := range parts {
 		parts[i].Heard = sample.Heard
-		l.followSpread(d, &d.settings().Models[i], &parts[i])
+		l.followSpread(d, &d.Settings().Models[i], &parts[i])
 	}
-	if !l.health.blind && !g.linkLost {
+	if !l.presence.Blind() && !g.linkLost {
 		l.followShares(d, parts)
 	}
 	g.linkLost = false
 	l.followSpeeds(d, sample)
 }
 
-func (l *leader) takeSamples(models []Model) []observe.Sample {
+func (l *leader) takeSamples(models []store.Model) []observe.Sample {
 	samples := make([]observe.Sample, len(models))
 	for i := range models {
 		samples[i] = l.stateOf(&models[i]).watcher.Take(&l.gauges.meter)
@@ -154,8 +161,8 @@ func (l *leader) takeSamples(models []Model) []observe.Sample {
 }
 
 // flooded names the models that are sent far more than their part of a fixed demand. The samples are in the order of the models.
-func (d *draft) flooded(samples []observe.Sample) map[string]bool {
-	s, names := d.settings(), map[string]bool{}
+func flooded(d *store.Draft, samples []observe.Sample) map[string]bool {
+	s, names := d.Settings(), floodedBySize(d, samples)
 	for i := range s.Models {
 		if m := &s.Models[i]; !s.Auto && watch.Floods(samples[i].Queries, m.Traffic.DemandQPS) {
 			names[m.Name] = true
@@ -164,54 +171,75 @@ func (d *draft) flooded(samples []observe.Sample) map[string]bool {
 	return names
 }
 
-// followModel shows a model's watcher its sample, and writes what that changes into a draft.
-func (l *leader) followModel(d *draft, c *census, m *Model, sample observe.Sample) {
-	state, settings := l.stateOf(m), d.settings().poolSettings(m, m.Tags()...)
-	settings.Budget = d.spendable()
-	v := &watch.View{
-		Situation: l.survey(d, c, settings), Rating: m.Rating(d.base.VersionRating), Efficiency: l.stewardOf(m.Versions[0].Tag).Efficiency(),
-		Sample: sample, Now: l.env.Now(), TimeOfDay: l.opts.Clock(), Blind: l.health.blind, Fault: l.gauges.linkLost,
+// floodedBySize names the models whose queries are so much larger than declared that their work is a flood. If most models' are
+// larger, the workload has changed, and none is named.
+func floodedBySize(d *store.Draft, samples []observe.Sample) map[string]bool {
+	const muchLarger = 3
+	s, names, usual := d.Settings(), map[string]bool{}, 0
+	for i := range s.Models {
+		m, sample := &s.Models[i], &samples[i]
+		switch worth := sample.Products / m.Traffic.Workload.MeanSize(); {
+		case sample.Queries == 0:
+		case worth < muchLarger*sample.Queries:
+			usual++
+		case !s.Auto && watch.Floods(worth/muchLarger, m.Traffic.DemandQPS):
+			names[m.Name] = true
+		}
 	}
-	if whole := &d.base.Rating; whole.MachinesQPS > 0 { // the dispatchers limit every model by the same share
+	if len(names) > usual {
+		clear(names)
+	}
+	return names
+}
+
+// followModel shows a model's watcher its sample, and writes what that changes into a draft.
+func (l *leader) followModel(d *store.Draft, c *fleet.Census, m *store.Model, sample observe.Sample) {
+	state, settings := l.stateOf(m), d.Settings().PoolSettings(m, m.Tags()...)
+	settings.Budget = d.Spendable()
+	v := &watch.View{
+		Situation: l.fleet.Survey(d, c, settings), Rating: m.Rating(d.Base.PoolRating), Efficiency: l.stewardOf(m.Versions[0].Tag).Efficiency(),
+		Sample: sample, Now: l.env.Now(), TimeOfDay: l.opts.Clock(), Blind: l.presence.Blind(), Fault: l.gauges.linkLost,
+	}
+	if whole := &d.Base.Rating; whole.MachinesQPS > 0 { // the dispatchers limit every model by the same share
 		v.Rating.QPS, v.Rating.MachinesQPS = v.Rating.QPS*whole.QPS/whole.MachinesQPS, v.Rating.QPS
 	}
 	if settings.Auto {
-		v.Lead, v.Learnt = l.leadTime(d, c, settings.Catalog.Types), l.state.Learnt[stream(m)]
+		v.Lead, v.Learnt = l.leadTime(d, c, settings.Catalog.Types), l.state.Learnt[store.Stream(m)]
 	}
 	state.watcher.Follow(v)
 	if v.Unsaved != nil { // An update that is lost leaves a gap, which the scaler bridges.
-		l.propose(&change{Learning: &learning{stream(m), *v.Unsaved}}, func(any, error) {})
+		l.propose(&store.Change{Learning: &store.Learning{Stream: store.Stream(m), Update: *v.Unsaved}}, func(any, error) {})
 	}
 	for _, note := range v.Notes {
-		d.noteFor(m, nil, note)
-		*d.editTraffic(m) = v.Settings.Traffic
+		d.NoteFor(m, nil, note)
+		*d.EditTraffic(m) = v.Settings.Traffic
 	}
 }
 
 // followSpread writes into a draft how a model's load is spread over its shoppers, if that has changed.
-func (l *leader) followSpread(d *draft, m *Model, sample *observe.Sample) {
-	if spread := l.stateOf(m).rollouts.MeasureSpread(m, d.settings().TrafficOf(m), d.base.shared(m), sample); spread != nil {
-		d.editModel(m.Name).Spread = spread
-		d.note("%s: the load's spread over the shoppers has changed", m.Name)
+func (l *leader) followSpread(d *store.Draft, m *store.Model, sample *observe.Sample) {
+	if spread := l.stateOf(m).rollouts.MeasureSpread(m, d.Settings().TrafficOf(m), d.Base.SeveralAwake(m), sample); spread != nil {
+		d.EditModel(m.Name).Spread = spread
+		d.Note("%s: the load's spread over the shoppers has changed", m.Name)
 	}
 }
 
 // followSpeeds measures the machines and the dispatchers.
-func (l *leader) followSpeeds(d *draft, sample observe.Sample) {
-	g, was := l.gauges, *d.settings()
-	g.dispatchers.Observe(sample.Dispatchers, was.Protocol, was.overModels(d.relay().Capacity))
+func (l *leader) followSpeeds(d *store.Draft, sample observe.Sample) {
+	g, was := l.gauges, *d.Settings()
+	g.dispatchers.Observe(sample.Dispatchers, was.Protocol, overModels(&was, relayOf(d).Capacity))
 	measured := new(catalog.Catalog)
 	for name := range sample.Speeds {
 		if t := was.Catalog.Find(name); t != nil {
 			measured.Types = append(measured.Types, *t)
 		}
 	}
-	observe.DiscountLuck(sample.Speeds, measured, d.base.Rating.Healthy)
+	observe.DiscountLuck(sample.Speeds, measured, d.Base.Rating.Healthy)
 	if speeds, changed := g.speeds.Observe(sample.Speeds, was.Speeds); changed {
-		d.editSettings().Speeds = speeds
-		for _, name := range sortedKeys(sample.Speeds) {
+		d.EditSettings().Speeds = speeds
+		for _, name := range sets.Sorted(sample.Speeds) {
 			if speeds[name] != was.Speeds[name] {
-				d.note("%s runs at %.0f%% of its profile", name, 100*cmp.Or(speeds[name], 1))
+				d.Note("%s runs at %.0f%% of its profile", name, 100*cmp.Or(speeds[name], 1))
 			}
 		}
 	}

@@ -8,7 +8,11 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/fleet"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
@@ -16,7 +20,7 @@ import (
 )
 
 func TestAChangeOfLeaderDoesNotStartTheWaitForDeadMachinesAgain(t *testing.T) {
-	for _, lost := range []int{1, 25} { // a few are dead after deadAfter, and most after sharedAfter
+	for _, lost := range []int{1, 25} { // a few are dead after DeadAfter, and most after sharedAfter
 		r := ready(t, settings(100, 3000))
 		rented := r.count(cloud.Rented)
 		for _, name := range r.rented("cheap")[:lost] {
@@ -47,10 +51,10 @@ func TestAMachineThatIsBackOwesNothingToThePreviousLeader(t *testing.T) {
 
 func TestBootingMachinesThatKnowNoDispatchersAddressAreReplacedAtOnce(t *testing.T) {
 	r := ready(t, settings(100, 3000))
-	r.change(Edit{DemandQPS: new(4000.0)})
+	r.change(edits.Edit{DemandQPS: new(4000.0)})
 	r.RunFor(2 * time.Second)
 	booting := func() (names []string) {
-		return slices.DeleteFunc(sortedKeys(r.pool), func(name string) bool { return r.pool[name].Stage != Booting })
+		return slices.DeleteFunc(sets.Sorted(r.pool), func(name string) bool { return r.pool[name].Stage != store.Booting })
 	}
 	first := booting()
 	for _, d := range r.dispatchers {
@@ -78,7 +82,7 @@ func TestAControllerThatWasStartedWithoutItsCloudHandsOver(t *testing.T) {
 	r.RunFor(3 * time.Second)
 	r.controllers[i].member.AskToLead()
 	r.await("its leadership", time.Second, func() bool { return r.leading() == i })
-	v := r.change(Edit{Budget: new(10 * catalog.Dollar)}).Version
+	v := r.change(edits.Edit{Budget: new(10 * catalog.Dollar)}).Version
 	r.await("the ledger under the budget", 10*time.Second, func() bool { return r.billed <= v.Budget })
 
 	r.nodes[r.leading()].Cut(cut.Rule{Roles: []node.Role{node.Dispatcher}})
@@ -93,12 +97,12 @@ func TestADrainLastsAsLongAsTheWorkerRuns(t *testing.T) {
 	r := ready(t, withoutReserve(settings(100, 300)))
 	r.startOwn("mine", r.initial.Catalog.Types[1], false)
 	r.RunFor(5 * time.Second)
-	r.change(Edit{Drain: "mine"})
+	r.change(edits.Edit{Drain: "mine"})
 	drained := func() bool { return slices.Contains(r.dispatchers[0].snapshot.Draining, "mine") }
-	r.RunFor(ownDrainFor + time.Minute)
+	r.RunFor(fleet.OwnDrainFor + time.Minute)
 	r.expect(drained(), "it is back in service")
 	delete(r.running, "mine")
-	r.RunFor(ownDrainFor - time.Minute)
+	r.RunFor(fleet.OwnDrainFor - time.Minute)
 	r.expect(drained(), "a restart would put it back")
 	r.RunFor(2 * time.Minute)
 	r.expect(!drained(), "it is listed for ever")

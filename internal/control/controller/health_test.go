@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/edits"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
 	"larkspur/lab/long"
@@ -91,7 +93,7 @@ func TestDispatcherFaultsCostNoMachineAndNoRating(t *testing.T) {
 func TestAMachineThatDiesWithItsDispatcherIsReplaced(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	d := r.dispatchers[0]
-	victim := sortedKeys(d.reported)[0]
+	victim := sets.Sorted(d.reported)[0]
 	d.node.Kill()
 	delete(r.running, victim)
 	r.await("its release", 15*time.Second, func() bool { return r.live[victim] == "" })
@@ -146,7 +148,7 @@ func TestADeathIsSeenAtADispatcherThatIsCutOffFromTheControllers(t *testing.T) {
 	d := r.dispatchers[0]
 	d.node.Cut(fromControllers)
 	r.RunFor(10 * time.Second)
-	victim := sortedKeys(d.reported)[0]
+	victim := sets.Sorted(d.reported)[0]
 	delete(r.running, victim)
 	r.await("its release", 10*time.Second, func() bool { return r.live[victim] == "" })
 }
@@ -205,7 +207,7 @@ func TestAMachineIsReplacedIfItIsSilentMostOfTheTime(t *testing.T) {
 			}
 		}
 		flap(15 * time.Second)
-		r.expect(r.live[victim] != "" && r.count(cloud.Rented) == rented+count(c.replaced), "its replacement wasn't rented first")
+		r.expect(r.live[victim] != "" && r.count(cloud.Rented) == rented+sets.OneIf(c.replaced), "its replacement wasn't rented first")
 		flap(30 * time.Second)
 		r.expect((r.live[victim] == "") == c.replaced, "silent for %v in every %v, replaced: %v", c.silent, c.silent+c.serving, !c.replaced)
 	}
@@ -213,7 +215,7 @@ func TestAMachineIsReplacedIfItIsSilentMostOfTheTime(t *testing.T) {
 
 func TestScalingDownKeepsCellsEven(t *testing.T) {
 	r := ready(t, settings(100, 5000))
-	r.change(Edit{DemandQPS: new(2500.0)})
+	r.change(edits.Edit{DemandQPS: new(2500.0)})
 	r.await("the smaller pool", 3*time.Second, r.steady)
 	for _, m := range r.pool {
 		r.expect(m.Seat < len(r.pool), "%s has seat %d in a pool of %d", m.Name, m.Seat, len(r.pool))
@@ -229,7 +231,7 @@ func TestOwnMachinesCountAtNoPrice(t *testing.T) {
 	r.startOwn("mine too", r.initial.Catalog.Types[0], false)
 	r.RunFor(5 * time.Second)
 	r.expect(r.latest().RatedQPS >= 3000 && r.billed < before.Spend*8/10, "own machines saved nothing")
-	r.change(Edit{Drain: "mine"})
+	r.change(edits.Edit{Drain: "mine"})
 	r.expect(r.latest().RatedQPS < 3000, "a drained machine is in the rating")
 	r.await("its replacements", 35*time.Second, func() bool { return r.latest().RatedQPS >= 3000 })
 }

@@ -11,6 +11,8 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 )
 
 var histories = flag.Int("histories", 6, "how many random schedules of lost disks and restores to play")
@@ -30,13 +32,13 @@ func playHistory(t *testing.T, seed uint64) {
 	r, draw := newRig(t, seed, settings(40, 0)), rand.New(rand.NewPCG(seed, 1))
 	r.await("the first pool", 10*time.Second, r.steady)
 	for i := range steps + 1 {
-		r.change(Edit{Tenant: &TenantEdit{Name: fmt.Sprint("t", i), Add: true, TokenHash: tokenHash(i)}})
+		r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: fmt.Sprint("t", i), Add: true, TokenHash: tokenHash(i)}})
 	}
 	var backups [][]byte
 	var copies [3][]consensus.MemoryDisk
 	restore := func() {
 		r.killControllers()
-		now := time.UnixMilli(int64(r.latest().Number) + 10*skippedVersions + r.Now().Milliseconds())
+		now := time.UnixMilli(int64(r.latest().Number) + 10*store.SkippedVersions + r.Now().Milliseconds())
 		r.restore(draw.IntN(3), backups[draw.IntN(len(backups))], now)
 		r.startControllers()
 	}
@@ -46,7 +48,7 @@ func playHistory(t *testing.T, seed uint64) {
 			copies[i] = append(copies[i], *r.disks[i].Copy())
 		}
 		budget := catalog.Money(38-2*step) * catalog.Dollar
-		r.change(Edit{Budget: &budget, Tenant: &TenantEdit{Name: fmt.Sprint("t", step), Revoke: true}})
+		r.change(edits.Edit{Budget: &budget, Tenant: &edits.TenantEdit{Name: fmt.Sprint("t", step), Revoke: true}})
 		r.RunFor(time.Duration(100+draw.IntN(3000)) * time.Millisecond)
 
 		losses := draw.IntN(4)

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
@@ -14,7 +16,7 @@ import (
 func TestARolloutHoldsTheRatingThatItHasReachedSinceItBegan(t *testing.T) {
 	t.Parallel()
 	r := ready(t, quick(100, 300))
-	r.change(Edit{DemandQPS: new(2000.0)})
+	r.change(edits.Edit{DemandQPS: new(2000.0)})
 	step := rolloutOf("ranker/2")
 	step.Rollout.Canary, step.Rollout.Weight = 0, whole/10
 	r.change(step)
@@ -28,7 +30,7 @@ func TestARolloutHoldsTheRatingThatItHasReachedSinceItBegan(t *testing.T) {
 }
 
 // twoSizes has a cheap type, and one that does four times the work for three and a half times the price.
-func twoSizes(cents catalog.Money, demand float64) Settings {
+func twoSizes(cents catalog.Money, demand float64) store.Settings {
 	s, curve := quick(0, demand), catalog.Curve{{Products: 1, Time: 4 * time.Millisecond}, {Products: 200, Time: 24 * time.Millisecond}}
 	s.Budget, s.Catalog.Types = cents*cent, []catalog.Type{
 		{Name: "cheap", Price: 10 * cent, Boot: time.Second, Slots: 1, MaxCount: 60, Curve: curve},
@@ -40,15 +42,15 @@ func twoSizes(cents catalog.Money, demand float64) Settings {
 
 const cent = catalog.Dollar / 100
 
-func shareOf(id string, percent int) Edit {
-	return Edit{Rollout: &RolloutEdit{ModelID: catalog.ParseModelID(id), Weight: whole * percent / 100}}
+func shareOf(id string, percent int) edits.Edit {
+	return edits.Edit{Rollout: &edits.RolloutEdit{ModelID: catalog.ParseModelID(id), Weight: whole * percent / 100}}
 }
 
 func TestARolloutOnAShortBudgetKeepsTheMachineOfTheVersionThatItRaises(t *testing.T) {
 	t.Parallel()
 	r, ads := ready(t, twoSizes(120, 200)), shareOf("ads/1", 100)
 	ads.DemandQPS = new(900.0)
-	for _, e := range []Edit{shareOf("ranker/2", 10), ads, shareOf("ads/2", 10), {Budget: new(90 * cent)}, {DemandQPS: new(600.0)}, shareOf("ranker/2", 50)} {
+	for _, e := range []edits.Edit{shareOf("ranker/2", 10), ads, shareOf("ads/2", 10), {Budget: new(90 * cent)}, {DemandQPS: new(600.0)}, shareOf("ranker/2", 50)} {
 		r.change(e)
 		r.RunFor(8 * time.Second)
 	}
@@ -61,7 +63,7 @@ func TestTwoShortModelsSpendTheWholeBudget(t *testing.T) {
 	ads.DemandQPS = new(1400.0)
 	r.change(ads)
 	for _, cents := range []catalog.Money{90, 120, 140, 150} {
-		r.change(Edit{Budget: new(cents * cent)})
+		r.change(edits.Edit{Budget: new(cents * cent)})
 		r.RunFor(time.Minute)
 		r.expect(r.latest().Spend > (cents-10)*cent, "%d of %d cents are spent", r.latest().Spend/cent, cents)
 	}
@@ -71,13 +73,13 @@ func TestAnImmediateRollbackIsPaidForByTheVersionThatGoes(t *testing.T) {
 	t.Parallel()
 	r, ads := ready(t, twoSizes(200, 1200)), shareOf("ads/1", 100)
 	ads.DemandQPS = new(300.0)
-	for _, e := range []Edit{ads, shareOf("ads/2", 100)} {
+	for _, e := range []edits.Edit{ads, shareOf("ads/2", 100)} {
 		r.change(e)
 		r.RunFor(10 * time.Second)
 	}
-	r.change(Edit{Budget: new(r.latest().Spend)})
+	r.change(edits.Edit{Budget: new(r.latest().Spend)})
 	others := r.runningAs("ranker/1")
-	r.change(Edit{Rollback: &RollbackEdit{Model: "ads", Now: true}})
+	r.change(edits.Edit{Rollback: &edits.RollbackEdit{Model: "ads", Now: true}})
 	r.await("the rollback", 15*time.Second, func() bool {
 		r.expect(r.runningAs("ranker/1") == others && r.runningAs("ads/1")+r.runningAs("ads/2") > 0, "the wrong machines went")
 		return r.model("ads").Version("1").Weight == whole
@@ -96,9 +98,9 @@ func TestAShortBudgetRentsAndReleasesNothingInTurn(t *testing.T) {
 	spot := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
 	spot.Types[0].Price, spot.Types[0].Preemptible = 7*cent, true
 	r.must(r.cloud.SetPrice("cheap", 7*cent))
-	r.change(Edit{Model: "ads", Catalog: &spot})
+	r.change(edits.Edit{Model: "ads", Catalog: &spot})
 	r.RunFor(2 * time.Second)
-	r.change(Edit{DemandQPS: new(1400.0)})
+	r.change(edits.Edit{DemandQPS: new(1400.0)})
 	for range 80 {
 		r.RunFor(time.Second)
 		r.expect(r.modelRating("ads") > 0, "it has no machine")

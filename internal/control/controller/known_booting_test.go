@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/known"
 )
@@ -12,7 +13,7 @@ import (
 func TestKnownIssueMachinesThatBootWhileEveryDispatcherMovesMeetTheDemandInTime(t *testing.T) {
 	known.Issue(t, "a machine knows only the addresses in its request, so it is replaced, and its boot begins again")
 	r := ready(t, settings(100, 3000))
-	r.change(Edit{DemandQPS: new(4000.0)})
+	r.change(edits.Edit{DemandQPS: new(4000.0)})
 	due := r.Now() + 20*time.Second + r.initial.Catalog.Type("cheap").Boot
 	r.RunFor(22 * time.Second)
 	for _, d := range r.dispatchers {

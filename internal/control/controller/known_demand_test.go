@@ -6,9 +6,12 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/known"
 	"larkspur/lab/long"
@@ -46,8 +49,8 @@ func TestAFloodTakesNoMachineFromAnotherAutomaticDemand(t *testing.T) {
 		return config.Offered{Model: model, Deadline: r.deadline, Queries: each, Products: each * uint64(r.size)}
 	}
 	r.odd = []config.Offered{offer("ranker", 50), offer("ads", 50)}
-	r.change(Edit{Auto: true})
-	r.change(Edit{Model: "ads", Auto: true})
+	r.change(edits.Edit{Auto: true})
+	r.change(edits.Edit{Model: "ads", Auto: true})
 	r.RunFor(time.Minute)
 	needs := r.leader().Config().Settings.TrafficOf(r.model("ads")).DemandQPS
 	r.expect(r.modelRating("ads") >= needs && r.latest().Spend < 30*catalog.Dollar, "the budget is short before the flood")
@@ -73,13 +76,13 @@ func TestANewCatalogOnAFullBudgetLeavesAFixedDemandMet(t *testing.T) {
 		r, old, next := ready(t, s), s.Catalog, s.Catalog
 		old.Types, next.Types = types[swap[0]:][:1], types[swap[1]:][:1]
 		replaced := func() bool { return len(r.leader().Config().Settings.Retiring) == 0 && r.steady() }
-		r.change(Edit{Catalog: &old})
+		r.change(edits.Edit{Catalog: &old})
 		r.await("the first type", time.Minute, replaced)
-		r.change(Edit{Budget: new(r.latest().Spend)})
+		r.change(edits.Edit{Budget: new(r.latest().Spend)})
 		began := r.Now()
-		r.change(Edit{Catalog: &next})
+		r.change(edits.Edit{Catalog: &next})
 		r.RunFor(time.Minute)
-		r.change(Edit{Budget: &s.Budget})
+		r.change(edits.Edit{Budget: &s.Budget})
 		r.await("the swap, once there is room", time.Minute, replaced)
 		r.expect(r.lowestRating(began) >= 3000, "%s: the rating fell to %.0f", name, r.lowestRating(began))
 	}
@@ -95,8 +98,8 @@ func TestARolloutInLightTrafficKeepsTheMachinesOfTheDeclaredWorkload(t *testing.
 	r.change(canaryOf("ranker/2", 0, 0))
 	r.await("the rollout", 10*time.Minute, func() bool {
 		serving := plan.Pool{}
-		for _, m := range r.leader().Config().machines {
-			serving[plainType(m.Type)] += count(m.Stage == Serving)
+		for _, m := range r.leader().Config().Machines() {
+			serving[store.PlainType(m.Type)] += sets.OneIf(m.Stage == store.Serving)
 		}
 		if limit := plan.Limit(&s.Catalog, &s.Workload, serving); limit < 3000 {
 			t.Fatalf("the machines that serve have a limit of %.0f for the declared workload", limit)

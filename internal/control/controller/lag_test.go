@@ -8,7 +8,9 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/serve/uplink"
@@ -166,7 +168,7 @@ func TestAFirstStartInAnOutageTakesItsOwnRequestsForNoOtherClusters(t *testing.T
 
 func TestAFoundingUnderAUsedTagWaitsOnlyForTheListings(t *testing.T) {
 	r := onEC2(t, settings(20, 0))
-	r.change(Edit{Budget: new(money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.RunFor(2 * time.Minute)
 	r.foundAnew()
 	r.outage(false)
@@ -186,7 +188,7 @@ func TestAnOpenRequestWhoseMachinesAreListedWaitsForNoOtherListing(t *testing.T)
 		for _, cutFirst := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", cut first: ", cutFirst), func(t *testing.T) {
 				t.Parallel()
-				r, cut := onEC2(t, quick(100, 500)), Edit{Budget: new(14 * catalog.Dollar)}
+				r, cut := onEC2(t, quick(100, 500)), edits.Edit{Budget: new(14 * catalog.Dollar)}
 				r.outcome = func(provider.Request, provider.Outcome) (provider.Outcome, error) {
 					return provider.Outcome{}, provider.ErrNoReply
 				}
@@ -217,7 +219,7 @@ func TestARestoreKeepsTheUnlistedMachinesOfItsBackupsOpenRequests(t *testing.T) 
 	backup := e.leader().Snapshot()
 	e.heal()
 	e.awaitRating(7000, time.Minute)
-	ran, listedAt := sortedKeys(e.live), e.Now()+30*time.Second
+	ran, listedAt := sets.Sorted(e.live), e.Now()+30*time.Second
 	e.wrap = func(env node.Env, p provider.Provider) provider.Provider {
 		return unlisting{ec2Like{p, env, e}, listedAt}
 	}
@@ -272,14 +274,14 @@ func loseVersionsInAPartition(t *testing.T, cutOff, newcomers int, lasting time.
 		r.addDispatcher()
 	}
 	r.RunFor(5 * time.Second)
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.RunFor(lasting)
 	r.expect(r.billed == r.initial.Budget, "nothing was rented")
 	r.killControllers()
 	r.restartDispatchers(r.dispatchers[cutOff:])
 	r.disks, partitioned = old, false
 	r.startControllers()
-	_, _ = r.try(Edit{DemandQPS: new(0.0)}, false) // the halt may come first
+	_, _ = r.try(edits.Edit{DemandQPS: new(0.0)}, false) // the halt may come first
 	r.RunFor(time.Minute)
 }
 
@@ -319,6 +321,6 @@ func TestDisksFromBeforeTheUpgradeRentNothingBesideUnlistedMachines(t *testing.T
 	old := r.leader().Snapshot()
 	r.launchFor(0, time.Second)
 	r.startOnFormat4(old)
-	_, _ = r.try(Edit{DemandQPS: new(0.0)}, false) // a halt may come first
+	_, _ = r.try(edits.Edit{DemandQPS: new(0.0)}, false) // a halt may come first
 	r.RunFor(time.Minute)
 }

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 )
 
@@ -18,15 +20,15 @@ func TestARequestTakesItsPriceMarketAndInstanceTypesFromOneCatalog(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			r := onEC2(t, settings(100, 500))
 			r.launch = func(provider.Request) error { return throttle }
-			r.change(Edit{DemandQPS: new(1500.0)})
+			r.change(edits.Edit{DemandQPS: new(1500.0)})
 			r.RunFor(5 * time.Second)
-			r.change(Edit{Catalog: r.withType(func(t *catalog.Type) {
+			r.change(edits.Edit{Catalog: r.withType(func(t *catalog.Type) {
 				t.Price, t.Preemptible, t.InstanceTypes = 6*catalog.Dollar/5, false, []string{"other.large"}
 			})})
 			r.RunFor(time.Second)
 			r.heal()
 			r.sent = nil
-			r.change(Edit{DemandQPS: new(2500.0)})
+			r.change(edits.Edit{DemandQPS: new(2500.0)})
 			r.awaitRating(2500, time.Minute)
 			cheap := slices.DeleteFunc(r.sent, func(sent provider.Request) bool { return sent.Type != "cheap" })
 			r.expect(len(cheap) > 0, "no cheap machine was asked for")
@@ -42,9 +44,9 @@ func TestARequestInDoubtIsNotRepeatedOnceItsUncappedPriceHasRisen(t *testing.T) 
 	s.Catalog.Type("cheap").Preemptible = false
 	r := onEC2(t, s)
 	r.failType("cheap", provider.ErrNoReply)
-	r.change(Edit{DemandQPS: new(1500.0)})
+	r.change(edits.Edit{DemandQPS: new(1500.0)})
 	r.RunFor(3 * time.Second)
-	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 6 * catalog.Dollar / 5}})
+	r.change(edits.Edit{Prices: map[string]catalog.Money{"cheap": 6 * catalog.Dollar / 5}})
 	r.RunFor(time.Second)
 	r.heal()
 	r.sent = nil
@@ -58,9 +60,9 @@ func TestARequestInDoubtIsNotRepeatedOnceItsUncappedPriceHasRisen(t *testing.T) 
 func TestALaunchThatWasOnlyEverRejectedHoldsNoMoney(t *testing.T) {
 	r := onEC2(t, settings(30, 200))
 	r.failType("cheap", errRejected)
-	r.change(Edit{DemandQPS: new(1500.0)})
+	r.change(edits.Edit{DemandQPS: new(1500.0)})
 	r.awaitRating(1500, 50*time.Second)
-	r.change(Edit{Budget: new(12 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(12 * catalog.Dollar)})
 	r.await("the cut", 5*time.Second, func() bool { return !r.cutPending })
 }
 
@@ -79,10 +81,10 @@ func TestARejectedRepeatFreesNoMoneyUntilItsMachinesHaveEnded(t *testing.T) {
 		}
 		return provider.Outcome{}, provider.ErrNoReply
 	}
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.RunFor(time.Second)
 	r.newLeader()
-	r.await("the request to be settled", 30*time.Second, func() bool { _, open := r.leader().Config().Request(launched); return !open })
+	r.await("the request to be settled", 30*time.Second, func() bool { _, open := openRequest(r.leader().Config(), launched); return !open })
 	r.expect(launched != "" && r.count(cloud.Released) > 0, "nothing was released")
 	r.await("the pool", 10*time.Minute, func() bool { return r.steady() && r.billed > 22*catalog.Dollar })
 }
@@ -90,7 +92,7 @@ func TestARejectedRepeatFreesNoMoneyUntilItsMachinesHaveEnded(t *testing.T) {
 func TestARequestInDoubtHoldsItsMoneyForABoundedTimeAndDelaysNoOther(t *testing.T) {
 	r := onEC2(t, settings(100, 200))
 	r.failType("cheap", errServer)
-	r.change(Edit{DemandQPS: new(1500.0)})
+	r.change(edits.Edit{DemandQPS: new(1500.0)})
 	asked := r.Now()
 	r.awaitRating(1500, time.Minute)
 
@@ -103,11 +105,11 @@ func TestARequestInDoubtHoldsItsMoneyForABoundedTimeAndDelaysNoOther(t *testing.
 		}
 		return fail(sent)
 	}
-	r.change(Edit{DemandQPS: new(3000.0)})
+	r.change(edits.Edit{DemandQPS: new(3000.0)})
 	r.awaitRating(3000, 50*time.Second)
 	r.expect(throttles == 0 && len(r.leader().Config().Requests) == 1, "the requests are %+v", r.leader().Config().Requests)
 
-	r.change(Edit{Budget: new(catalog.Money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.await("the cut", 2*testDoubt, func() bool { return !r.cutPending })
 	r.expect(r.Now() > asked+2*testDoubt, "the money was freed %v after the request", r.Now()-asked)
 }
@@ -122,7 +124,7 @@ func TestAStandInIsRentedWhileATypeKeepsMeetingFaults(t *testing.T) {
 		}
 	}
 	before := r.latest().Number
-	r.change(Edit{DemandQPS: new(1500.0)})
+	r.change(edits.Edit{DemandQPS: new(1500.0)})
 	r.awaitRating(1500, 50*time.Second)
 	r.expect(r.latest().Number-before < 30, "it took %d versions", r.latest().Number-before)
 }
@@ -138,16 +140,16 @@ func TestMachinesAreReplacedAndCutWhileEveryListingFails(t *testing.T) {
 	r.expect(r.latest().RatedQPS < 2000, "the rating stands")
 	r.awaitRating(2000, 45*time.Second)
 	r.newLeader()
-	r.change(Edit{Budget: new(catalog.Money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.await("the cut", 10*time.Second, func() bool { return r.billed == 0 })
 }
 
 func TestAMachineThatNeverComesUpIsReplacedThoughTheCloudHasHiccups(t *testing.T) {
 	r := onEC2(t, settings(100, 500))
-	r.change(Edit{DemandQPS: new(700.0)})
+	r.change(edits.Edit{DemandQPS: new(700.0)})
 	r.RunFor(time.Second)
 	pool := r.leader().Config().Pool()
-	dud := pool[slices.IndexFunc(pool, func(m Machine) bool { return m.Stage == Booting })].Name
+	dud := pool[slices.IndexFunc(pool, func(m store.Machine) bool { return m.Stage == store.Booting })].Name
 	r.frozen[dud] = true
 	for range 3 {
 		r.RunFor(35 * time.Second)
@@ -158,22 +160,8 @@ func TestAMachineThatNeverComesUpIsReplacedThoughTheCloudHasHiccups(t *testing.T
 	r.expect(r.live[dud] == "", "%s is still rented", dud)
 }
 
-func TestAMachineThatIsQueuedAgainAndDroppedInOneVersionIsGone(t *testing.T) {
-	for _, stage := range []Stage{Draining, Evicted} {
-		l, m := &leader{Controller: &Controller{state: state{Config: newConfig()}}}, Machine{Name: "m", Type: "cheap", Price: 1, Stage: Requested}
-		l.state.put(m)
-		l.state.setRequests([]provider.Request{{Token: "t", MaxPrice: 1, Machines: []provider.Machine{{Name: m.Name}}}})
-		d := newDraft(&l.state.Config)
-		d.settle(l.state.Requests[0], &provider.Outcome{Refusal: provider.ErrThrottled}, false)
-		d.move(m, stage, "not needed")
-		if owed := l.state.liabilityAfter(d.finish()); owed != 0 {
-			t.Errorf("a machine that was never launched is %s, and holds %d", stage, owed)
-		}
-	}
-}
-
-// Request returns the request with a token, unless it is settled.
-func (c *Config) Request(token string) (r provider.Request, open bool) {
+// openRequest returns the request with a token, unless it is settled.
+func openRequest(c *store.Config, token string) (r provider.Request, open bool) {
 	i := slices.IndexFunc(c.Requests, func(r provider.Request) bool { return r.Token == token })
 	if i < 0 {
 		return r, false

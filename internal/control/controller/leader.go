@@ -1,18 +1,24 @@
 package controller
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/fleet"
 	"larkspur/internal/control/holdings"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/members"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
+	"larkspur/internal/control/presence"
+	"larkspur/internal/control/realmodel"
+	"larkspur/internal/control/store"
 )
 
 const (
@@ -28,16 +34,22 @@ const (
 // leader is one term of leadership. All that it holds is relearned by the next one.
 type leader struct {
 	*Controller
-	term     uint64
+	term uint64
+	// resigned is set when the term ends. Callbacks from the log, the planner and the cloud may still come, and must check
+	// it.
 	resigned bool
-	timer    node.Timer
+	// timer starts the next round.
+	timer node.Timer
 
+	// links has the latest link of each dispatcher that has joined.
 	links     []*link
-	health    *health
+	presence  *presence.Tracker
 	ledger    *ledger.Ledger
+	fleet     *fleet.Fleet
 	members   *members.Driver
 	gauges    *gauges
 	published published
+	advisor   advisor
 	// requests are the edits that wait to be saved, and dryRuns those that aren't to be (queue.go).
 	requests, dryRuns []*request
 	// dryRunning says that a dry run is being planned.
@@ -49,47 +61,40 @@ type leader struct {
 	// edited says that the latest round served an edit, and hurried that it made do without the planner's choice
 	// for some pool. deferred says that some pool's choice must be made again.
 	edited, hurried, deferred bool
-	// entered is when this leader first saw each passing machine in its present stage.
-	entered     map[string]*entry
-	gathered    time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
-	retrials    map[string]*retrial // by type
-	profiles    catalog.Catalog     // as of the previous round
-	troubles    troubles
-	outages     plan.Outages
-	sharedWaits time.Duration          // see shareWaits
-	stewards    map[string]*steward    // by tag
-	models      map[string]*modelState // by stream
-	planner     *pool.Planner
-	holdings    *holdings.Tracker // nil in a dry run
-	// news names the machines whose instance changed in a way that no round has dealt with yet.
-	news         map[string]struct{}
-	firstVersion uint64 // that this term began on
-	adopted      bool   // machines have joined a restored pool in this term
+	gathered                  time.Duration          // when to stop waiting for dispatchers; 0 until one has joined
+	sharedWaits               time.Duration          // see shareWaits
+	stewards                  map[string]*steward    // by tag
+	models                    map[string]*modelState // by stream
+	planner                   *pool.Planner
+	holdings                  *holdings.Tracker // nil in a dry run
+	adopted                   bool              // machines have joined a restored pool in this term
 }
 
 func newLeader(c *Controller, term uint64) *leader {
-	l := &leader{Controller: c, term: term, entered: map[string]*entry{}, retrials: map[string]*retrial{}, profiles: c.state.Settings.Catalog}
-	l.health = newHealth(&c.state.Config, c.env.Now())
-	l.news, l.firstVersion = map[string]struct{}{}, c.state.Version.Number
-	l.ledger = ledger.New(c.env, c.opts.Provider, keeper{l}, l.firstVersion)
-	l.members = members.NewDriver(c.env, c.member, savedMembers{&c.state.Config})
+	l := &leader{Controller: c, term: term}
+	l.presence = presence.New(&c.state.Config, c.env.Now())
+	l.ledger = ledger.New(c.env, c.opts.Provider, keeper{l}, c.state.Version.Number)
+	l.holdings = holdings.New()
+	l.fleet = fleet.New(c.env, &c.state.Config, l.presence, l.ledger, l.holdings, c.opts.Provider != nil)
+	l.members = members.NewDriver(c.env, c.member, savedMembers{&c.state.Config, l.ledger})
 	l.resumeWaits()
 	l.gauges = newGauges(c.env.Now())
 	l.timer = c.env.NewTimer(l.round)
 	l.planner = pool.NewPlanner(c.env, l.wake)
 	l.stewards, l.models = map[string]*steward{}, map[string]*modelState{}
-	l.holdings = holdings.New()
 	l.learnSaved()
 	l.wake()
 	return l
 }
 
+// wake has a round start soon. Many calls in one turn make one round.
 func (l *leader) wake() {
 	if !l.resigned {
 		l.timer.Set(l.env.Now())
 	}
 }
 
+// resign stops all that the term has started, and answers the edits that it will never propose.
 func (l *leader) resign() {
 	l.resigned = true
 	l.ledger.Close()
@@ -101,23 +106,27 @@ func (l *leader) resign() {
 	}
 	for _, r := range slices.Concat(l.requests, l.dryRuns) {
 		if !r.proposed { // a proposed one may yet be saved, and Propose will report that
-			l.env.Post(func() { r.done(Outcome{}, consensus.ErrNotLeader) })
+			l.env.Post(func() { r.done(edits.Outcome{}, consensus.ErrNotLeader) })
 		}
 	}
 }
 
 // round drafts at most one version.
+//
+// The calls to the cloud come before the check of busy, so that releases go on while a version waits for the planner or
+// for a majority.
 func (l *leader) round() {
 	now := l.env.Now()
 	l.timer.Set(now + roundEvery)
 	l.callCloud()
 	l.shareWaits(now)
 	l.startDryRun(now)
+	l.advise(now)
 	l.skipped = l.busy
 	if l.busy {
 		return
 	}
-	d := newDraft(&l.state.Config)
+	d := store.NewDraft(&l.state.Config)
 	if l.state.Version.Number == 0 {
 		l.found(d)
 		return
@@ -133,28 +142,29 @@ func (l *leader) round() {
 		var err error
 		d, err = l.draftOf(r)
 		if err != nil {
-			l.answer(Outcome{}, err)
+			l.answer(edits.Outcome{}, err)
 			return
 		}
 	} else {
 		l.enrol(d)
 		l.stepMembers(d)
-		l.health.judge(&l.state.Membership, now)
-		l.reviewTroubles(d, now)
-		l.replaceStrays(d)
-		l.settleRequests(d)
+		l.presence.Judge(&l.state.Membership, now)
+		l.fleet.ReviewTroubles(d, now)
+		l.fleet.ReplaceStrays(d)
+		l.fleet.VacateDrained(d, now)
+		l.fleet.SettleRequests(d)
 		squeezed = l.saveCount(d)
-		squeezed = d.keepCut() || squeezed
+		squeezed = d.KeepCut() || squeezed
 		if l.awaitsPool(now) {
 			l.conclude(d, nil, plan.Plan{})
 			return
 		}
-		l.rebuild(d)
-		l.advance(d, now)
-		l.keepToRealModel(d)
-		l.dropRetired(d)
+		l.rebuildPool(d)
+		l.fleet.Advance(d, now)
+		realmodel.Follow(d, l.presence, l.holdings, l.env.Now())
+		l.fleet.DropRetired(d)
 		l.readGauges(d, now)
-		l.expireSpeeds(d, now)
+		l.fleet.ExpireSpeeds(d, now)
 		l.noteCutoff(d, now)
 	}
 	l.busy = true
@@ -162,7 +172,7 @@ func (l *leader) round() {
 }
 
 // plan gives a draft its moves and its rating, and calls next with the pool that it is on the way to.
-func (l *leader) plan(d *draft, edited bool, next func(plan.Plan)) {
+func (l *leader) plan(d *store.Draft, edited bool, next func(plan.Plan)) {
 	l.tend(d, edited, func(p plan.Plan) {
 		dispatchersQPS := l.dispatchersRating(d)
 		l.limitToDispatchers(d, dispatchersQPS)
@@ -172,32 +182,35 @@ func (l *leader) plan(d *draft, edited bool, next func(plan.Plan)) {
 }
 
 // found saves version 1, which gives the cluster its name.
-func (l *leader) found(d *draft) {
+func (l *leader) found(d *store.Draft) {
 	if len(l.opts.Initial.Catalog.Types) == 0 || len(l.opts.Initial.Workload.Classes) == 0 {
 		return
 	}
-	*d.editSettings() = l.opts.Initial.listed()
-	for slot, m := range d.settings().pooled() {
+	*d.EditSettings() = l.opts.Initial.Listed()
+	d.Change.Applied = new(d.Settings().Describe().Fields())
+	slot := 0
+	d.Settings().EachPool(func(m *store.Model, v *store.ModelVersion) {
 		if !m.Open() {
-			d.setLayout(&m, m.Versions[0].Version, config.Layout{Slot: slot, Cells: 1})
+			d.SetLayout(m, v.Version, config.Layout{Slot: slot, Cells: 1})
 		}
-	}
+		slot++
+	})
 	now := l.opts.Clock()
-	d.change.Cluster = clusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
-	d.change.Epoch, d.change.Key, d.change.Tag = max(1, millis(now)), l.newKey(), l.tag()
-	d.editSettings().Members = members.Founded(d.change.Epoch)
+	d.Change.Cluster = store.ClusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
+	d.Change.Epoch, d.Change.Key, d.Change.Tag = max(1, store.Millis(now)), l.newKey(), l.tag()
+	d.EditSettings().Members = members.Founded(d.Change.Epoch)
 	if l.opts.NewTag {
-		d.change.CountedEpoch = d.change.Epoch
+		d.Change.CountedEpoch = d.Change.Epoch
 	}
-	d.note("first settings")
+	d.Note("first settings")
 	l.conclude(d, nil, plan.Plan{})
 }
 
 // conclude ends a round, by saving its draft if there is anything in it. r is the request that it serves, or nil.
-func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
+func (l *leader) conclude(d *store.Draft, r *request, p plan.Plan) {
 	l.busy = true
 	l.addRequests(d)
-	if d.empty() {
+	if d.Empty() {
 		l.endRound()
 		return
 	}
@@ -205,22 +218,22 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 		r.proposed = true
 	}
 	l.notePastMemberships(d)
-	ch, cut := d.finish(), l.cutting()
-	ch.CutUnmet = l.awaitsMachines() && d.settings().Budget < d.base.Settings.Budget
+	ch, cut := d.Finish(), l.cutting()
+	ch.CutUnmet = l.fleet.AwaitsMachines() && d.Settings().Budget < d.Base.Settings.Budget
 	l.propose(ch, func(result any, err error) {
 		l.endRound()
 		if err == nil {
 			err, _ = result.(error)
 		}
-		o := Outcome{}
+		o := edits.Outcome{}
 		if err == nil {
-			o = Outcome{l.state.Version, p}
+			o = edits.Outcome{Version: l.state.Version, Plan: p, Report: d.Report}
 			l.env.Log().Info("saved", "version", o.Version.Number, "rated_qps", o.Version.RatedQPS, "reason", o.Version.Reason)
 		} else {
 			l.env.Log().Warn("not saved", "reason", ch.Reason, "err", err)
 		}
 		if r != nil && err == nil && l.hurried {
-			l.answerWithPlan(o.Version, cut)
+			l.answerWithPlan(o, cut)
 		} else if r != nil {
 			l.answer(o, err)
 		}
@@ -228,9 +241,15 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 	})
 }
 
+// endRound starts the next round at once if any work was put off.
 func (l *leader) endRound() {
 	l.busy = false
 	if l.skipped || l.deferred {
 		l.wake()
 	}
+}
+
+// newKey returns a key for the proofs of versions.
+func (c *Controller) newKey() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(c.opts.Secret)))
 }

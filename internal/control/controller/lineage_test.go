@@ -11,6 +11,8 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/checked"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cut"
 )
@@ -18,7 +20,7 @@ import (
 // saveVersions saves n versions that change nothing of note.
 func (r *rig) saveVersions(n int) {
 	for i := range n {
-		r.change(Edit{InTime: new(0.995 + float64(i%2)/1000)})
+		r.change(edits.Edit{InTime: new(0.995 + float64(i%2)/1000)})
 	}
 }
 
@@ -42,7 +44,7 @@ func TestADiskOfAnotherClusterNeverTakesPart(t *testing.T) {
 	}{{0, false}, {300, false}, {0, true}, {300, true}} {
 		trial := trialDisks(t, c.versions)
 		r := ready(t, settings(100, 3000))
-		r.change(Edit{Budget: new(10 * catalog.Dollar)})
+		r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
 		r.RunFor(10 * time.Second)
 		stranger := (r.leading() + 1) % 3
 		for i := range r.nodes {
@@ -55,7 +57,7 @@ func TestADiskOfAnotherClusterNeverTakesPart(t *testing.T) {
 			}
 		}
 		r.RunFor(15 * time.Second)
-		v := r.change(Edit{DemandQPS: new(500.0)}).Version
+		v := r.change(edits.Edit{DemandQPS: new(500.0)}).Version
 		why := r.controllers[stranger].Status().Recovering
 		r.expect(v.Budget == 10*catalog.Dollar && strings.Contains(why, "from another cluster"), "%+v: the stranger says %q", c, why)
 
@@ -90,7 +92,7 @@ func TestALossIsNoticedHoweverLateItsWitnessComes(t *testing.T) {
 	r.cloudNode.Kill() // which knows of the cut too
 	r.startControllers()
 	r.RunFor(2 * rollCallFor)
-	r.saveVersions(historyLength + 10)
+	r.saveVersions(store.HistoryLength + 10)
 	r.expect(!r.halted(), "they halted without evidence")
 	r.dispatchers[0].node.Heal(0)
 	r.await("the halt", 5*time.Second, r.halted)
@@ -103,7 +105,7 @@ func TestADispatcherThatIsMerelyFarBehindCausesNoHalt(t *testing.T) {
 	r.killControllers()
 	r.startControllers()
 	r.RunFor(2 * rollCallFor)
-	r.saveVersions(historyLength + 10)
+	r.saveVersions(store.HistoryLength + 10)
 	late.node.Heal(0)
 	r.await("the latest version", 5*time.Second, func() bool { return late.snapshot.Version == r.latest().Number })
 }
@@ -117,8 +119,8 @@ func TestNoNumberIsReusedWhenEveryDispatcherRestartsToo(t *testing.T) {
 	}
 	r.cloudNode.Kill()
 	r.startControllers()
-	v := r.change(Edit{DemandQPS: new(500.0)}).Version // the rig checks that no version has two contents
-	r.expect(v.Number > used.Number+skippedVersions/2, "version %d followed %d", v.Number, used.Number)
+	v := r.change(edits.Edit{DemandQPS: new(500.0)}).Version // the rig checks that no version has two contents
+	r.expect(v.Number > used.Number+store.SkippedVersions/2, "version %d followed %d", v.Number, used.Number)
 }
 
 func TestAMadeUpVersionHaltsNothing(t *testing.T) {
@@ -131,7 +133,7 @@ func TestAMadeUpVersionHaltsNothing(t *testing.T) {
 		conn := r.world.Start(node.Peer{Role: node.Dispatcher, Name: "d9"}).Dial(peers[r.leading()], node.Controller, deaf{})
 		checked.SendJSON(conn, uplink.KindJoin, uplink.Join{Dispatcher: config.Dispatcher{Name: "d9", Addr: "d9"}, Used: used})
 		r.RunFor(time.Second)
-		r.change(Edit{DemandQPS: new(3000.0)})
+		r.change(edits.Edit{DemandQPS: new(3000.0)})
 		members := r.leader().Config().Membership.Dispatchers
 		r.expect(!slices.ContainsFunc(members, func(d config.Dispatcher) bool { return d.Name == "d9" }), "it joined with %+v", used)
 	}
@@ -153,7 +155,7 @@ func TestALossIsNoticedFromTheCloudAlone(t *testing.T) {
 
 func TestAReplayedEditIsAsOldAsTheDisk(t *testing.T) {
 	r := ready(t, settings(100, 3000))
-	edited := r.change(Edit{DemandQPS: new(2000.0)}).Version.Number
+	edited := r.change(edits.Edit{DemandQPS: new(2000.0)}).Version.Number
 	r.RunFor(time.Second)
 	r.killControllers()
 	r.startControllers()
@@ -161,7 +163,7 @@ func TestAReplayedEditIsAsOldAsTheDisk(t *testing.T) {
 	r.nodes[2].Pause()
 	r.RunFor(5 * time.Second)
 	r.nodes[2].Resume()
-	later := r.change(Edit{Budget: new(90 * catalog.Dollar)}).Version.Number
+	later := r.change(edits.Edit{Budget: new(90 * catalog.Dollar)}).Version.Number
 	ages := r.leader().EditAges()
 	r.expect(len(ages) == 2 && ages[0] == EditAge{edited, r.Now() - started} && ages[1].Version == later && ages[1].Age < time.Second, "got %v", ages)
 }
@@ -169,25 +171,25 @@ func TestAReplayedEditIsAsOldAsTheDisk(t *testing.T) {
 func TestSkipsDifferEachTimeAndStaySmall(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	c, founded := r.leader(), time.UnixMilli(1_800_000_000_000)
-	c.state.Epoch = millis(founded)
+	c.state.Epoch = store.Millis(founded)
 	skip := func(after time.Duration) uint64 {
 		c.opts.Clock = func() time.Time { return founded.Add(after) }
-		d := newDraft(&c.state.Config)
+		d := store.NewDraft(&c.state.Config)
 		(&rollCall{c: c}).beginEpoch(d, nil)
-		return d.change.Skip
+		return d.Change.Skip
 	}
 	first, second := skip(time.Hour), skip(2*time.Hour)
-	r.expect(first > skippedVersions && second > first+skippedVersions && second < 1<<31, "it skips %d, and then %d", first, second)
+	r.expect(first > store.SkippedVersions && second > first+store.SkippedVersions && second < 1<<31, "it skips %d, and then %d", first, second)
 }
 
 // A restore by a release of format 1 leaves no mark but the number, and its next one goes by the clock alone.
 func TestNumbersThatFollowTheClockStayBehindIt(t *testing.T) {
 	const restoredAt, now = 1 << 40, 1<<40 + 5000
-	c := &Controller{state: state{Config: newConfig()}, opts: Options{Clock: func() time.Time { return time.UnixMilli(now) }}}
+	c := &Controller{state: store.State{Config: store.NewConfig()}, opts: Options{Clock: func() time.Time { return time.UnixMilli(now) }}}
 	c.state.Version.Number = restoredAt
-	d := newDraft(&c.state.Config)
+	d := store.NewDraft(&c.state.Config)
 	(&rollCall{c: c}).beginEpoch(d, nil)
-	if next := restoredAt + d.change.Skip; next != now {
+	if next := restoredAt + d.Change.Skip; next != now {
 		t.Errorf("the numbers go on from %d, at %d", next, now)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/checked"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/control/presence"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -28,12 +30,13 @@ func (*link) Opened(node.Conn) {}
 
 func (k *link) Closed(node.Conn, error) {
 	if k.leader != nil {
-		k.leader.health.hungUp(k.join.Name, k.leader.env.Now())
+		k.leader.presence.HungUp(k.join.Name, k.leader.env.Now())
 		k.leader.gauges.linkLost = true
 	}
 	k.leave()
 }
 
+// leave takes the link off its leader's list. It makes a new list, since a caller may be ranging over the old one.
 func (k *link) leave() {
 	k.closed = true
 	if l := k.leader; l != nil {
@@ -41,19 +44,22 @@ func (k *link) leave() {
 	}
 }
 
+// turnAway tells the dispatcher where else to try, and closes the link.
 func (k *link) turnAway() {
 	uplink.SendNotLeader(k.conn, k.controller.member.Referral())
 	k.conn.Close()
 	k.leave()
 }
 
+// Frame implements node.Handler. A summary counts only once the dispatcher has been sent a snapshot.
 func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 	l := k.controller.leader
 	var s config.Summary
 	var relayed uplink.Relayed
 	switch {
-	case kind == uplink.KindJoin && k.leader == nil && checked.ReadJSON(kind, body, &k.join) == nil && k.join.Name != "" && k.join.Name == k.conn.Peer().Name:
+	case kind == uplink.KindJoin && k.leader == nil && k.readJoin(body):
 		k.joined = k.controller.env.Now()
+		k.controller.noteJoin(&k.join)
 		k.controller.greet(k)
 	case l == nil:
 		k.turnAway()
@@ -71,6 +77,11 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 	}
 }
 
+// readJoin reads a dispatcher's join, and reports whether it is whole and names the peer that sent it.
+func (k *link) readJoin(body []byte) bool {
+	return checked.ReadJSON(uplink.KindJoin, body, &k.join) == nil && k.join.Name != "" && k.join.Name == k.conn.Peer().Name
+}
+
 // greet checks the version that a joining dispatcher has used, and passes the join on to the leader, if there is one.
 func (c *Controller) greet(k *link) {
 	switch {
@@ -84,6 +95,9 @@ func (c *Controller) greet(k *link) {
 }
 
 // admit takes a dispatcher's join, in place of any earlier link of that name.
+//
+// The dispatcher is sent nothing until a majority has confirmed that this controller still leads. A deposed leader
+// could otherwise hold the dispatcher, and the real one would hear nothing of its machines.
 func (l *leader) admit(k *link) {
 	for _, old := range l.links {
 		if old.join.Name == k.join.Name {
@@ -99,8 +113,9 @@ func (l *leader) admit(k *link) {
 		}
 		k.confirmed = true
 		// No ID can have been granted yet, so registrars that run by now need not wait. After a restore or a skip, that is unknown.
-		if s := &l.state; len(s.Membership.Dispatchers)+len(s.Retired) == 0 && s.Restored == 0 && s.Version.Number < skippedVersions &&
-			k.join.Used.Version == 0 {
+		neverHadDispatcher := len(l.state.Membership.Dispatchers)+len(l.state.Retired) == 0
+		wholeHistory := l.state.Restored == 0 && l.state.Version.Number < store.SkippedVersions
+		if neverHadDispatcher && wholeHistory && k.join.Used.Version == 0 {
 			wire.SendHeartbeat(k.conn, wire.KindFirstDispatcher, held)
 		}
 		l.publish()
@@ -109,20 +124,21 @@ func (l *leader) admit(k *link) {
 }
 
 // enrol puts the dispatchers that have joined in the membership. One that was removed comes back if it still reports.
-func (l *leader) enrol(d *draft) {
+func (l *leader) enrol(d *store.Draft) {
 	for _, k := range l.links {
-		if !k.confirmed || l.listed(k) || (k.sent > 0 && !l.health.reporting(k.join.Name, l.env.Now())) {
+		newcomer := k.confirmed && !l.listed(k)
+		if !newcomer || (k.sent > 0 && !l.presence.Reporting(k.join.Name, l.env.Now())) {
 			continue
 		}
-		r := d.editMembership()
+		r := d.EditMembership()
 		if i := slices.IndexFunc(r.Dispatchers, func(x config.Dispatcher) bool { return x.Name == k.join.Name }); i >= 0 {
 			r.Dispatchers[i] = k.join.Dispatcher
 		} else {
 			r.Dispatchers = append(r.Dispatchers, k.join.Dispatcher)
 		}
-		alternateZones(r.Dispatchers)
-		d.change.Retired = slices.DeleteFunc(d.change.Retired, func(name string) bool { return name == k.join.Name })
-		d.note("dispatcher %s joined", k.join.Name)
+		store.AlternateZones(r.Dispatchers)
+		d.Change.Retired = slices.DeleteFunc(d.Change.Retired, func(name string) bool { return name == k.join.Name })
+		d.Note("dispatcher %s joined", k.join.Name)
 	}
 }
 
@@ -142,7 +158,7 @@ func (l *leader) publish() {
 			continue
 		}
 		if p := &l.published; p.snapshot == nil || p.snapshot.Version != l.state.Version.Number {
-			*p = published{snapshot: l.state.published(), previous: p.snapshot}
+			*p = published{snapshot: l.state.Published(), previous: p.snapshot}
 		}
 		checked.Send(k.conn, uplink.KindSnapshot, l.published.since(k.sent))
 		k.sent = l.state.Version.Number
@@ -163,7 +179,7 @@ func (p *published) since(version uint64) []byte {
 		base, encoded = nil, &p.whole
 	}
 	if *encoded == nil {
-		*encoded = encode(p.snapshot.Since(base))
+		*encoded = store.Encode(p.snapshot.Since(base))
 	}
 	return *encoded
 }
@@ -174,7 +190,7 @@ const maxBacklog = 4 << 20
 
 // hear takes one dispatcher's summary, by whichever path it came.
 func (l *leader) hear(dispatcher string, s *config.Summary) {
-	l.health.hear(dispatcher, s, l.env.Now())
+	l.presence.Hear(dispatcher, s, l.env.Now())
 	l.holdings.Hear(dispatcher, s, l.env.Now())
 	l.members.Hear(dispatcher, s)
 	l.hearTraffic(dispatcher, s)
@@ -188,7 +204,7 @@ func (l *leader) hear(dispatcher string, s *config.Summary) {
 // the dispatcher begin its next one with a full summary.
 func (l *leader) hearRelayed(r *uplink.Relayed) {
 	if i := slices.IndexFunc(l.links, func(k *link) bool { return k.join.Name == r.Dispatcher && k.version > 0 }); i >= 0 {
-		if l.health.heardWithin(r.Dispatcher, silentAfter/2, l.env.Now()) {
+		if l.presence.HeardWithin(r.Dispatcher, presence.SilentAfter/2, l.env.Now()) {
 			return
 		}
 		l.links[i].turnAway()

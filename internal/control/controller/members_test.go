@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/members"
 )
 
@@ -17,7 +18,7 @@ func TestRemovingTheLeaderLeavesOwnMachinesInTheRating(t *testing.T) {
 	}
 	r.RunFor(20 * time.Second)
 	before, since, removed := r.latest().RatedQPS, r.Now(), r.leading()
-	r.change(Edit{Members: &members.Edit{Role: node.Controller, Remove: peers[removed]}})
+	r.change(edits.Edit{Members: &members.Edit{Role: node.Controller, Remove: peers[removed]}})
 	r.RunFor(10 * time.Second)
 	r.expect(r.leading() != removed && len(r.leader().state.Settings.Members.Controllers) == len(peers)-1, "it wasn't removed")
 	r.expect(before > 0 && r.lowestRating(since) >= 0.99*before, "the rating fell from %.0f to %.0f", before, r.lowestRating(since))

@@ -11,8 +11,10 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
 	"larkspur/lab/long"
@@ -46,7 +48,7 @@ func TestInterruptedRentsRentEachMachineOnce(t *testing.T) {
 				r.around = nil
 				fault(r, leader, rent, done)
 			}
-			r.change(Edit{DemandQPS: new(4000.0)})
+			r.change(edits.Edit{DemandQPS: new(4000.0)})
 			r.await("the larger pool", time.Minute, r.steady)
 			r.expect(r.around == nil && len(r.pool) > before && r.latest().RatedQPS >= 4000, "the pool didn't grow")
 			r.expect(r.count(cloud.Rented) == len(r.pool), "%d rents for a pool of %d", r.count(cloud.Rented), len(r.pool))
@@ -61,9 +63,9 @@ func TestDeposedLeaderCannotRent(t *testing.T) {
 		r.around, held = nil, rent
 		r.nodes[leader].Cut(cut.Rule{Roles: []node.Role{node.Controller, node.Dispatcher}})
 	}
-	r.change(Edit{DemandQPS: new(5000.0)})
+	r.change(edits.Edit{DemandQPS: new(5000.0)})
 	r.RunFor(6 * time.Second)
-	r.change(Edit{Budget: new(15 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(15 * catalog.Dollar)})
 	r.await("the smaller pool", 10*time.Second, r.steady)
 
 	before, answered := r.count(cloud.Rented), false
@@ -75,7 +77,7 @@ func TestDeposedLeaderCannotRent(t *testing.T) {
 func TestBudgetCutIsSavedWithTheSmallerPool(t *testing.T) {
 	r := ready(t, settings(100, 5000))
 	before := r.latest()
-	cut := r.change(Edit{Budget: new(20 * catalog.Dollar)}).Version
+	cut := r.change(edits.Edit{Budget: new(20 * catalog.Dollar)}).Version
 	r.expect(cut.Spend <= cut.Budget && cut.RatedQPS < before.RatedQPS/2 && cut.RatedQPS > 0, "the cut was saved as %+v", cut)
 	r.await("the ledger under the budget", 2*time.Second, func() bool { return r.billed <= cut.Budget })
 	r.expect(len(r.undrained) == 0, "released before they had drained: %v", r.undrained)
@@ -86,15 +88,15 @@ func TestBudgetCutDoesNotWaitForACutOffDispatcher(t *testing.T) {
 	for _, d := range r.dispatchers {
 		d.node.Cut(cut.Rule{})
 	}
-	v := r.change(Edit{Budget: new(20 * catalog.Dollar)}).Version
+	v := r.change(edits.Edit{Budget: new(20 * catalog.Dollar)}).Version
 	r.await("the ledger under the budget", 9*time.Second, func() bool { return r.billed <= v.Budget })
 }
 
 func TestBudgetCutWaitsForARentOnItsWay(t *testing.T) {
 	r := ready(t, settings(100, 2000))
 	r.around = func(_ int, rent rentCall, done rentDone) { r.At(r.Now()+time.Second, func() { rent(done) }) }
-	r.change(Edit{DemandQPS: new(5000.0)})
-	r.change(Edit{Budget: new(10 * catalog.Dollar)}) // the rig fails the test if that rent lands after this is saved
+	r.change(edits.Edit{DemandQPS: new(5000.0)})
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)}) // the rig fails the test if that rent lands after this is saved
 	r.await("the smaller pool", 10*time.Second, r.steady)
 }
 
@@ -106,9 +108,9 @@ func TestARentHeldByAFrozenCloudExpiresBeforeACutIsSaved(t *testing.T) {
 		r.cloudNode.Pause()
 		rent(done)
 	}
-	r.change(Edit{DemandQPS: new(5000.0)})
+	r.change(edits.Edit{DemandQPS: new(5000.0)})
 	asked := r.Now()
-	r.change(Edit{Budget: new(30 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(30 * catalog.Dollar)})
 	r.expect(r.around == nil && r.Now()-asked < 3*time.Second, "the cut took %v", r.Now()-asked)
 	r.cloudNode.Resume()
 	r.await("the smaller pool", time.Minute, r.steady)
@@ -128,9 +130,9 @@ func TestADeposedLeadersRentExpiresThoughNoSuccessorReachesTheCloud(t *testing.T
 		}
 	}
 	deposed := r.leader()
-	r.change(Edit{DemandQPS: new(5000.0)})
+	r.change(edits.Edit{DemandQPS: new(5000.0)})
 	r.await("a successor", 10*time.Second, func() bool { return r.leader() != deposed })
-	r.change(Edit{Budget: new(15 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(15 * catalog.Dollar)})
 
 	var got error
 	held(func(_ provider.Outcome, err error) { got = err })
@@ -143,17 +145,17 @@ func TestNothingIsRentedUntilTheLedgerIsUnderACut(t *testing.T) {
 	s.Pool = plan.Pool{"dear": 8}
 	r := ready(t, s)
 	// The new pool needs cheap machines at once, while the evicted ones are still draining, and billed.
-	r.change(Edit{Budget: new(20 * catalog.Dollar), DemandQPS: new(0.0)})
+	r.change(edits.Edit{Budget: new(20 * catalog.Dollar), DemandQPS: new(0.0)})
 	r.await("the cheap machines", 2*time.Second, func() bool { return len(r.rented("cheap")) > 0 })
 }
 
 func TestReplanningReleasesBootingMachinesFirst(t *testing.T) {
 	r := ready(t, settings(100, 2000))
 	first := r.rented("cheap")
-	r.change(Edit{DemandQPS: new(8000.0)})
+	r.change(edits.Edit{DemandQPS: new(8000.0)})
 	r.RunFor(10 * time.Second)
 	r.expect(len(r.live) > len(first), "nothing was rented")
-	r.change(Edit{DemandQPS: new(2000.0)})
+	r.change(edits.Edit{DemandQPS: new(2000.0)})
 	r.await("the first pool again", 3*time.Second, r.steady)
 	for _, name := range first {
 		r.expect(r.live[name] != "", "%s was serving, and was released", name)
@@ -163,7 +165,7 @@ func TestReplanningReleasesBootingMachinesFirst(t *testing.T) {
 
 func TestOrphansAreReleased(t *testing.T) {
 	r := ready(t, settings(100, 2000))
-	r.pool["orphan"], r.asked["orphan"] = Machine{}, true // so that the rig lets it be rented
+	r.pool["orphan"], r.asked["orphan"] = store.Machine{}, true // so that the rig lets it be rented
 	request := provider.Request{Token: "stray", Type: "cheap", MaxPrice: catalog.Dollar, Machines: []provider.Machine{{Name: "orphan"}}}
 	r.stranger().Launch(request, node.Never, func(provider.Outcome, error) {})
 	r.await("the orphan's rent", time.Second, func() bool { return r.live["orphan"] != "" })
@@ -173,7 +175,7 @@ func TestOrphansAreReleased(t *testing.T) {
 func TestAPriceRiseAtTheCloudRentsNothingOverBudget(t *testing.T) {
 	r := ready(t, settings(60, 2000))
 	r.must(r.cloud.SetPrice("cheap", 3*catalog.Dollar))
-	r.change(Edit{DemandQPS: new(3000.0)})
+	r.change(edits.Edit{DemandQPS: new(3000.0)})
 	r.await("another type", time.Minute, func() bool { return r.latest().RatedQPS >= 3000 })
 	r.expect(r.billed == r.latest().Spend, "the ledger has %d, and the pool %d", r.billed, r.latest().Spend)
 }
@@ -195,13 +197,13 @@ func TestRandomSchedules(t *testing.T) {
 		seconds := func(most int) time.Duration {
 			return time.Duration(rapid.IntRange(0, most*10).Draw(t, "tenths")) * time.Second / 10
 		}
-		edit := func(e Edit) { r.leader().Change(e, false, func(Outcome, error) {}) }
+		edit := func(e edits.Edit) { r.leader().Change(e, false, func(edits.Outcome, error) {}) }
 		for step := range rapid.IntRange(1, 8).Draw(t, "steps") {
 			switch rapid.IntRange(0, 7).Draw(t, "fault") {
 			case 0:
-				edit(Edit{Budget: new(money(rapid.IntRange(5, 30).Draw(t, "budget")) * catalog.Dollar)})
+				edit(edits.Edit{Budget: new(catalog.Money(rapid.IntRange(5, 30).Draw(t, "budget")) * catalog.Dollar)})
 			case 1:
-				edit(Edit{DemandQPS: new(float64(500 * rapid.IntRange(0, 4).Draw(t, "demand")))})
+				edit(edits.Edit{DemandQPS: new(float64(500 * rapid.IntRange(0, 4).Draw(t, "demand")))})
 			case 2:
 				r.reclaim(0.4, seconds(90), seconds(30))
 			case 3:

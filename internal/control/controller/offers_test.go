@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
@@ -20,7 +22,7 @@ func TestAModelsFileOfProfilesLeavesTheOffersAlone(t *testing.T) {
 	profiles := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
 	cheap := profiles.Type("cheap")
 	cheap.InstanceTypes, cheap.Preemptible, cheap.MaxCount = nil, false, 0
-	r.change(Edit{Model: "ads", Catalog: &profiles})
+	r.change(edits.Edit{Model: "ads", Catalog: &profiles})
 	c := &r.leader().Config().Settings.Catalog
 	for _, name := range []string{"cheap", "ads/1:cheap"} {
 		r.expect(c.Type(name).Preemptible && slices.Equal(c.Type(name).InstanceTypes, []string{"cheap.large"}), "%s is %+v", name, c.Type(name))
@@ -33,7 +35,7 @@ func TestMachinesThatWereGivenUpAreKeptIfTheyLaunchAfterAll(t *testing.T) {
 	s.Catalog.Types = s.Catalog.Types[1:]
 	r := onEC2(t, s)
 	r.failType("cheap", errServer)
-	r.change(Edit{DemandQPS: new(2000.0)})
+	r.change(edits.Edit{DemandQPS: new(2000.0)})
 	r.RunFor(15 * time.Second)
 	r.heal()
 	r.awaitRating(2000, 35*time.Second)
@@ -46,9 +48,9 @@ func TestATypeIsRentedAtItsNewPriceWhileAnOlderRequestIsInDoubt(t *testing.T) {
 	s.Catalog.Types[0].Preemptible = false
 	r := onEC2(t, s)
 	r.failType("cheap", errServer)
-	r.change(Edit{DemandQPS: new(1500.0)})
+	r.change(edits.Edit{DemandQPS: new(1500.0)})
 	r.RunFor(2 * time.Second)
-	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 6 * catalog.Dollar / 5}})
+	r.change(edits.Edit{Prices: map[string]catalog.Money{"cheap": 6 * catalog.Dollar / 5}})
 	r.heal()
 	r.awaitRating(1500, 40*time.Second)
 }
@@ -57,7 +59,7 @@ func TestAHigherBudgetReleasesNothingOfAFixedPool(t *testing.T) {
 	s := settings(7, 0)
 	s.Pool = map[string]int{"cheap": 10, "dear": 1}
 	r := ready(t, s)
-	r.change(Edit{Budget: new(17 * catalog.Dollar / 2)})
+	r.change(edits.Edit{Budget: new(17 * catalog.Dollar / 2)})
 	r.RunFor(time.Minute)
 	r.expect(r.count(cloud.Released) == 0 && len(r.rented("cheap")) == 8, "the pool is %v", r.live)
 }
@@ -67,7 +69,7 @@ func TestACutThatThePlannerIsLateForKeepsTheMix(t *testing.T) {
 	s.Pool = map[string]int{"cheap": 40, "dear": 4}
 	r := ready(t, s)
 	r.slowness = time.Minute
-	r.change(Edit{Budget: new(36 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(36 * catalog.Dollar)})
 	r.RunFor(5 * time.Second)
 	r.expect(len(r.rented("cheap")) == 20 && len(r.rented("dear")) == 2, "the pool is %v", r.live)
 }
@@ -77,8 +79,8 @@ func TestAPoolThatACutLeftFarFromItsBestIsSwapped(t *testing.T) {
 	s.Catalog.Type("cheap").MaxCount = 20
 	r := ready(t, withoutReserve(s))
 	r.slowness = 10 * time.Second
-	r.change(Edit{Budget: new(20 * catalog.Dollar)})
-	r.expect(r.leader().Config().Counts()["dear"][Serving] == 2, "the cut kept no dear machines")
+	r.change(edits.Edit{Budget: new(20 * catalog.Dollar)})
+	r.expect(r.leader().Config().Counts()["dear"][store.Serving] == 2, "the cut kept no dear machines")
 	r.await("the cut", 10*time.Second, func() bool { return r.billed <= 20*catalog.Dollar })
 	r.slowness = 0
 	r.await("a better pool", 5*time.Minute, func() bool { return len(r.rented("cheap")) >= 12 })
@@ -91,7 +93,7 @@ func TestAFileOfProfilesKeepsItsOwnModelsInstanceTypes(t *testing.T) {
 	for _, instanceTypes := range [][]string{{"smaller.large"}, nil} {
 		file := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
 		file.Type("cheap").Price, file.Type("cheap").InstanceTypes = catalog.Dollar/4, instanceTypes
-		r.change(Edit{Model: "ads", Catalog: &file})
+		r.change(edits.Edit{Model: "ads", Catalog: &file})
 		c := &r.leader().Config().Settings.Catalog
 		r.expect(slices.Equal(c.Type("ads/1:cheap").InstanceTypes, []string{"smaller.large"}) && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
 	}
@@ -103,8 +105,8 @@ func TestAPriceHoldsOnlyForTheInstanceTypesThatItWasGivenFor(t *testing.T) {
 	r.change(ads)
 	file := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
 	file.Type("cheap").Price, file.Type("cheap").InstanceTypes = catalog.Dollar/4, []string{"smaller.large"}
-	r.change(Edit{Model: "ads", Catalog: &file})
-	r.change(Edit{Prices: map[string]catalog.Money{"ads/1:cheap": catalog.Dollar / 5}})
+	r.change(edits.Edit{Model: "ads", Catalog: &file})
+	r.change(edits.Edit{Prices: map[string]catalog.Money{"ads/1:cheap": catalog.Dollar / 5}})
 	c := &r.leader().Config().Settings.Catalog
 	r.expect(c.Type("ads/1:cheap").Price == catalog.Dollar/5 && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
 }
@@ -121,13 +123,13 @@ func withOwnOffer(t *testing.T, change func(*catalog.Type)) (r *ec2Rig, file fun
 		change(c.Type("cheap"))
 		return c
 	}
-	r.change(Edit{Model: "ads", Catalog: file(change)})
+	r.change(edits.Edit{Model: "ads", Catalog: file(change)})
 	return r, file
 }
 
 func TestASpotCapIsNoPriceForTheSameInstanceTypesOnDemand(t *testing.T) {
 	r, _ := withOwnOffer(t, func(t *catalog.Type) { t.Preemptible = true })
-	r.change(Edit{Prices: map[string]catalog.Money{"ads/1:cheap": catalog.Dollar / 5}})
+	r.change(edits.Edit{Prices: map[string]catalog.Money{"ads/1:cheap": catalog.Dollar / 5}})
 	c := &r.saved().Catalog
 	r.expect(c.Type("ads/1:cheap").Price == catalog.Dollar/5 && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
 }
@@ -139,7 +141,7 @@ func TestAModelKeepsItsOwnInstanceTypesUntilItIsGivenOthers(t *testing.T) {
 		r.expect(slices.Equal(got.InstanceTypes, []string{instanceType}) && got.Price == price, "%s is %+v", name, got)
 	}
 	profiles := file(func(t *catalog.Type) { t.InstanceTypes = nil })
-	r.change(Edit{Catalog: profiles})
+	r.change(edits.Edit{Catalog: profiles})
 	expect("ads/1:cheap", "own.large", 2*catalog.Dollar)
 	next := canaryOf("ads/2", 0, 0)
 	next.Rollout.Catalog = profiles
@@ -162,9 +164,9 @@ func TestAModelKeepsItsLastMachineWhileACheaperOneBoots(t *testing.T) {
 	spot := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
 	spot.Types[0].Price, spot.Types[0].Preemptible = 7*cent, true
 	r.must(r.cloud.SetPrice("cheap", 7*cent))
-	r.change(Edit{Model: "ads", Catalog: &spot})
+	r.change(edits.Edit{Model: "ads", Catalog: &spot})
 	r.RunFor(2 * time.Second)
-	r.change(Edit{DemandQPS: new(1400.0)})
+	r.change(edits.Edit{DemandQPS: new(1400.0)})
 	for range 80 {
 		r.RunFor(time.Second)
 		r.expect(r.modelRating("ads") > 0, "it has no machine")
@@ -187,10 +189,10 @@ func TestAPriceMustNameItsVersionWhereTheyRentDifferentThings(t *testing.T) {
 	long.Test(t)
 	for _, weight := range []int{whole, whole * 6 / 10} {
 		r, _ := onOtherInstanceTypes(t, weight)
-		r.expectRefusal(Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}}, "ranker/1:cheap or ranker/2:cheap")
-		r.expectRefusal(Edit{Prices: map[string]catalog.Money{"ranker/9:dear": catalog.Dollar}}, "no version")
-		r.change(Edit{Prices: map[string]catalog.Money{"ranker/2:cheap": 2 * catalog.Dollar, "dear": 9 * catalog.Dollar}})
-		r.change(Edit{Prices: map[string]catalog.Money{"ranker/1:cheap": 3 * catalog.Dollar}})
+		r.expectRefusal(edits.Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}}, "ranker/1:cheap or ranker/2:cheap")
+		r.expectRefusal(edits.Edit{Prices: map[string]catalog.Money{"ranker/9:dear": catalog.Dollar}}, "no version")
+		r.change(edits.Edit{Prices: map[string]catalog.Money{"ranker/2:cheap": 2 * catalog.Dollar, "dear": 9 * catalog.Dollar}})
+		r.change(edits.Edit{Prices: map[string]catalog.Money{"ranker/1:cheap": 3 * catalog.Dollar}})
 		c := &r.saved().Catalog
 		r.expect(c.Type("ranker/2:cheap").Price == 2*catalog.Dollar && c.Type("cheap").Price == 3*catalog.Dollar &&
 			c.Type("ranker/2:dear").Price == 9*catalog.Dollar, "the types are %+v", c.Types)
@@ -201,8 +203,8 @@ func TestAFileOfProfilesMustNameItsVersionWhereTheyRentDifferentThings(t *testin
 	for _, weight := range []int{whole, whole * 6 / 10} {
 		r, _ := onOtherInstanceTypes(t, weight)
 		file := r.cheaperProfiles()
-		r.expectRefusal(Edit{Catalog: file}, "--model")
-		r.change(Edit{Model: "ranker/1", Catalog: file})
+		r.expectRefusal(edits.Edit{Catalog: file}, "--model")
+		r.change(edits.Edit{Model: "ranker/1", Catalog: file})
 		c := &r.saved().Catalog
 		r.expect(c.Type("ranker/2:cheap").Price == catalog.Dollar && c.Type("cheap").Price == catalog.Dollar/2, "the types are %+v", c.Types)
 	}
@@ -218,18 +220,18 @@ func TestALatePriceOrCatalogIsNoneForTheInstanceTypesThatAreLeft(t *testing.T) {
 	r, before := onOtherInstanceTypes(t, whole)
 	r.change(canaryOf("ranker/3", 0, 0))
 	r.RunFor(30 * time.Second)
-	r.change(Edit{Retire: "ranker/2"})
+	r.change(edits.Edit{Retire: "ranker/2"})
 	r.await("the retirement", time.Minute, func() bool { return len(r.model("").Versions) == 1 })
-	for _, late := range []Edit{{Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}}, {Catalog: r.cheaperProfiles()}} {
+	for _, late := range []edits.Edit{{Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}}, {Catalog: r.cheaperProfiles()}} {
 		late.Base = &before
 		_, err := r.try(late, false)
-		r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+		r.expect(errors.Is(err, edits.ErrConflict), "it ended with %v", err)
 	}
 }
 
 func TestALatePriceIsNoneForWhatAnotherModelHasRolledOutSince(t *testing.T) {
 	r := onEC2(t, quick(100, 500))
-	rollOut := func(e Edit, instanceType string) {
+	rollOut := func(e edits.Edit, instanceType string) {
 		own := r.initial.Catalog.Types[1]
 		own.Name, own.InstanceTypes = "other", []string{instanceType}
 		e.Rollout.Catalog = &catalog.Catalog{Types: []catalog.Type{own}}
@@ -238,17 +240,17 @@ func TestALatePriceIsNoneForWhatAnotherModelHasRolledOutSince(t *testing.T) {
 	ads := rolloutOf("ads/1")
 	ads.DemandQPS = new(300.0)
 	rollOut(ads, "small.large")
-	late := Edit{Base: new(r.latest().Number), Prices: map[string]catalog.Money{"other": catalog.Dollar / 2}}
-	r.change(Edit{Retire: "ads"})
+	late := edits.Edit{Base: new(r.latest().Number), Prices: map[string]catalog.Money{"other": catalog.Dollar / 2}}
+	r.change(edits.Edit{Retire: "ads"})
 	r.await("the retirement", time.Minute, func() bool { return r.saved().Model("ads") == nil })
 	rollOut(ads, "big.large")
 	_, err := r.try(late, false)
-	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+	r.expect(errors.Is(err, edits.ErrConflict), "it ended with %v", err)
 }
 
 func TestALateRolloutUndoesNoCatalogOrPrice(t *testing.T) {
 	r := onEC2(t, quick(100, 500))
-	for _, since := range []Edit{
+	for _, since := range []edits.Edit{
 		{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}},
 		r.edited(func(c *catalog.Catalog) { c.Type("cheap").InstanceTypes = []string{"other.large"} }),
 	} {
@@ -256,7 +258,7 @@ func TestALateRolloutUndoesNoCatalogOrPrice(t *testing.T) {
 		late.Base, late.Rollout.Catalog = new(r.latest().Number), &r.initial.Catalog
 		r.change(since)
 		_, err := r.try(late, false)
-		r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+		r.expect(errors.Is(err, edits.ErrConflict), "it ended with %v", err)
 	}
 }
 
@@ -270,20 +272,20 @@ func TestALateRolloutBringsBackNoTypeThatItsModelHasDropped(t *testing.T) {
 			dropped.InstanceTypes = nil
 		}
 		late.Base, late.Rollout.Catalog = new(r.latest().Number), &catalog.Catalog{Types: []catalog.Type{dropped}}
-		r.change(Edit{Model: "ads", Catalog: &catalog.Catalog{Types: r.initial.Catalog.Types[:1]}})
+		r.change(edits.Edit{Model: "ads", Catalog: &catalog.Catalog{Types: r.initial.Catalog.Types[:1]}})
 		_, err := r.try(late, false)
-		r.expect(errors.Is(err, ErrConflict), "with only profiles (%v), it ended with %v", onlyProfiles, err)
+		r.expect(errors.Is(err, edits.ErrConflict), "with only profiles (%v), it ended with %v", onlyProfiles, err)
 	}
 }
 
 func TestALateRollbackBringsBackNoTypeThatItsModelHasDropped(t *testing.T) {
 	r := onEC2(t, quick(100, 500))
 	r.change(canaryOf("ranker/2", 0, 0))
-	late := Edit{Base: new(r.latest().Number), Rollback: &RollbackEdit{}}
+	late := edits.Edit{Base: new(r.latest().Number), Rollback: &edits.RollbackEdit{}}
 	r.RunFor(time.Minute)
-	r.change(Edit{Catalog: &catalog.Catalog{Types: r.initial.Catalog.Types[:1]}})
+	r.change(edits.Edit{Catalog: &catalog.Catalog{Types: r.initial.Catalog.Types[:1]}})
 	_, err := r.try(late, false)
-	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+	r.expect(errors.Is(err, edits.ErrConflict), "it ended with %v", err)
 }
 
 func TestAPriceForAModelThatLacksTheTypeIsNoneForAnothers(t *testing.T) {
@@ -291,15 +293,15 @@ func TestAPriceForAModelThatLacksTheTypeIsNoneForAnothers(t *testing.T) {
 	ads.DemandQPS, ads.Rollout.Catalog = new(300.0), &catalog.Catalog{Types: r.initial.Catalog.Types[1:]}
 	r.change(ads)
 	for _, name := range []string{"ads/1:dear", "ads:dear"} {
-		r.expectRefusal(Edit{Prices: map[string]catalog.Money{name: catalog.Dollar}}, "no type")
+		r.expectRefusal(edits.Edit{Prices: map[string]catalog.Money{name: catalog.Dollar}}, "no type")
 	}
 }
 
 func TestAPriceFromBeforeARolloutIsNoPriceForItsInstanceTypes(t *testing.T) {
 	r, before := onOtherInstanceTypes(t, whole)
-	r.change(Edit{Retire: "ranker/1"})
+	r.change(edits.Edit{Retire: "ranker/1"})
 	r.await("the retirement", time.Minute, func() bool { return r.saved().Catalog.Type("cheap") == nil })
-	_, err := r.try(Edit{Base: &before, Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}}, false)
-	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
-	r.change(Edit{Base: new(r.latest().Number), Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}})
+	_, err := r.try(edits.Edit{Base: &before, Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}}, false)
+	r.expect(errors.Is(err, edits.ErrConflict), "it ended with %v", err)
+	r.change(edits.Edit{Base: new(r.latest().Number), Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}})
 }

@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 )
 
 // inZones puts every type in the zones a, b and c.
-func inZones(s Settings) Settings {
+func inZones(s store.Settings) store.Settings {
 	var types []catalog.Type
 	for _, t := range s.Catalog.Types {
 		for _, zone := range []string{"a", "b", "c"} {
@@ -49,14 +52,14 @@ func TestADarkZonesMachinesAreReplacedElsewhereAndOneProbes(t *testing.T) {
 	r.expect(most == 1 && r.latest().RatedQPS >= 2000, "%d machines probed at once", most)
 
 	r.RunFor(3 * time.Minute)
-	r.change(Edit{DemandQPS: new(3000.0)})
+	r.change(edits.Edit{DemandQPS: new(3000.0)})
 	r.await("the larger pool", 45*time.Second, func() bool { return r.latest().RatedQPS >= 3000 })
 	r.expect(len(r.rented("cheap/a")) > 5, "the zone is back, and the pool is %v", r.live)
 }
 
 func TestLaunchesThatNeverComeUpAreMadeElsewhere(t *testing.T) {
 	for name, c := range map[string]struct {
-		settings Settings
+		settings store.Settings
 		broken   func(string) bool
 	}{
 		"a type":                     {settings(100, 500), func(t string) bool { return t == "cheap" }},
@@ -66,8 +69,8 @@ func TestLaunchesThatNeverComeUpAreMadeElsewhere(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := ready(t, c.settings)
-			old := sortedKeys(r.live)
-			r.change(Edit{DemandQPS: new(1500.0)})
+			old := sets.Sorted(r.live)
+			r.change(edits.Edit{DemandQPS: new(1500.0)})
 			for end := r.Now() + 150*time.Second; r.Now() < end; r.RunFor(time.Second) {
 				for name, machineType := range r.live {
 					r.frozen[name] = c.broken(machineType) && !slices.Contains(old, name)

@@ -3,13 +3,18 @@ package controller
 import (
 	"cmp"
 	"maps"
+	"math"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/holdings"
 	"larkspur/internal/control/place"
+	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -19,71 +24,120 @@ const ratingSlack = 0.01
 
 // placeVersions is a round's work on the versions of a shared pool. It has their copies loaded, moves their weights as far as those
 // allow, and returns their ratings. It returns nil if the saved ones stand.
-func (l *leader) placeVersions(d *draft, p *poolRound, rerated bool) map[string]pool.Rating {
+func (l *leader) placeVersions(d *store.Draft, p *poolRound, rerated bool) map[string]pool.Rating {
 	now := l.env.Now()
 	if !l.ableToPlace(d, now) {
-		return scaledRatings(d.base.Rating.Versions, d.base.Rating.Pools[p.tag()].QPS, p.rating.QPS)
+		return scaledRatings(d.SavedVersionRatings(), d.Base.Rating.Pools[p.tag()].QPS, p.rating.QPS)
 	}
-	due := l.holdings.Due(now) || rerated || !d.empty()
+	due := l.holdings.Due(now) || rerated || !d.Empty()
 	if due {
-		l.holdings.Place(l.versionsToPlace(d), l.describeMachines(d, now), now)
+		l.holdings.Place(l.versionsToPlace(d), l.describeMachines(d, now), d.Settings().TagOfDeclared, now)
 	}
 	l.advanceInPlace(d)
-	if !due && d.empty() {
+	l.dropOldLayouts(d)
+	if !due && d.Empty() {
 		return nil
 	}
 	orders, parts := l.holdings.Orders(l.versionsToPlace(d), now)
 	l.sendOrders(orders)
-	return d.rateVersions(parts, p.rating.QPS)
+	return rateVersions(d, parts, &p.rating, l.holdings.Growing())
 }
 
 // ableToPlace reports whether the leader knows what every machine holds. An edit's draft may never be saved, so it orders nothing.
 // A first pool is given its versions as a whole, or its first machine would be ordered to hold them all.
-func (l *leader) ableToPlace(d *draft, now time.Duration) bool {
-	if l.holdings == nil || l.edited || !l.health.informed(now) || len(l.health.inherited) > 0 {
+func (l *leader) ableToPlace(d *store.Draft, now time.Duration) bool {
+	if l.holdings == nil || l.edited {
 		return false
 	}
-	coming := d.base.inStage(Requested)+d.base.inStage(Booting) > 0
+	knowsEveryMachine := l.presence.Informed(now) && l.presence.AllReported()
+	if !knowsEveryMachine {
+		return false
+	}
+	coming := d.Base.InStage(store.Requested)+d.Base.InStage(store.Booting) > 0
 	return !coming || !l.holdings.Gathering(gatherFor, now)
-}
-
-// vacated reports whether a machine may be released without any version's needing it. If not, it has its copies moved.
-func (l *leader) vacated(m Machine) bool {
-	return l.holdings == nil || l.holdings.Vacate(m.Name, l.env.Now())
 }
 
 // versionsToPlace returns the versions that want machines, with their loads in products a second. A copy takes time to load, so a
 // model whose share is climbing is placed for where that is heading.
-func (l *leader) versionsToPlace(d *draft) (versions []place.Version) {
-	d.settings().eachVersion(func(m *Model, v *ModelVersion) {
+func (l *leader) versionsToPlace(d *store.Draft) (versions []place.Version) {
+	swell, common := commonWorkload(d.Settings())
+	d.Settings().EachVersion(func(m *store.Model, v *store.ModelVersion) {
 		if m.WantsMachines(v) {
-			size := m.Traffic.Workload.MeanSize()
+			size := swell * store.WorkOf(m, v)
 			growth := max(1, l.gauges.shares.Rising[m.Name]/max(1, m.Traffic.DemandQPS))
 			versions = append(versions, place.Version{
-				ID: v.Tag, MemoryGB: v.MemoryGB, MinZones: m.MinZones,
-				Load: size * m.Needs(m.Traffic, v), Planned: growth * size * m.Planned(m.Traffic, v),
+				ID: v.Tag, Model: m.Name, MemoryGB: v.MemoryGB, MinZones: m.MinZones,
+				Queries: place.QueriesOf(cmp.Or(common, &m.Traffic.Workload)).Costing(cmp.Or(v.Cost, 1)),
+				Load:    size * m.Needs(m.Traffic, v), Planned: growth * size * m.Planned(m.Traffic, v),
 			})
 		}
 	})
 	return versions
 }
 
-// describeMachines counts capacity as a dispatcher does, in products a second at the longest deadline.
-func (l *leader) describeMachines(d *draft, now time.Duration) holdings.Describe {
-	s, longest := d.settings(), time.Duration(0)
+// commonWorkload returns the pool's measured workload if every model has declared the same as the pool, and how many times as large
+// as declared its queries are. Otherwise it returns 1 and nil, since the pool's says little of any one model.
+func commonWorkload(s *store.Settings) (swell float64, _ *catalog.Workload) {
+	declared := s.DeclaredWorkload()
+	size, deadline := declared.MeanSize(), declared.ShortestDeadline()
+	for i := range s.Models {
+		if w := &s.Models[i].Traffic.Workload; w.MeanSize() != size || w.ShortestDeadline() != deadline {
+			return 1, nil
+		}
+	}
+	return s.Workload.MeanSize() / size, &s.Workload
+}
+
+// unready returns the pool.Rating.Unready of some machines, given the saved one.
+func (l *leader) unready(d *store.Draft, healthy plan.Pool, saved float64) float64 {
+	// The reserve covers the loads of the usual rollouts, but not those of a growing pool, whose copies don't fit its load yet. Once
+	// something has been left out, it is until nearly all is ready. Each step is worth a new version.
+	const covered, nearlyReady, step = 0.05, 0.025, 0.03
+	if !d.Settings().SharesMachines {
+		return 0
+	}
+	usable := l.holdings.Usable()
+	if usable == 0 {
+		return saved
+	}
+	capacity, types := 0.0, describeTypes(d.Settings())
+	for _, name := range sets.Sorted(healthy) {
+		capacity += float64(healthy[name]) * types[name].Capacity
+	}
+	lacks := 1 - usable/max(capacity, usable)
+	usual := saved == 0 && lacks < covered
+	if lacks < nearlyReady || (usual && !l.holdings.Growing()) {
+		return 0
+	}
+	return math.Round(lacks/step) * step
+}
+
+// describeTypes counts capacity as a dispatcher does, in products a second at the longest deadline.
+func describeTypes(s *store.Settings) map[string]place.Machine {
+	var longest time.Duration
 	for _, class := range s.Workload.Classes {
 		longest = max(longest, class.Deadline)
 	}
 	types := map[string]place.Machine{}
 	for _, t := range s.Catalog.Types {
-		types[t.Name] = place.Machine{Zone: t.Zone, MemoryGB: t.MemoryGB, Capacity: t.Limit(longest) * cmp.Or(s.Speeds[t.Name], 1)}
+		m := place.Machine{Zone: t.Zone, MemoryGB: t.MemoryGB, Capacity: t.Limit(longest) * cmp.Or(s.Speeds[t.Name], 1), Batches: place.BatchesOf(&t, &s.Workload)}
+		if s.ClientZones != nil {
+			m.Region = t.Zone
+		}
+		types[t.Name] = m
 	}
+	return types
+}
+
+func (l *leader) describeMachines(d *store.Draft, now time.Duration) holdings.Describe {
+	types := describeTypes(d.Settings())
 	return func(name, machineType string) (place.Machine, bool) {
-		described := types[machineType]
-		m, listed := d.machine(name)
-		_, own := l.health.own[name]
-		described.Leaving = m.Stage == Warned || l.troubles.machines[name].replace
-		return described, (listed || own) && !m.leaving() && described.Capacity > 0 && l.rated(name, now)
+		described := types[store.PlainType(machineType)]
+		m, listed := d.Machine(name)
+		_, own := l.presence.OwnMachine(name)
+		described.Leaving = m.Stage == store.Warned || l.fleet.Condemned(name)
+		stays := (listed || own) && !m.Leaving()
+		return described, stays && described.Capacity > 0 && l.fleet.Rated(name, now)
 	}
 }
 
@@ -96,35 +150,40 @@ func (l *leader) sendOrders(byDispatcher map[string][]config.Order) {
 }
 
 // advanceInPlace moves each model's weights as far as its versions' copies allow, and unlists the versions that are retired.
-func (l *leader) advanceInPlace(d *draft) {
-	for i := range d.settings().Models {
-		m := &d.settings().Models[i]
+func (l *leader) advanceInPlace(d *store.Draft) {
+	swell, _ := commonWorkload(d.Settings())
+	for i := range d.Settings().Models {
+		m := l.rollBackIfFailed(d, &d.Settings().Models[i])
 		if m.AtRest() {
 			continue
 		}
-		m = l.rollBackIfFailed(d, m)
 		facts := l.rolloutFacts(d, m)
 		for j := range m.Versions {
 			v := &m.Versions[j]
 			const rounding = 1 + 1e-9
-			ready := pool.Rating{QPS: rounding * l.holdings.Ready(v.Tag) / m.Traffic.Workload.MeanSize(), Healthy: d.base.VersionRating(v).Healthy}
+			ready := pool.Rating{QPS: rounding * l.holdings.Ready(v.Tag) / swell / store.WorkOf(m, v), Healthy: d.Base.VersionRating(v).Healthy}
 			// A version that lacks copies gets them back within a load, so that is no reason to move its weight.
-			facts.Capacities = append(facts.Capacities, rollout.Capacity{Rating: ready, Dormant: d.base.dormant(m, v), Growing: true, Away: len(ready.Healthy) > 0})
+			facts.Capacities = append(facts.Capacities, rollout.Capacity{Rating: ready, Dormant: d.Base.Dormant(m, v), Growing: true, Away: len(ready.Healthy) > 0})
 		}
 		l.moveWeights(d, m, &facts)
 	}
-	d.base.Settings.eachVersion(func(m *Model, v *ModelVersion) {
-		if v.Retired && d.base.dormant(m, v) {
-			d.note("%s has been retired", m.ID(v))
-			d.unlist(m.Name, v.Version)
+	d.Base.Settings.EachVersion(func(m *store.Model, v *store.ModelVersion) {
+		if v.Retired && d.Base.Dormant(m, v) {
+			d.Note("%s has been retired", m.ID(v))
+			d.Unlist(m.Name, v.Version)
 		}
 	})
 }
 
 // rollBackIfFailed ends the rollout of a version that some machine couldn't load, or lost. It returns the draft's model.
-func (l *leader) rollBackIfFailed(d *draft, m *Model) *Model {
+func (l *leader) rollBackIfFailed(d *store.Draft, m *store.Model) *store.Model {
 	v := m.Version(m.Rollout.Version)
-	if v == nil || !m.Rollout.Active() || l.holdings.Failure(v.Tag) == "" {
+	if v == nil || l.holdings.Failure(v.Tag) == "" {
+		return m
+	}
+	// With no canary a rollout is done before its version's first query, and the model would be left with none that serves.
+	failedDebut := m.Rollout.Phase == rollout.Done && l.holdings.Barred(v.Tag)
+	if !m.Rollout.Active() && !failedDebut {
 		return m
 	}
 	back := m.Clone()
@@ -132,21 +191,28 @@ func (l *leader) rollBackIfFailed(d *draft, m *Model) *Model {
 		return m
 	}
 	back.Rollout.Cause = l.holdings.Failure(v.Tag)
-	d.note("%s is being rolled back: %s", v.Tag, back.Rollout.Cause)
-	*d.editModel(m.Name) = *back
+	d.Note("%s is being rolled back: %s", v.Tag, back.Rollout.Cause)
+	*d.EditModel(m.Name) = *back
 	return back
 }
 
 // rateVersions gives each version its part of the pool's rating, in queries of its own size. It returns nil if the saved ratings stand.
-func (d *draft) rateVersions(parts map[string]holdings.Part, poolQPS float64) map[string]pool.Rating {
-	s, saved := d.settings(), d.base.Rating.Versions
-	ratings, products, changed := make(map[string]pool.Rating, len(parts)), poolQPS*s.Workload.MeanSize(), false
-	s.eachVersion(func(m *Model, v *ModelVersion) {
+func rateVersions(d *store.Draft, parts map[string]holdings.Part, whole *pool.Rating, growing bool) map[string]pool.Rating {
+	s, saved := d.Settings(), d.Base.Rating.Versions
+	swell, _ := commonWorkload(s)
+	ratings, products, changed := make(map[string]pool.Rating, len(parts)), whole.QPS*s.Workload.MeanSize()*s.MeanCost(), false
+	s.EachVersion(func(m *store.Model, v *store.ModelVersion) {
 		part, held := parts[v.Tag]
 		if !held {
 			return
 		}
-		r, qps := saved[v.Tag], part.Share*products/m.Traffic.Workload.MeanSize()
+		r, qps := saved[v.Tag], part.Share*products/swell/store.WorkOf(m, v)
+		switch sure := part.Sure / swell / store.WorkOf(m, v); {
+		case whole.Unready > 0: // the pool's rating may then be more than it holds, since that has a floor
+			qps = min(qps, sure)
+		case growing: // new machines take nothing from it, but it can't count on all that they add
+			qps = min(qps, max(sure, r.QPS/(1-ratingSlack)))
+		}
 		if r.QPS > qps || r.QPS < (1-2*ratingSlack)*qps || !maps.Equal(r.Healthy, part.Machines) {
 			r, changed = pool.Rating{QPS: (1 - ratingSlack) * qps, Healthy: part.Machines}, true
 		}
@@ -155,8 +221,8 @@ func (d *draft) rateVersions(parts map[string]holdings.Part, poolQPS float64) ma
 	if !changed && len(ratings) == len(saved) {
 		return nil
 	}
-	if d.empty() {
-		d.note("the machines hold other copies of the models")
+	if d.Empty() {
+		d.Note("the machines hold other copies of the models")
 	}
 	return ratings
 }
@@ -172,4 +238,20 @@ func scaledRatings(ratings map[string]pool.Rating, wasQPS, isQPS float64) map[st
 		scaled[tag] = r
 	}
 	return scaled
+}
+
+// dropOldLayouts ends the layout that a version had for machines of its own, once shared ones can take its load. Until then its
+// callers choose their cells by that layout.
+func (l *leader) dropOldLayouts(d *store.Draft) {
+	if len(d.Membership().Layouts) <= 1 {
+		return
+	}
+	d.Settings().EachVersion(func(m *store.Model, v *store.ModelVersion) {
+		if _, has := d.Membership().Layouts[v.Tag]; has && (l.holdings.Ready(v.Tag) > 0 || !m.WantsMachines(v)) {
+			for name := range store.UnderEachName(m, v.Version, d.Membership().Layouts[v.Tag]) {
+				delete(d.EditMembership().Layouts, name)
+			}
+			d.Note("%s is on shared machines", v.Tag)
+		}
+	})
 }

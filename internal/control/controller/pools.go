@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/fleet"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
+	"larkspur/internal/control/store"
 )
 
 // A round tends all the pools together. It counts the machines once, divides the budget once, has every pool that isn't idle
@@ -37,15 +40,15 @@ func (l *leader) stewardOf(tag string) *steward {
 func (l *leader) learnSaved() {
 	c := &l.state.Config
 	stewards, models := make(map[string]*steward, len(l.stewards)), make(map[string]*modelState, len(l.models))
-	c.Settings.eachPool(func(m *Model, v *ModelVersion) {
+	c.Settings.EachPool(func(m *store.Model, v *store.ModelVersion) {
 		s := l.stewardOf(v.Tag)
-		s.saved = c.Settings.poolSettings(m, v.Tag)
+		s.saved = c.Settings.PoolSettings(m, v.Tag)
 		s.Learn(c.Rating.Pools[v.Tag], s.saved.Workload)
-		stewards[v.Tag], models[stream(m)] = s, l.stateOf(m)
+		stewards[v.Tag], models[store.Stream(m)] = s, l.stateOf(m)
 	})
 	for i := range c.Settings.Models {
 		m := &c.Settings.Models[i]
-		models[stream(m)] = l.stateOf(m)
+		models[store.Stream(m)] = l.stateOf(m)
 		l.stateOf(m).saved = m
 	}
 	l.holdings.Touch()
@@ -60,31 +63,27 @@ type poolRound struct {
 	demandQPS, carriesQPS float64
 	dormant               bool
 	// Its machines run this version.
-	model   *Model
-	version *ModelVersion
+	model   *store.Model
+	version *store.ModelVersion
 
+	// allowance is the pool's part of the budget, and spent the price of its machines as the round began.
 	allowance, spent catalog.Money
 	situation        *pool.Situation
-	target           plan.Plan
-	rating           pool.Rating // the saved one, until the round has a newer
+	// target is the pool that it is on its way to.
+	target plan.Plan
+	rating pool.Rating // the saved one, until the round has a newer
 }
 
 // poolsOf returns the pools that a draft's models need: one for each version, for that version's part of the load, or one for all.
-func (l *leader) poolsOf(d *draft) (pools []*poolRound) {
-	s := d.settings()
-	s.eachPool(func(m *Model, v *ModelVersion) {
+func (l *leader) poolsOf(d *store.Draft) (pools []*poolRound) {
+	s := d.Settings()
+	s.EachPool(func(m *store.Model, v *store.ModelVersion) {
 		t := s.TrafficOf(m)
 		pools = append(pools, &poolRound{
-			steward: l.stewardOf(v.Tag), settings: s.poolSettings(m, v.Tag), demandQPS: m.Planned(t, v), carriesQPS: m.Needs(t, v),
-			dormant: d.base.dormant(m, v), model: m, version: v, rating: d.base.Rating.Pools[v.Tag],
+			steward: l.stewardOf(v.Tag), settings: s.PoolSettings(m, v.Tag), demandQPS: m.Planned(t, v), carriesQPS: m.Needs(t, v),
+			dormant: d.Base.Dormant(m, v), model: m, version: v, rating: d.Base.Rating.Pools[v.Tag],
 		})
 	})
-	if s.SharesMachines {
-		p := pools[0]
-		gigabytes, machines := s.memoryNeeded()
-		p.demandQPS = max(p.demandQPS, p.DemandForMemory(&p.settings, p.rating.Healthy, gigabytes, machines))
-		p.carriesQPS = p.demandQPS
-	}
 	return pools
 }
 
@@ -93,8 +92,8 @@ func (p *poolRound) growing() bool { return p.version.Goal > p.version.Weight }
 
 // free returns the money that the pool may still grow by. It is negative after a budget cut, until enough has been evicted.
 // A pool that is only over its allowance shrinks without evictions.
-func (p *poolRound) free(d *draft) catalog.Money {
-	spare, left := d.free(), p.allowance-p.spent
+func (p *poolRound) free(d *store.Draft) catalog.Money {
+	spare, left := d.Free(), p.allowance-p.spent
 	if spare < 0 {
 		return min(0, max(spare, left))
 	}
@@ -102,35 +101,37 @@ func (p *poolRound) free(d *draft) catalog.Money {
 }
 
 // tend steers and rates every pool, moves the versions' weights, and calls next with the pools' targets as one plan.
-func (l *leader) tend(d *draft, edited bool, next func(plan.Plan)) {
-	pools, c := l.poolsOf(d), l.takeCensus(d)
+func (l *leader) tend(d *store.Draft, edited bool, next func(plan.Plan)) {
+	pools, c := l.poolsOf(d), l.fleet.TakeCensus(d)
 	l.divideBudget(d, c, pools)
 	for _, p := range pools {
 		l.situate(d, c, p)
 	}
 	l.steer(d, pools, edited, func(moved []*poolRound) {
 		if len(moved) > 0 {
-			c = l.takeCensus(d)
+			c = l.fleet.TakeCensus(d)
 		}
 		for _, p := range moved {
 			l.situate(d, c, p)
 		}
 		l.rate(d, pools, func(rerated bool) {
 			var parts map[string]pool.Rating
-			if d.settings().SharesMachines {
+			if d.Settings().SharesMachines {
 				parts = l.placeVersions(d, pools[0], rerated)
-			} else if l.health.informed(l.env.Now()) {
+			} else if l.presence.Informed(l.env.Now()) {
 				l.advanceRollouts(d, c, pools)
 			}
-			if rerated || parts != nil || d.change.Settings != nil {
-				d.change.Rating = d.settings().wholeRating(pools)
-				d.change.Rating.Versions = d.base.Rating.Versions
+			if rerated || parts != nil || d.Change.Settings != nil {
+				d.Change.Rating = wholeRating(d.Settings(), pools)
+				if d.Settings().SharesMachines {
+					d.Change.Rating.Versions = d.SavedVersionRatings()
+				}
 			}
 			if parts != nil {
-				d.change.Rating.Versions = parts
+				d.Change.Rating.Versions = parts
 			}
 			if edited {
-				next(d.settings().wholePlan(pools))
+				next(wholePlan(d.Settings(), pools))
 			} else {
 				next(plan.Plan{}) // which nobody has asked for
 			}
@@ -139,13 +140,13 @@ func (l *leader) tend(d *draft, edited bool, next func(plan.Plan)) {
 }
 
 // situate gives a pool its situation.
-func (l *leader) situate(d *draft, c *census, p *poolRound) {
+func (l *leader) situate(d *store.Draft, c *fleet.Census, p *poolRound) {
 	settings := p.settings
 	settings.Budget, settings.DemandQPS = p.allowance, p.demandQPS
-	if sharesBudget := p.allowance > 0 && p.allowance < d.spendable(); sharesBudget && d.free() >= 0 {
+	if sharesBudget := p.allowance > 0 && p.allowance < d.Spendable(); sharesBudget && d.Free() >= 0 {
 		settings.Budget = p.SteadyBudget(p.allowance, p.spent, p.demandQPS)
 	}
-	s := l.survey(d, c, settings)
+	s := l.fleet.Survey(d, c, settings)
 	s.Free, s.MeetsDemand = p.free(d), p.rating.QPS >= p.demandQPS
 	s.Shifting, s.Growing = p.model.Rollout.Active(), p.growing()
 	if s.Growing {
@@ -156,7 +157,7 @@ func (l *leader) situate(d *draft, c *census, p *poolRound) {
 
 // steer adds to a draft the evictions that a cut calls for, and the moves that bring each pool closer to its target. It calls
 // next with the pools that it may have changed.
-func (l *leader) steer(d *draft, pools []*poolRound, edited bool, next func(moved []*poolRound)) {
+func (l *leader) steer(d *store.Draft, pools []*poolRound, edited bool, next func(moved []*poolRound)) {
 	able := l.ableToSteer(d)
 	if !edited && !able {
 		next(nil)
@@ -187,7 +188,7 @@ func (l *leader) steer(d *draft, pools []*poolRound, edited bool, next func(move
 			l.evict(d, p, choice)
 			switch {
 			case !able || choice.Moves == nil:
-			case taken.Take(choice.Moves, d.free()):
+			case taken.Take(choice.Moves, d.Free()):
 				l.carryOut(d, p, choice.Moves)
 				p.Adopt(choice, edited)
 			default:
@@ -200,8 +201,8 @@ func (l *leader) steer(d *draft, pools []*poolRound, edited bool, next func(move
 }
 
 // ableToSteer reports whether the leader knows enough to change the pools.
-func (l *leader) ableToSteer(d *draft) bool {
-	now, joined := l.env.Now(), len(d.membership().Dispatchers)
+func (l *leader) ableToSteer(d *store.Draft) bool {
+	now, joined := l.env.Now(), len(d.Membership().Dispatchers)
 	if joined == 0 {
 		return false
 	}
@@ -211,17 +212,17 @@ func (l *leader) ableToSteer(d *draft) bool {
 	if joined < l.opts.Dispatchers && l.state.Version.Machines == 0 && now < l.gathered {
 		return false
 	}
-	return l.health.informed(now) && (l.opts.Provider == nil || l.ledger.Listed())
+	return l.presence.Informed(now) && (l.opts.Provider == nil || l.ledger.Listed())
 }
 
 // carryOut picks the machines for a pool's moves.
-func (l *leader) carryOut(d *draft, p *poolRound, m *pool.Moves) {
-	drain := func(n int, cause string, match func(Machine) bool) {
+func (l *leader) carryOut(d *store.Draft, p *poolRound, m *pool.Moves) {
+	drain := func(n int, cause string, match func(store.Machine) bool) {
 		if n > 0 {
 			victims := l.victimsIn(d, p, match)
 			for _, v := range victims[:min(n, len(victims))] {
-				if l.vacated(v) {
-					d.move(v, Draining, cause)
+				if l.fleet.Vacated(v) {
+					d.Move(v, store.Draining, cause)
 				}
 			}
 		}
@@ -229,37 +230,42 @@ func (l *leader) carryOut(d *draft, p *poolRound, m *pool.Moves) {
 	for i := range m.Stock {
 		t := &m.Settings.Catalog.Types[i]
 		// Until the cloud has been counted, nothing could be rented in the place of a machine that looks spare.
-		drain(m.DropIdle[i]+m.DropServing[i], "not needed", func(x Machine) bool {
-			return x.Type == t.Name && l.stays(x) && ((l.state.Counted() && !l.state.Rebuilding) || x.Stage == Requested)
+		drain(m.DropIdle[i]+m.DropServing[i], "not needed", func(x store.Machine) bool {
+			if x.Type != t.Name || !l.fleet.Stays(x) {
+				return false
+			}
+			return (l.state.Counted() && !l.state.Rebuilding) || x.Stage == store.Requested
 		})
-		drain(m.DropExpendable[i], "unwell, and making room for their replacements", func(x Machine) bool {
-			return x.Type == t.Name && l.troubles.replacing(x) && l.expendable(d, x.Name) && (l.state.Counted() || l.failed(x.Name))
+		drain(m.DropExpendable[i], "unwell, and making room for their replacements", func(x store.Machine) bool {
+			expendable := x.Type == t.Name && l.fleet.Replacing(x) && l.fleet.Expendable(d, x.Name)
+			return expendable && (l.state.Counted() || l.fleet.Failed(x.Name))
 		})
-		drain(m.DropReplaced[i], "unwell, and replaced", func(x Machine) bool { return x.Type == t.Name && l.troubles.replacing(x) })
-		drain(m.DropWarned[i], "drained ahead of their reclaim", func(x Machine) bool { return x.Type == t.Name && x.Stage == Warned })
+		drain(m.DropReplaced[i], "unwell, and replaced", func(x store.Machine) bool { return x.Type == t.Name && l.fleet.Replacing(x) })
+		drain(m.DropWarned[i], "drained ahead of their reclaim", func(x store.Machine) bool { return x.Type == t.Name && x.Stage == store.Warned })
 		if m.Rent[i] > 0 {
-			l.order(d, t, m.Rent[i])
+			l.fleet.Order(d, t, m.Rent[i])
 		}
 	}
-	d.arrange(p, m)
+	arrange(d, p, m)
 }
 
 // rate gives each pool the rating of its healthy machines, and tells next whether any is new. Machines that the draft drains
 // are out of it, so the lower rating is saved no later than the order that takes them away.
-func (l *leader) rate(d *draft, pools []*poolRound, next func(rerated bool)) {
-	if !l.health.informed(l.env.Now()) && d.change.Settings == nil {
+func (l *leader) rate(d *store.Draft, pools []*poolRound, next func(rerated bool)) {
+	if !l.presence.Informed(l.env.Now()) && d.Change.Settings == nil {
 		next(false)
 		return
 	}
-	was, is := &d.base.Membership, d.membership()
-	newDispatchers, degraded := !slices.Equal(was.Dispatchers, is.Dispatchers), l.countDegraded(d)
+	was, is := &d.Base.Membership, d.Membership()
+	newDispatchers, degraded := !slices.Equal(was.Dispatchers, is.Dispatchers), l.fleet.CountDegraded(d)
 	ratings := make([]func() *pool.Rating, len(pools))
 	for i, p := range pools {
 		healthy := p.situation.Healthy()
-		review := pool.Review{Saved: p.rating, Degraded: l.meanSpeeds(p, healthy, degraded), NewCells: newDispatchers}
+		review := pool.Review{Saved: p.rating, Degraded: l.fleet.MeanSpeeds(healthy, degraded, p.settings.Speeds, p.rating.Degraded), NewCells: newDispatchers}
 		review.Healthy = l.gauges.unparked(healthy)
-		review.NewSettings = d.change.Settings != nil && !reflect.DeepEqual(&p.settings, &p.saved)
-		if is != was && !reflect.DeepEqual(layoutOf(was, p.model, p.version), layoutOf(is, p.model, p.version)) {
+		review.Unready = l.unready(d, review.Healthy, p.rating.Unready)
+		review.NewSettings = d.Change.Settings != nil && !reflect.DeepEqual(&p.settings, &p.saved)
+		if is != was && !reflect.DeepEqual(store.LayoutOf(was, p.model, p.version), store.LayoutOf(is, p.model, p.version)) {
 			review.NewCells = true
 		}
 		ratings[i] = p.Rate(l.planner, p.situation, review)
@@ -268,8 +274,8 @@ func (l *leader) rate(d *draft, pools []*poolRound, next func(rerated bool)) {
 		rerated := false
 		for i, p := range pools {
 			if r := ratings[i](); r != nil {
-				if why := explainRating(&p.rating, r); why != "" && d.empty() {
-					d.noteFor(p.model, p.version, why)
+				if why := explainRating(&p.rating, r); why != "" && d.Empty() {
+					d.NoteFor(p.model, p.version, why)
 				}
 				p.rating, rerated = *r, true
 			}
@@ -287,6 +293,8 @@ func explainRating(was, is *pool.Rating) string {
 		return "degraded machines have recovered"
 	case !maps.Equal(is.Degraded, was.Degraded):
 		return "degraded machines are rated at their speed"
+	case is.Unready != was.Unready:
+		return fmt.Sprintf("%.0f%% of the capacity waits for models to load", 100*is.Unready)
 	case !is.Provisional:
 		return "the provisional rating was rehearsed"
 	}
@@ -294,17 +302,17 @@ func explainRating(was, is *pool.Rating) string {
 }
 
 // wholeRating rates the cluster at the settings' weights.
-func (s *Settings) wholeRating(pools []*poolRound) *Rating {
-	whole, rated := &Rating{Pools: make(map[string]pool.Rating, len(pools))}, byTag(pools)
-	for _, m := range s.pooled() {
-		whole.Add(m.Rating(func(v *ModelVersion) pool.Rating { return rated[v.Tag].rating }))
+func wholeRating(s *store.Settings, pools []*poolRound) *store.Rating {
+	whole, rated := &store.Rating{Pools: make(map[string]pool.Rating, len(pools))}, byTag(pools)
+	for _, m := range s.Pooled() {
+		whole.Add(m.Rating(func(v *store.ModelVersion) pool.Rating { return rated[v.Tag].rating }))
 	}
-	s.eachPool(func(_ *Model, v *ModelVersion) { whole.Pools[v.Tag] = rated[v.Tag].rating })
+	s.EachPool(func(_ *store.Model, v *store.ModelVersion) { whole.Pools[v.Tag] = rated[v.Tag].rating })
 	return whole
 }
 
 // wholePlan returns the pools' targets as one plan, at the settings' weights.
-func (s *Settings) wholePlan(pools []*poolRound) plan.Plan {
+func wholePlan(s *store.Settings, pools []*poolRound) plan.Plan {
 	if len(pools) == 1 {
 		return pools[0].target // with its layout and its insurance, which can't be summed
 	}
@@ -315,9 +323,9 @@ func (s *Settings) wholePlan(pools []*poolRound) plan.Plan {
 		all.Short = all.Short || (p.target.Short && p.target.RatedQPS < p.carriesQPS)
 	}
 	for i := range s.Models {
-		all.RatedQPS += s.Models[i].Rating(func(v *ModelVersion) pool.Rating {
+		all.RatedQPS += s.Models[i].Rating(func(v *store.ModelVersion) pool.Rating {
 			qps := planned[v.Tag].target.RatedQPS
-			return pool.Rating{QPS: qps, Healthy: plan.Pool{v.Tag: count(qps > 0)}}
+			return pool.Rating{QPS: qps, Healthy: plan.Pool{v.Tag: sets.OneIf(qps > 0)}}
 		}).QPS
 	}
 	return all

@@ -8,8 +8,11 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 )
 
@@ -19,13 +22,13 @@ func (r *rig) foundAnew() []string {
 	r.restartDispatchers(r.dispatchers)
 	r.disks, r.versions = [3]consensus.MemoryDisk{}, nil
 	r.startControllers()
-	return sortedKeys(r.live)
+	return sets.Sorted(r.live)
 }
 
 // launchFor changes the demand, and returns as soon as the cloud has launched the machines for it.
 func (r *rig) launchFor(qps float64, within time.Duration) {
 	before := r.billed
-	r.change(Edit{DemandQPS: &qps})
+	r.change(edits.Edit{DemandQPS: &qps})
 	r.await("the launches", within, func() bool { return r.billed > before && r.billed == r.latest().Spend })
 }
 
@@ -55,7 +58,7 @@ func TestACutLeavesRoomForTheLostClustersMachines(t *testing.T) {
 	r := ready(t, settings(100, 2000))
 	lost, bill := r.foundAnew(), r.billed
 	r.await("the second pool", 2*time.Minute, func() bool { return len(r.versions) > 0 && r.latest().RatedQPS >= 2000 })
-	r.change(Edit{Budget: new(bill + 5*catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(bill + 5*catalog.Dollar)})
 	r.RunFor(10 * time.Second)
 	r.expect(r.billed <= bill+5*catalog.Dollar && r.stillRented(lost) == len(lost), "the cloud bills $%.0f", r.billed.USD())
 }
@@ -64,10 +67,10 @@ func TestARestoredClusterCountsTheMachinesOfOneThatWasFoundedMeanwhile(t *testin
 	r := ready(t, settings(60, 2000))
 	backup, first := r.leader().Snapshot(), r.foundAnew()
 	r.RunFor(2 * time.Minute)
-	second := slices.DeleteFunc(sortedKeys(r.live), func(name string) bool { return slices.Contains(first, name) })
+	second := slices.DeleteFunc(sets.Sorted(r.live), func(name string) bool { return slices.Contains(first, name) })
 	r.restartDispatchers(r.dispatchers)
 	r.restoreFrom(backup)
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.RunFor(2 * time.Minute)
 	r.expect(len(second) > 0 && r.stillRented(second) == len(second) && r.billed == 60*catalog.Dollar, "the cloud bills $%.0f", r.billed.USD())
 }
@@ -75,7 +78,7 @@ func TestARestoredClusterCountsTheMachinesOfOneThatWasFoundedMeanwhile(t *testin
 func TestAClusterThatIsFoundedAnewWaitsForAllThatAnEarlierReleaseLeft(t *testing.T) {
 	r := newRigOn(t, 1, settings(40, 0), &cloud.Habits{ListLag: 40 * time.Second})
 	r.killControllers()
-	r.ceiling, r.pool = r.initial.Budget, map[string]Machine{}
+	r.ceiling, r.pool = r.initial.Budget, map[string]store.Machine{}
 	for batch := range 2 {
 		left := provider.Request{Token: fmt.Sprint("v", batch), Type: "cheap", MaxPrice: catalog.Dollar}
 		for i := range 20 {
@@ -113,12 +116,12 @@ func TestMachinesThatHaveEndedCostALaterClusterOrLeaderNothing(t *testing.T) {
 		r.wrap = func(env node.Env, p provider.Provider) provider.Provider { return ageless{p, env} }
 	})
 	r.await("the first pool", 10*time.Second, r.steady)
-	r.change(Edit{Budget: new(money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.RunFor(15 * time.Second)
 	r.initial.DemandQPS = 1000
 	r.foundAnew()
 	r.await("the second pool", 20*time.Second, func() bool { return len(r.versions) > 0 && r.latest().RatedQPS >= 1000 })
-	r.change(Edit{DemandQPS: new(500.0)})
+	r.change(edits.Edit{DemandQPS: new(500.0)})
 	r.RunFor(15 * time.Second)
 	released := r.count(cloud.Released)
 	r.nodes[r.leading()].Kill()
@@ -147,7 +150,7 @@ func restoreBesideALaterCluster(t *testing.T, beforeBackup bool, loseWitnesses f
 	})
 	r.await("the first pool", 10*time.Second, r.steady)
 	r.RunFor(time.Minute)
-	backup, own := r.leader().Snapshot(), sortedKeys(r.live)
+	backup, own := r.leader().Snapshot(), sets.Sorted(r.live)
 	for i := range 30 {
 		theirs = append(theirs, provider.Instance{ID: fmt.Sprint("theirs", i), Token: "later:v1", Type: "cheap", MaxPrice: catalog.Dollar})
 	}

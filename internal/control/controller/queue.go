@@ -3,13 +3,14 @@ package controller
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
+	"larkspur/internal/control/store"
 )
 
 // Operators' edits wait in one queue, and take turns with the leader's own rounds. Dry runs wait in another, and are planned
@@ -22,17 +23,18 @@ const maxWaiting = 256
 // ErrBusy is the error of an edit that found the queue full. Nothing was saved.
 var ErrBusy = errors.New("too many changes are waiting for the leader, so nothing was saved")
 
-// Request is an edit that waits for its turn. One without an edit only waits for those ahead of it.
+// request is an edit that waits for its turn. One without an edit only waits for those ahead of it.
 type request struct {
-	edit *Edit
-	done func(Outcome, error)
+	edit *edits.Edit
+	done func(edits.Outcome, error)
 
+	// proposed says that the edit is in the log, so that it may be saved even if this leader resigns.
 	proposed bool
 }
 
 // Change saves an edit, together with the pool and rating that follow from it. done is never called inside Change.
 // Its error wraps ErrInvalid or ErrConflict, or is ErrBusy, consensus.ErrNotLeader or consensus.ErrInDoubt.
-func (c *Controller) Change(e Edit, dryRun bool, done func(Outcome, error)) {
+func (c *Controller) Change(e edits.Edit, dryRun bool, done func(edits.Outcome, error)) {
 	c.enqueue(&request{edit: &e, done: done}, dryRun)
 }
 
@@ -42,19 +44,21 @@ func (c *Controller) AfterEdits(done func(error)) {
 		done(nil)
 		return
 	}
-	c.enqueue(&request{done: func(_ Outcome, err error) { done(err) }}, false)
+	c.enqueue(&request{done: func(_ edits.Outcome, err error) { done(err) }}, false)
 }
 
+// enqueue puts a request in its queue, or refuses it. A budget cut interrupts the planner, since the cut must be met
+// within 10 s.
 func (c *Controller) enqueue(r *request, dryRun bool) {
-	refuse := func(err error) { c.env.Post(func() { r.done(Outcome{}, err) }) }
+	refuse := func(err error) { c.env.Post(func() { r.done(edits.Outcome{}, err) }) }
 	switch l := c.leader; {
 	case c.rollCall != nil:
 		c.rollCall.edits = append(c.rollCall.edits, func() { c.enqueue(r, dryRun) })
 	case l == nil:
 		refuse(consensus.ErrNotLeader)
-	case (dryRun && len(l.dryRuns) >= maxWaiting) || (!dryRun && len(l.requests) >= maxWaiting):
+	case l.queueIsFull(dryRun):
 		refuse(ErrBusy)
-	case r.edit != nil && r.edit.Members != nil && r.edit.vetted == nil:
+	case r.edit != nil && r.edit.Members != nil && r.edit.Vetted == nil:
 		l.vetMembers(r, dryRun)
 	case dryRun:
 		l.dryRuns = append(l.dryRuns, r)
@@ -68,9 +72,27 @@ func (c *Controller) enqueue(r *request, dryRun bool) {
 	}
 }
 
+func (l *leader) queueIsFull(dryRun bool) bool {
+	if dryRun {
+		return len(l.dryRuns) >= maxWaiting
+	}
+	return len(l.requests) >= maxWaiting
+}
+
 // ready reports whether the leader knows enough for a request. A rollout needs to know what the machines run.
 func (l *leader) ready(r *request, now time.Duration) bool {
-	return r.edit == nil || (!l.awaitsPool(now) && (r.edit.Rollout == nil || l.health.informed(now)))
+	if r.edit == nil {
+		return true
+	}
+	return !l.awaitsPool(now) && (!r.mayRollOut(&l.state.Settings) || l.presence.Informed(now))
+}
+
+// mayRollOut leaves out a file that cuts the budget, which must not wait.
+func (r *request) mayRollOut(s *store.Settings) bool {
+	if r.edit.Rollout != nil {
+		return true
+	}
+	return r.edit.Apply != nil && len(r.edit.Apply.File.Models) > 0 && !r.cuts(s)
 }
 
 // nextRequest returns the edit for this round, if any, after answering those that need no version. It stays in the queue
@@ -79,21 +101,21 @@ func (l *leader) nextRequest(now time.Duration) *request {
 	for len(l.requests) > 0 && l.ready(l.requests[0], now) {
 		r := l.requests[0]
 		if r.edit == nil {
-			l.answer(Outcome{}, nil)
+			l.answer(edits.Outcome{}, nil)
 			continue
 		}
 		if l.edited || (l.cutting() && l.ledger.Launching()) {
 			break // a cut is simpler to meet once that launch has landed, or expired on a cloud that lets it
 		}
-		_, err := l.copy(false).draftOf(r)
+		d, err := l.copy(false).draftOf(r)
 		if err == nil {
 			return r
 		}
 		// A copy that was saved stands in the way of the next. Without a base, one that it doesn't stop is saved again.
-		if v, saved := l.state.savedAs(r.edit); saved {
-			l.answer(Outcome{v, l.state.heldPlan()}, nil)
+		if v, saved := edits.SavedAs(&l.state, r.edit); saved {
+			l.answer(edits.Outcome{Version: v, Plan: l.state.HeldPlan()}, nil)
 		} else {
-			l.answer(Outcome{}, err)
+			l.answer(edits.Unsaved(d, err))
 		}
 	}
 	return nil
@@ -101,13 +123,17 @@ func (l *leader) nextRequest(now time.Duration) *request {
 
 // cutting reports whether a budget cut is about to be saved.
 func (l *leader) cutting() bool {
-	if owed := l.state.owesCut(); owed || len(l.requests) == 0 {
+	if owed := l.state.OwesCut(); owed || len(l.requests) == 0 {
 		return owed
 	}
 	return l.requests[0].cuts(&l.state.Settings)
 }
 
-func (r *request) cuts(s *Settings) bool {
+// cuts reports whether the request lowers the budget.
+func (r *request) cuts(s *store.Settings) bool {
+	if r.edit != nil && r.edit.Apply != nil {
+		return r.edit.Apply.File.Budget < s.Budget
+	}
 	return r.edit != nil && r.edit.Budget != nil && *r.edit.Budget < s.Budget
 }
 
@@ -118,20 +144,20 @@ func (l *leader) holdsUpCut(served *request) bool {
 }
 
 // draftOf returns a draft with a request's edit in it.
-func (l *leader) draftOf(r *request) (*draft, error) {
-	d := newDraft(&l.state.Config)
+func (l *leader) draftOf(r *request) (*store.Draft, error) {
+	d := store.NewDraft(&l.state.Config)
 	if r.edit == nil {
 		return d, nil
 	}
-	err := l.edit(d, *r.edit)
-	if _, conflicts := errors.AsType[conflict](err); err != nil && !conflicts {
-		err = fmt.Errorf("%w: %w", ErrInvalid, err)
+	err := l.editor().Write(d, *r.edit)
+	if err != nil && !errors.Is(err, edits.ErrConflict) {
+		err = fmt.Errorf("%w: %w", edits.ErrInvalid, err)
 	}
 	return d, err
 }
 
 // answer ends the request at the head of the queue.
-func (l *leader) answer(o Outcome, err error) {
+func (l *leader) answer(o edits.Outcome, err error) {
 	r := l.requests[0]
 	l.requests = l.requests[1:]
 	l.wake()
@@ -140,58 +166,47 @@ func (l *leader) answer(o Outcome, err error) {
 
 // answerWithPlan answers an edit that was saved before the planner had finished. A cut is acknowledged at once, and any
 // other edit once its plan is known.
-func (l *leader) answerWithPlan(v Version, cut bool) {
-	r, held := l.requests[0], l.state.heldPlan()
+func (l *leader) answerWithPlan(saved edits.Outcome, cut bool) {
+	r, held := l.requests[0], l.state.HeldPlan()
 	if cut {
-		l.answer(Outcome{v, held}, nil)
+		l.answer(edits.Outcome{Version: saved.Version, Plan: held, Report: saved.Report}, nil)
 		return
 	}
 	l.requests = l.requests[1:]
 	l.wake()
-	l.enqueue(&request{done: func(o Outcome, err error) {
+	l.enqueue(&request{done: func(o edits.Outcome, err error) {
 		if err != nil {
 			o.Plan = held
 		}
-		r.done(Outcome{v, o.Plan}, nil)
+		r.done(edits.Outcome{Version: saved.Version, Plan: o.Plan, Report: saved.Report}, nil)
 	}}, true)
-}
-
-// heldPlan describes the saved pool as a plan.
-func (c *Config) heldPlan() plan.Plan {
-	p := plan.Plan{Policy: c.Settings.Policy, Pool: plan.Pool{}, RatedQPS: c.Rating.QPS, LimitQPS: c.Rating.LimitQPS}
-	for g, t := range c.tallies {
-		if (Machine{Stage: g.stage}).lasting() {
-			p.Pool[g.machineType] += t.count
-			p.Price += t.price
-		}
-	}
-	return p
 }
 
 // startDryRun plans the next dry run, unless one is under way.
 func (l *leader) startDryRun(now time.Duration) {
-	if l.dryRunning || len(l.dryRuns) == 0 || l.state.Version.Number == 0 || !l.ready(l.dryRuns[0], now) {
+	due := !l.dryRunning && len(l.dryRuns) > 0
+	if !due || l.state.Version.Number == 0 || !l.ready(l.dryRuns[0], now) {
 		return
 	}
 	r, other := l.dryRuns[0], l.copy(true)
 	l.dryRuns, l.dryRunning = l.dryRuns[1:], true
-	finish := func(o Outcome, err error) {
+	finish := func(o edits.Outcome, err error) {
 		l.dryRunning = false
 		l.wake()
 		r.done(o, err)
 	}
 	d, err := other.draftOf(r)
 	if err != nil {
-		finish(Outcome{}, err)
+		finish(edits.Unsaved(d, err))
 		return
 	}
 	other.plan(d, true, func(p plan.Plan) {
 		if l.resigned {
-			r.done(Outcome{}, consensus.ErrNotLeader)
+			r.done(edits.Outcome{}, consensus.ErrNotLeader)
 			return
 		}
-		v, err := other.state.after(d.finish())
-		finish(Outcome{v, p}, err)
+		v, err := other.state.After(d.Finish())
+		finish(edits.Outcome{Version: v, Plan: p, Report: d.Report}, err)
 	})
 }
 
@@ -200,10 +215,9 @@ func (l *leader) startDryRun(now time.Duration) {
 func (l *leader) copy(lasting bool) *leader {
 	other := new(*l)
 	other.Controller, other.holdings = new(*l.Controller), nil
-	if c := &other.state.Config; lasting {
-		c.machines, c.names, c.asked = maps.Clone(c.machines), maps.Clone(c.names), maps.Clone(c.asked)
-		c.rented = maps.Clone(c.rented)
-		c.passing, c.tallies, c.Requests = maps.Clone(c.passing), maps.Clone(c.tallies), slices.Clone(c.Requests)
+	other.fleet = l.fleet.ForDryRun(&other.state.Config)
+	if lasting {
+		other.state.Config = l.state.Clone()
 	}
 	other.models, other.stewards = map[string]*modelState{}, map[string]*steward{}
 	if !lasting {

@@ -8,6 +8,8 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/presence"
+	"larkspur/internal/control/store"
 )
 
 func TestMachinesThatAnswerAreNeverRatedAtZeroForWantOfASample(t *testing.T) {
@@ -55,14 +57,14 @@ func TestTheDispatchersAreRatedForEveryModelsBytes(t *testing.T) {
 
 // The new dispatcher takes the machine for slow from the start, so it never samples it as degraded.
 func TestALateReportFromItsOldDispatcherDoesNotLeaveAMachineDegraded(t *testing.T) {
-	h := newHealth(new(newConfig()), 0)
+	h := presence.New(new(store.NewConfig()), 0)
 	report := func(dispatcher string, changes ...config.Machine) {
-		h.hear(dispatcher, &config.Summary{Machines: changes}, 0)
+		h.Hear(dispatcher, &config.Summary{Machines: changes}, 0)
 	}
 	report("old", config.Machine{Name: "w", State: config.Serving})
 	report("new", config.Machine{Name: "w", State: config.Serving, Slow: true})
 	report("old", config.Machine{Name: "w", State: config.Serving, Slow: true, Degraded: true}, config.Machine{Name: "w", State: config.Gone})
-	if got := h.ailing["w"]; got.Degraded || !got.Slow {
+	if got := h.Ailment("w"); got.Degraded || !got.Slow {
 		t.Errorf("the leader takes it for %+v", got)
 	}
 }

@@ -9,14 +9,16 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
 )
 
 // In all of these the rig fails the test at the instant at which the cloud could bill more than the budget.
 
-func readyOn(t *testing.T, s Settings, habits cloud.Habits) *rig {
+func readyOn(t *testing.T, s store.Settings, habits cloud.Habits) *rig {
 	t.Helper()
 	r := newRigOn(t, 1, s, &habits)
 	r.await("the first pool", 10*time.Second, r.steady)
@@ -26,7 +28,7 @@ func readyOn(t *testing.T, s Settings, habits cloud.Habits) *rig {
 func TestALaggingListingFreesNoMoneyForANewLeader(t *testing.T) {
 	for _, lag := range []time.Duration{5 * time.Second, time.Hour} {
 		r := readyOn(t, settings(50, 500), cloud.Habits{ListLag: lag})
-		r.change(Edit{DemandQPS: new(0.0)})
+		r.change(edits.Edit{DemandQPS: new(0.0)})
 		r.RunFor(time.Second)
 		old := r.leader()
 		old.member.Yield()
@@ -43,7 +45,7 @@ func TestTheCapIsReservedWhileTheSpotPriceIsLow(t *testing.T) {
 		return warned
 	}
 	setSpotPrice(60)
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.RunFor(5 * time.Minute)
 	r.expect(len(r.rented("cheap")) == 30, "%d machines with a cap of $1 were rented for $30", len(r.rented("cheap")))
 	r.expect(len(setSpotPrice(100)) == 0 && len(setSpotPrice(101)) == 30, "the wrong machines were warned")
@@ -55,8 +57,8 @@ func TestASlowLaunchHoldsUpNeitherTheLeaderNorACut(t *testing.T) {
 	r := readyOn(t, settings(50, 3000), cloud.Habits{})
 	term := r.leader().leader.term
 	r.around = func(_ int, rent rentCall, done rentDone) { r.At(r.Now()+20*time.Second, func() { rent(done) }) }
-	r.change(Edit{DemandQPS: new(0.0)})
-	r.change(Edit{Budget: new(10 * catalog.Dollar)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
 	r.await("the releases", 2*time.Second, func() bool { return r.billed <= 10*catalog.Dollar })
 	r.RunFor(10 * time.Second)
 	r.expect(r.cutPending, "the cut counts as met while a launch is on its way")
@@ -71,9 +73,9 @@ func TestADeposedLeadersLaunchMayLandAnHourLate(t *testing.T) {
 		r.around, held = nil, rent
 		r.nodes[leader].Cut(cut.Rule{Roles: []node.Role{node.Controller, node.Dispatcher}})
 	}
-	r.change(Edit{DemandQPS: new(5000.0)})
+	r.change(edits.Edit{DemandQPS: new(5000.0)})
 	r.RunFor(6 * time.Second)
-	r.change(Edit{Budget: new(15 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(15 * catalog.Dollar)})
 	r.await("the smaller pool", time.Minute, r.steady)
 	rented, released, answered := r.count(cloud.Rented), r.count(cloud.Released), false
 	r.RunFor(time.Hour)
@@ -96,12 +98,12 @@ func TestCallsKeepUpWithTheRateLimitsWithoutHammeringThem(t *testing.T) {
 	limit := cloud.Limit{Burst: 10, PerSecond: 0.5}
 	r := readyOn(t, settings(50, 500), cloud.Habits{Rents: limit, Releases: limit})
 	wait := time.Duration(float64(50-len(r.live)-limit.Burst)/limit.PerSecond)*time.Second + 3*time.Second
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.await("every launch", wait, func() bool { return len(r.live) == 50 })
 	r.expect(r.count(cloud.Answered) < 2*int(wait.Seconds()), "it took %d requests", r.count(cloud.Answered))
 	r.await("the largest pool", time.Minute, r.steady)
 	r.expect(r.count(cloud.Released) == 0, "the wait was taken for a failed boot")
-	r.change(Edit{Budget: new(20 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(20 * catalog.Dollar)})
 	r.await("the cut", 44*time.Second, func() bool { return !r.cutPending })
 }
 
@@ -114,7 +116,7 @@ func TestAPartialFillIsKeptAndTheRestIsRentedAsAnotherType(t *testing.T) {
 	neighbor.Cluster = "neighbor"
 	neighbor.Launch(request, node.Never, func(provider.Outcome, error) {})
 	r.RunFor(time.Second)
-	r.change(Edit{DemandQPS: new(4000.0)})
+	r.change(edits.Edit{DemandQPS: new(4000.0)})
 	r.await("the demand", time.Minute, func() bool { return r.latest().RatedQPS >= 4000 })
 	r.expect(len(r.rented("cheap")) == 30 && len(r.rented("dear")) > 0, "the pool is %v", r.live)
 	r.expect(r.cloud.Running("theirs-0"), "another cluster's machine was released")
@@ -132,22 +134,22 @@ func TestMachinesThatAnEarlierReleaseRequestedAreRentedOnce(t *testing.T) {
 	settings := c.state.Settings
 	settings.DemandQPS, settings.Pool = 0, map[string]int{"cheap": rented + 2}
 	command := fmt.Appendf(nil, `{"format":2,"base":%d,"settings":%s,"put":[%s,%s]}`,
-		c.state.Version.Number, encode(settings), fmt.Sprintf(machine, 0), fmt.Sprintf(machine, 1))
+		c.state.Version.Number, store.Encode(settings), fmt.Sprintf(machine, 0), fmt.Sprintf(machine, 1))
 	c.member.Propose(command, func(any, error) {})
 	r.RunFor(time.Second)
 	r.startCloud()
-	r.await("both machines", time.Minute, func() bool { return r.pool["old-0"].Stage == Serving && r.pool["old-1"].Stage == Serving })
+	r.await("both machines", time.Minute, func() bool { return r.pool["old-0"].Stage == store.Serving && r.pool["old-1"].Stage == store.Serving })
 	r.expect(r.count(cloud.Rented) == rented+2 && r.count(cloud.Released) == 0, "%d were rented", r.count(cloud.Rented)-rented)
 }
 
 func TestTheSavedStateRefusesARequestThatDoesNotFit(t *testing.T) {
 	r := ready(t, settings(30, 0))
 	r.cloudNode.Pause()
-	r.change(Edit{Budget: new(20 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(20 * catalog.Dollar)})
 	saved, victim := &r.leader().state.Config, r.leader().Config().Pool()[0]
-	victim.Stage = Evicted
-	_, err := saved.after(&change{
-		Base: saved.Version.Number, Put: []Machine{victim, {Name: "new", Type: "cheap", Price: catalog.Dollar, Stage: Requested}},
+	victim.Stage = store.Evicted
+	_, err := saved.After(&store.Change{
+		Base: saved.Version.Number, Put: []store.Machine{victim, {Name: "new", Type: "cheap", Price: catalog.Dollar, Stage: store.Requested}},
 		Requests: []provider.Request{{Token: "new", MaxPrice: catalog.Dollar, Machines: []provider.Machine{{Name: "new"}}}},
 	})
 	r.expect(err != nil && strings.Contains(err.Error(), "could bill $31.00"), "it ended with %v", err)
@@ -155,9 +157,9 @@ func TestTheSavedStateRefusesARequestThatDoesNotFit(t *testing.T) {
 
 func TestARefusedTypeDoesNotWaitInTheQueue(t *testing.T) {
 	r := readyOn(t, settings(100, 500), cloud.Habits{Rents: cloud.Limit{Burst: 1, PerSecond: 0.01}})
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.RunFor(10 * time.Second)
-	queued := func(machineType string) int { return r.leader().Config().Counts()[machineType][Requested] }
+	queued := func(machineType string) int { return r.leader().Config().Counts()[machineType][store.Requested] }
 	r.expect(queued("cheap") > 10 && queued("dear") > 0, "nothing is queued")
 	_, err := r.cloud.SetSpotPrice("cheap", 2*catalog.Dollar)
 	r.must(err)
@@ -182,7 +184,7 @@ func TestARequestSurvivesASnapshot(t *testing.T) {
 	r := newRigOn(t, 1, settings(30, 1000), &cloud.Habits{})
 	r.around = func(int, rentCall, rentDone) {}
 	r.await("a request", 10*time.Second, func() bool { return len(r.leader().Config().Requests) > 0 })
-	read, err := open(r.leader().Snapshot())
+	read, err := store.Open(r.leader().Snapshot())
 	r.must(err)
 	r.expect(reflect.DeepEqual(read.Requests, r.leader().Config().Requests) && read.Liability() == r.latest().Spend, "it has %+v", read.Requests)
 }

@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
+	"larkspur/internal/control/edits"
 	"larkspur/lab/cloud"
 )
 
@@ -24,7 +25,7 @@ func TestARealModelsCatalogEndsASimulation(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	real := r.initial.Catalog
 	real.Real = true
-	r.change(Edit{Catalog: &real})
+	r.change(edits.Edit{Catalog: &real})
 	r.expect(r.leader().Config().Settings.RealModel, "the version with the catalog still simulates")
 	r.await("the release of the simulated machines", 5*time.Second, func() bool { return r.billed == 0 })
 }

@@ -11,8 +11,11 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cut"
 	"larkspur/lab/long"
 )
@@ -29,15 +32,15 @@ func (p forgetting) List(page string, done func(provider.Page, error)) {
 
 func TestACutThatARestoreKeepsEvictsForgottenMachinesFirst(t *testing.T) {
 	r := onEC2(t, quick(100, 1000))
-	first := sortedKeys(r.live)
+	first := sets.Sorted(r.live)
 	backup := r.backUpALaunch(2000)
 	r.failType("cheap", errRejected)
 	r.stranger().Release(first[1:], func([]string, error) {})
 	r.RunFor(time.Second)
-	r.change(Edit{Budget: new(r.billed)})
+	r.change(edits.Edit{Budget: new(r.billed)})
 	r.RunFor(10 * time.Second)
 	r.heal()
-	ran := sortedKeys(r.live)
+	ran := sets.Sorted(r.live)
 	r.wrap = func(env node.Env, p provider.Provider) provider.Provider { return forgetting{ec2Like{p, env, r}} } // the trigger
 	r.restoreAll(backup)
 	r.RunFor(10 * time.Second)
@@ -71,7 +74,7 @@ func TestARestoreKeepsTheRestOfAPartlyFilledRequestWhoseRepeatIsThrottled(t *tes
 	r.killControllers()
 	r.startControllers()
 	r.RunFor(10 * time.Second)
-	backup, ran := r.backUpALaunch(2000), sortedKeys(r.live)
+	backup, ran := r.backUpALaunch(2000), sets.Sorted(r.live)
 	var first time.Duration
 	r.launch = func(provider.Request) error {
 		if first == 0 {
@@ -100,46 +103,46 @@ func TestAnUpgradesWaitForListingsOutlastsAChangeOfLeader(t *testing.T) {
 	r.nodes[2].Kill()
 	r.leader().member.Yield() // the trigger
 	r.RunFor(5 * time.Second)
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.RunFor(time.Minute)
 }
 
 func TestATokenThatARestoreGaveUpStaysVoidOnceItsTenantHasAnother(t *testing.T) {
 	r := ready(t, settings(10, 500))
 	monday := r.leader().Snapshot()
-	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
 	tuesday := r.leader().Snapshot()
 	r.restoreAll(monday) // the trigger
-	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: r.saved().Tenants.Index("web") < 0, TokenHash: tokenHash(2)}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: r.saved().Tenants.Index("web") < 0, TokenHash: tokenHash(2)}})
 	r.restoreAll(tuesday)
 	r.expect(!honours(r.saved().Tenants, tokenHash(1)), "the first token works again")
 }
 
 func TestAVoidTokenCannotBeIssuedAgain(t *testing.T) {
 	r := ready(t, settings(10, 500))
-	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
-	r.change(Edit{Tenant: &TenantEdit{Name: "web", Revoke: true}})
-	r.expectRefusal(Edit{Tenant: &TenantEdit{Name: "app", Add: true, TokenHash: tokenHash(1)}}, "stays void")
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Revoke: true}})
+	r.expectRefusal(edits.Edit{Tenant: &edits.TenantEdit{Name: "app", Add: true, TokenHash: tokenHash(1)}}, "stays void")
 }
 
 // No rule of the leader's is needed for this, so no fault in one can break it.
 func TestTheSavedStateRefusesARequestInAnEpochThatHasNotCountedTheCloud(t *testing.T) {
 	r := ready(t, settings(100, 500))
-	s, err := open(r.leader().Snapshot())
+	s, err := store.Open(r.leader().Snapshot())
 	r.must(err)
-	save := func(edit func(*change)) error {
-		d := newDraft(&s.Config)
-		d.note("a change")
-		edit(&d.change)
-		return s.apply(d)
+	save := func(edit func(*store.Change)) error {
+		d := store.NewDraft(&s.Config)
+		d.Note("a change")
+		edit(&d.Change)
+		return s.SaveDraft(d)
 	}
-	request := func(ch *change) {
+	request := func(ch *store.Change) {
 		ch.Requests = []provider.Request{{Token: fmt.Sprint(ch.Base), MaxPrice: 1, Machines: []provider.Machine{{Name: "m"}}}}
 	}
 	r.must(save(request))
-	r.must(save(func(ch *change) { ch.Lineage = Lineage{Cluster: s.Cluster, Epoch: s.Epoch + 1} }))
+	r.must(save(func(ch *store.Change) { ch.Lineage = store.Lineage{Cluster: s.Cluster, Epoch: s.Epoch + 1} }))
 	r.expect(save(request) != nil, "the earlier epoch's proof was taken")
-	r.must(save(func(ch *change) { ch.CountedEpoch = s.Epoch }))
+	r.must(save(func(ch *store.Change) { ch.CountedEpoch = s.Epoch }))
 	r.must(save(request))
 }
 
@@ -167,7 +170,7 @@ func restoreBesideANewVersionAndType(t *testing.T, backedUp string) {
 	backup := r.leader().Snapshot()
 	only(1)
 	rollOut("ranker/3") // the trigger
-	ran := sortedKeys(r.live)
+	ran := sets.Sorted(r.live)
 	r.restoreAll(backup)
 	r.expect(r.stillRented(ran) == len(ran) && r.latest().RatedQPS >= 1500, "%d of %d machines are left", r.stillRented(ran), len(ran))
 	r.await("the backup's version and type", 10*time.Minute, func() bool {
@@ -182,12 +185,12 @@ func TestALeaderThatCannotListRentsNothingWhileOrphansMayBeBilled(t *testing.T) 
 			r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
 				return nameless{ec2Like{p, env, r}, time.Hour}
 			}
-			r.protect(sortedKeys(r.live)...)
+			r.protect(sets.Sorted(r.live)...)
 			r.restoreAll(r.leader().Snapshot())
 		},
 		"at any time": func(r *ec2Rig) {
 			r.protect("left")
-			r.pool["left"], r.asked["left"] = Machine{}, true
+			r.pool["left"], r.asked["left"] = store.Machine{}, true
 			left := provider.Request{Token: "v1", Type: "dear", MaxPrice: 8 * catalog.Dollar, Machines: []provider.Machine{{Name: "left"}}}
 			r.stranger().Launch(left, node.Never, func(provider.Outcome, error) {})
 		},
@@ -198,7 +201,7 @@ func TestALeaderThatCannotListRentsNothingWhileOrphansMayBeBilled(t *testing.T) 
 			r.RunFor(2 * time.Minute)
 			r.list = func() error { return errServer }
 			r.newLeader()
-			r.change(Edit{DemandQPS: new(0.0)})
+			r.change(edits.Edit{DemandQPS: new(0.0)})
 			r.RunFor(20 * time.Second)
 			left := r.leader().Status().CountsIn
 			r.expect(left != nil && *left == 0, "the operator isn't told that it waits for a listing")
@@ -210,16 +213,16 @@ func TestALeaderThatCannotListRentsNothingWhileOrphansMayBeBilled(t *testing.T) 
 
 func TestAWeightThatIsSetAfterARestoreLiftsNoRevocation(t *testing.T) {
 	r := ready(t, settings(10, 500))
-	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
 	backup := r.leader().Snapshot()
-	r.change(Edit{Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: true}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}})
 	r.RunFor(time.Second)
 	r.killControllers()
 	r.disks = [3]consensus.MemoryDisk{}
 	r.restartDispatchers(r.dispatchers[1:])
 	r.dispatchers[0].node.Cut(cut.Rule{})
 	r.restoreAll(backup)
-	r.change(Edit{Tenant: &TenantEdit{Name: config.DefaultTenant, Weight: new(2.0)}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Weight: new(2.0)}})
 	r.dispatchers[0].node.Heal(0)
 	r.RunFor(15 * time.Second)
 	r.expect(defaultRevoked(r.saved().Tenants), "the tenants are %+v", r.saved().Tenants)
@@ -231,7 +234,7 @@ func TestARestoreKeepsMachinesOfALaterVersionThatAreRejoining(t *testing.T) {
 	backup := r.leader().Snapshot()
 	r.change(canaryOf("ranker/2", 0, 0))
 	r.RunFor(time.Minute)
-	ran := sortedKeys(r.live)
+	ran := sets.Sorted(r.live)
 	for _, d := range r.dispatchers {
 		d.node.Cut(fromControllers) // so the leader sees none of them attached
 	}
@@ -246,13 +249,13 @@ func TestARestoreKeepsMachinesOfALaterVersionThatAreRejoining(t *testing.T) {
 func TestAnOrphanThatWillNotEndKeepsNoSpareMachine(t *testing.T) {
 	r := onEC2(t, quick(40, 1500))
 	r.protect("left")
-	r.pool["left"], r.asked["left"] = Machine{}, true
+	r.pool["left"], r.asked["left"] = store.Machine{}, true
 	left := provider.Request{Token: "v1", Type: "dear", MaxPrice: 8 * catalog.Dollar, Runs: &provider.Runs{ModelID: catalog.ParseModelID("ads/1")}}
 	left.Machines = []provider.Machine{{Name: "left"}}
 	r.stranger().Launch(left, node.Never, func(provider.Outcome, error) {})
 	r.RunFor(time.Second)
 	r.restoreAll(r.leader().Snapshot())
-	r.change(Edit{DemandQPS: new(100.0)})
+	r.change(edits.Edit{DemandQPS: new(100.0)})
 	r.await("a smaller pool", 2*time.Minute, func() bool { return len(r.pool) < 5 && r.live["left"] != "" })
 }
 
@@ -280,7 +283,7 @@ func TestATagChangesOnlyWhileNothingIsRented(t *testing.T) {
 	}
 	r.expect(!leadsUnder("shop-{id}"), "a state that has saved no tag, as an earlier release's, took a new one")
 	r.expect(leadsUnder("shop") && !leadsUnder("shop-{id}") && leadsUnder("shop"), "the tag isn't kept")
-	r.change(Edit{Budget: new(money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.RunFor(10 * time.Second)
 	r.expect(leadsUnder("shop-{id}") && r.leader().Config().Tag == "shop-{id}", "the tag can't be changed")
 }

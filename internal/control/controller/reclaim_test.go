@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/fleet"
 	"larkspur/internal/control/pool"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
@@ -36,7 +37,7 @@ func TestRatingFallsBeforeWarnedMachinesGo(t *testing.T) {
 	r := ready(t, settings(150, 3000))
 	before := r.latest().RatedQPS
 	warned := r.reclaim(0.3, 20*time.Second, 0)
-	r.RunFor(20*time.Second - reclaimMargin - roundEvery)
+	r.RunFor(20*time.Second - fleet.ReclaimMargin - roundEvery)
 	r.expect(r.latest().RatedQPS == before && r.live[warned[0]] != "", "warned machines didn't serve to the end")
 	r.RunFor(2 * time.Second)
 	r.expect(r.latest().RatedQPS < 0.75*before, "a second before the reclaim, the rating is %.0f of %.0f", r.latest().RatedQPS, before)
@@ -79,7 +80,7 @@ func TestNewLeaderKnowsWhenANoticeEnds(t *testing.T) {
 		if cloudDown {
 			r.cloudNode.Kill()
 		}
-		r.Run(began + 25*time.Second - reclaimMargin - roundEvery)
+		r.Run(began + 25*time.Second - fleet.ReclaimMargin - roundEvery)
 		r.expect(r.lowestRating(began) == before, "the rating fell early, to %.0f", r.lowestRating(began))
 		r.Run(began + 24*time.Second)
 		r.expect(r.latest().RatedQPS < 0.75*before, "the rating didn't fall in time")

@@ -8,32 +8,37 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/fleet"
+	"larkspur/internal/control/presence"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 )
 
 func TestARestoreEndsNoMachineUntilItCanRentWhateverWasRolledOut(t *testing.T) {
-	to := func(id string, weight int) Edit {
-		return Edit{Rollout: &RolloutEdit{ModelID: catalog.ParseModelID(id), Weight: weight}}
+	to := func(id string, weight int) edits.Edit {
+		return edits.Edit{Rollout: &edits.RolloutEdit{ModelID: catalog.ParseModelID(id), Weight: weight}}
 	}
 	canary, second, third := canaryOf("ranker/2", whole/10, time.Hour), to("ranker/2", whole), to("ranker/3", whole)
 	for name, c := range map[string]struct {
 		budget        catalog.Money
-		before, after []Edit
+		before, after []edits.Edit
 	}{
-		"a share that grew":      {40, []Edit{to("ranker/2", whole/10)}, []Edit{second}},
-		"a share and a third":    {40, []Edit{to("ranker/2", whole/10)}, []Edit{third}},
-		"a canary that passed":   {40, []Edit{canary}, []Edit{second}},
-		"a canary and a third":   {40, []Edit{canary}, []Edit{second, third}},
-		"two later versions":     {40, []Edit{second}, []Edit{third, to("ranker/4", whole/2)}},
-		"a tight budget":         {22, []Edit{second}, []Edit{third, to("ranker/4", whole/2)}},
-		"all that a budget buys": {40, []Edit{second, {DemandQPS: new(0.0)}}, []Edit{{DemandQPS: new(1500.0)}, third}},
+		"a share that grew":      {40, []edits.Edit{to("ranker/2", whole/10)}, []edits.Edit{second}},
+		"a share and a third":    {40, []edits.Edit{to("ranker/2", whole/10)}, []edits.Edit{third}},
+		"a canary that passed":   {40, []edits.Edit{canary}, []edits.Edit{second}},
+		"a canary and a third":   {40, []edits.Edit{canary}, []edits.Edit{second, third}},
+		"two later versions":     {40, []edits.Edit{second}, []edits.Edit{third, to("ranker/4", whole/2)}},
+		"a tight budget":         {22, []edits.Edit{second}, []edits.Edit{third, to("ranker/4", whole/2)}},
+		"all that a budget buys": {40, []edits.Edit{second, {DemandQPS: new(0.0)}}, []edits.Edit{{DemandQPS: new(1500.0)}, third}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRigOn(t, 1, quick(c.budget, 1500), &cloud.Habits{ListLag: 40 * time.Second})
 			r.await("the first pool", 10*time.Second, r.steady)
-			apply := func(edits []Edit) {
+			apply := func(edits []edits.Edit) {
 				for _, e := range edits {
 					r.change(e)
 					r.RunFor(time.Minute)
@@ -42,7 +47,7 @@ func TestARestoreEndsNoMachineUntilItCanRentWhateverWasRolledOut(t *testing.T) {
 			apply(c.before)
 			backup, saved := r.leader().Snapshot(), *r.model("")
 			apply(c.after)
-			ran, rated := sortedKeys(r.live), min(r.latest().RatedQPS, 1500)
+			ran, rated := sets.Sorted(r.live), min(r.latest().RatedQPS, 1500)
 			r.restoreAll(backup)
 			began := r.Now()
 			r.RunFor(25 * time.Second)
@@ -50,7 +55,7 @@ func TestARestoreEndsNoMachineUntilItCanRentWhateverWasRolledOut(t *testing.T) {
 			r.expect(r.lowestRating(began) >= 0.98*rated, "the rating fell from %.0f to %.0f", rated, r.lowestRating(began))
 			r.await("the backup's weights", 5*time.Minute, func() bool {
 				return r.steady() && r.runningAs("ranker/3")+r.runningAs("ranker/4") == 0 &&
-					!slices.ContainsFunc(saved.Versions, func(v ModelVersion) bool { return v.Weight > 0 && r.weight(v.Version) != v.Weight })
+					!slices.ContainsFunc(saved.Versions, func(v store.ModelVersion) bool { return v.Weight > 0 && r.weight(v.Version) != v.Weight })
 			})
 			r.expect(r.lowestRating(began) >= 0.85*rated, "on the way back, the rating fell from %.0f to %.0f", rated, r.lowestRating(began))
 		})
@@ -61,7 +66,7 @@ func TestARestoreEndsNoMachineUntilItCanRentWhateverWasRolledOut(t *testing.T) {
 func TestARestoreDropsNoRetiredModelWhoseMachinesItAdopts(t *testing.T) {
 	r := ready(t, settings(100, 1000))
 	r.addModel("ads", 500)
-	r.change(Edit{Retire: "ads"})
+	r.change(edits.Edit{Retire: "ads"})
 	backup := r.leader().Snapshot()
 	r.await("the retirement", time.Minute, func() bool { return r.saved().Model("ads") == nil })
 	ads := rolloutOf("ads/1")
@@ -74,19 +79,19 @@ func TestARestoreDropsNoRetiredModelWhoseMachinesItAdopts(t *testing.T) {
 }
 
 func TestARetiringTypeStaysWhileARestoreMayYetAdoptMachinesOfIt(t *testing.T) {
-	l := &leader{Controller: &Controller{state: *newState(), opts: Options{Provider: ec2Like{}}}}
-	l.state.Settings, l.health = settings(100, 0), newHealth(&l.state.Config, 0)
+	l := &leader{Controller: &Controller{state: *store.NewState(), opts: Options{Provider: ec2Like{}}}}
+	l.state.Settings, l.presence = settings(100, 0), presence.New(&l.state.Config, 0)
 	l.state.Settings.Retiring, l.state.Rebuilding = []string{"dear"}, true
-	d := newDraft(&l.state.Config)
-	l.dropRetired(d)
-	if d.settings().Catalog.Type("dear") == nil {
+	d := store.NewDraft(&l.state.Config)
+	fleet.New(nil, &l.state.Config, l.presence, nil, nil, l.opts.Provider != nil).DropRetired(d)
+	if d.Settings().Catalog.Type("dear") == nil {
 		t.Error("the type was dropped")
 	}
 }
 
 // backUpALaunch returns a backup whose request is open, once the machines for that demand serve.
 func (r *ec2Rig) backUpALaunch(qps float64) []byte {
-	r.change(Edit{DemandQPS: &qps})
+	r.change(edits.Edit{DemandQPS: &qps})
 	backup := r.leader().Snapshot()
 	r.RunFor(time.Second)
 	r.heal()
@@ -97,7 +102,7 @@ func (r *ec2Rig) backUpALaunch(qps float64) []byte {
 func TestARestoreKeepsTheMachinesThatALaterRequestLaunchedForTheBackups(t *testing.T) {
 	r := onEC2(t, quick(24, 500))
 	r.failType("cheap", fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrThrottled))
-	backup, ran := r.backUpALaunch(2000), sortedKeys(r.live)
+	backup, ran := r.backUpALaunch(2000), sets.Sorted(r.live)
 	r.restoreAll(backup)
 	r.expect(r.latest().RatedQPS >= 2000, "the rating is %.0f", r.latest().RatedQPS)
 	r.RunFor(testDoubt)
@@ -109,11 +114,11 @@ func TestARestoreKeepsAThrottledRequestsMachinesWhereListingsDoNotLag(t *testing
 		r := newRigOn(t, 1, quick(budget, 500), &cloud.Habits{Rents: cloud.Limit{Burst: 4, PerSecond: 1}})
 		r.await("the first pool", 10*time.Second, r.steady)
 		r.cloudNode.Pause()
-		r.change(Edit{DemandQPS: new(1400.0)})
+		r.change(edits.Edit{DemandQPS: new(1400.0)})
 		backup := r.leader().Snapshot()
 		r.cloudNode.Resume()
 		r.await("the throttled machines", time.Minute, func() bool { return r.steady() && r.latest().RatedQPS >= 1400 })
-		ran := sortedKeys(r.live)
+		ran := sets.Sorted(r.live)
 		r.around = func(i int, rent rentCall, done rentDone) {
 			r.nodes[i].NewTimer(func() { rent(done) }).Set(r.nodes[i].Now() + 2*time.Second)
 		}
@@ -124,15 +129,15 @@ func TestARestoreKeepsAThrottledRequestsMachinesWhereListingsDoNotLag(t *testing
 
 func TestACutThatARestoreKeepsEvictsNoRequestedMachineThatServes(t *testing.T) {
 	r := onEC2(t, quick(100, 500))
-	first := sortedKeys(r.live)
+	first := sets.Sorted(r.live)
 	backup := r.backUpALaunch(2000)
-	later := slices.DeleteFunc(sortedKeys(r.live), func(name string) bool { return slices.Contains(first, name) })
+	later := slices.DeleteFunc(sets.Sorted(r.live), func(name string) bool { return slices.Contains(first, name) })
 	slices.SortFunc(later, func(a, b string) int { return r.pool[a].Seat - r.pool[b].Seat })
 	r.stranger().Release(later[:len(later)/2], func([]string, error) {}) // a cut would keep these, by their seats
 	r.RunFor(time.Second)
-	r.change(Edit{Budget: new(r.billed)})
+	r.change(edits.Edit{Budget: new(r.billed)})
 	r.RunFor(10 * time.Second)
-	ran := sortedKeys(r.live)
+	ran := sets.Sorted(r.live)
 	r.restoreAll(backup)
 	r.expect(r.stillRented(ran) == len(ran) && len(ran) > len(first), "%d of %d machines are left", r.stillRented(ran), len(ran))
 }
@@ -173,15 +178,15 @@ func (p nameless) List(page string, done func(provider.Page, error)) {
 func TestARestoreCountsInstancesWithoutNamesAndEndsOnlyThoseThatNeverGetOne(t *testing.T) {
 	for _, named := range []bool{true, false} {
 		r := onEC2(t, quick(24, 500))
-		backup, ran := r.backUpALaunch(2000), sortedKeys(r.live)
+		backup, ran := r.backUpALaunch(2000), sets.Sorted(r.live)
 		r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
-			return nameless{ec2Like{p, env, r}, r.Now() + 30*time.Second + time.Duration(count(!named))*time.Hour}
+			return nameless{ec2Like{p, env, r}, r.Now() + 30*time.Second + time.Duration(sets.OneIf(!named))*time.Hour}
 		}
 		r.restoreAll(backup)
 		r.expect(r.stillRented(ran) == len(ran) && r.leader().Status().LedgerRate == r.billed, "%d of %d machines are left", r.stillRented(ran), len(ran))
-		r.change(Edit{DemandQPS: new(2000.0)})
+		r.change(edits.Edit{DemandQPS: new(2000.0)})
 		r.RunFor(2 * time.Minute)
-		r.expect(r.steady() && r.stillRented(ran) == len(ran)*count(named), "%d of %d machines are left", r.stillRented(ran), len(ran))
+		r.expect(r.steady() && r.stillRented(ran) == len(ran)*sets.OneIf(named), "%d of %d machines are left", r.stillRented(ran), len(ran))
 	}
 }
 
@@ -195,7 +200,7 @@ func TestALowerDemandDropsMachinesWithoutAnOutcomeBeforeRatedOnes(t *testing.T) 
 	r.stranger().Release(lowest[:10], func([]string, error) {})
 	r.RunFor(15 * time.Second)
 	began := r.Now()
-	r.change(Edit{DemandQPS: new(900.0)})
+	r.change(edits.Edit{DemandQPS: new(900.0)})
 	r.RunFor(20 * time.Second)
 	r.expect(r.lowestRating(began) >= 900, "the rating fell to %.0f", r.lowestRating(began))
 }
@@ -209,7 +214,7 @@ func TestARestoreKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.T) {
 	only(0)
 	backup := r.leader().Snapshot()
 	only(1)
-	ran := sortedKeys(r.live)
+	ran := sets.Sorted(r.live)
 	r.restoreAll(backup)
 	r.RunFor(20 * time.Second)
 	r.expect(r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/store"
 )
 
 func TestDispatchersAreRatedWithoutTLSOnlyIfAllAreOnLoopback(t *testing.T) {
@@ -16,11 +17,11 @@ func TestDispatchersAreRatedWithoutTLSOnlyIfAllAreOnLoopback(t *testing.T) {
 		{[]string{"127.0.0.1:7100", "192.0.2.1:7100"}, false},
 		{[]string{"dispatcher.example:7100"}, false},
 	} {
-		base := newConfig()
+		base := store.NewConfig()
 		for _, addr := range c.addrs {
 			base.Membership.Dispatchers = append(base.Membership.Dispatchers, config.Dispatcher{Addr: addr})
 		}
-		if got := (&draft{base: &base}).relay().Plaintext; got != c.plaintext {
+		if got := relayOf((&store.Draft{Base: &base})).Plaintext; got != c.plaintext {
 			t.Errorf("%v: plaintext is %v", c.addrs, got)
 		}
 	}

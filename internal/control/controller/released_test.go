@@ -10,6 +10,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/consensus/fixture"
+	"larkspur/internal/control/store"
 )
 
 // holds reports whether a JSON value has everything that another has.
@@ -48,7 +49,7 @@ func TestLogsAndBackupsOfFormats3And4OpenWhole(t *testing.T) {
 			}
 		}
 
-		start, err := Restore(backup.State, backup.State, time.Now())
+		start, err := store.Restore(backup.State, backup.State, time.Now())
 		s.must(err)
 		settings := func(fields map[string]any) any { return fields["config"].(map[string]any)["settings"] }
 		if got := parse(asReleased(start.Snapshot)); !holds(settings(got), settings(want)) {
@@ -88,9 +89,9 @@ func TestALogAndBackupsOfFormat5OpenWhole(t *testing.T) {
 	}
 
 	for witness, folder := range map[string][]byte{"the log": s.controllers[0].Snapshot(), "the final backup": final} {
-		start, err := Restore(early, folder, time.UnixMilli(1<<42))
+		start, err := store.Restore(early, folder, time.UnixMilli(1<<42))
 		s.must(err)
-		restored, err := open(start.Snapshot)
+		restored, err := store.Open(start.Snapshot)
 		s.must(err)
 		var tenants []string
 		for _, x := range restored.Settings.Tenants {

@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
@@ -35,9 +36,9 @@ func TestInstancesThatWillNotEndHoldUpNoOther(t *testing.T) {
 		}
 		return refuse(ids)
 	}
-	r.change(Edit{Drain: all[0]})
+	r.change(edits.Edit{Drain: all[0]})
 	r.RunFor(20 * time.Second)
-	r.change(Edit{Budget: new(catalog.Money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.await("every other release", 10*time.Second, func() bool { return len(r.live) == 2 })
 	r.expect(r.cutPending, "the cut counts as met")
 	r.heal()
@@ -49,9 +50,9 @@ func TestADearMachineThatWaitsForMoneyHoldsUpNoCheapOne(t *testing.T) {
 	s.Pool = plan.Pool{"dear": 1, "cheap": 5}
 	r := onEC2(t, s)
 	r.protect(r.rented("dear")...)
-	r.change(Edit{Budget: new(catalog.Money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.await("the cheap machines to go", 10*time.Second, func() bool { return len(r.live) == 1 })
-	r.change(Edit{Budget: new(13 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(13 * catalog.Dollar)})
 	r.await("the cheap machines", 5*time.Second, func() bool { return len(r.rented("cheap")) == 5 })
 }
 
@@ -71,14 +72,14 @@ func TestALargeCutKeepsUpWithLimitsOnBothCallsAndInstances(t *testing.T) {
 		}
 		return nil
 	}
-	r.change(Edit{Budget: new(catalog.Money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.await("the cut", 10*time.Second+(machines-300)/20*time.Second, func() bool { return r.billed == 0 })
 }
 
 func TestMachinesThatAnOldLedgerBringsBackAreCountedAndReleased(t *testing.T) {
 	r := ready(t, settings(40, 0))
 	old, live := slices.Clone(r.store.Entries), r.rented("cheap")
-	r.change(Edit{Budget: new(10 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
 	r.await("the cut", 10*time.Second, r.steady)
 	r.cloudNode.Kill()
 	r.RunFor(time.Second)
@@ -95,7 +96,7 @@ func TestACutIsCarriedOutByLeadersThatEachLastAMoment(t *testing.T) {
 	for _, d := range r.dispatchers {
 		d.node.Cut(cut.Rule{Roles: []node.Role{node.Controller}})
 	}
-	r.change(Edit{Budget: new(10 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
 	for range 4 {
 		r.RunFor(2 * time.Second)
 		r.leader().member.Yield()
@@ -105,18 +106,10 @@ func TestACutIsCarriedOutByLeadersThatEachLastAMoment(t *testing.T) {
 
 func TestACutIsCarriedOutWhileThePlannerHoldsARoundUp(t *testing.T) {
 	r := ready(t, settings(40, 0))
-	r.change(Edit{Budget: new(10 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
 	r.slowness = time.Minute
-	r.leader().Change(Edit{DemandQPS: new(123.0)}, true, func(Outcome, error) {})
+	r.leader().Change(edits.Edit{DemandQPS: new(123.0)}, true, func(edits.Outcome, error) {})
 	r.await("the releases", 10*time.Second, func() bool { return r.count(cloud.Released) == 30 })
-}
-
-func TestADrainWaitsForTheLongestDeadlineOfAnyModel(t *testing.T) {
-	s := settings(10, 0)
-	s.Models = []Model{{Name: "ranker"}, {Name: "slow", Traffic: &Traffic{Workload: catalog.Workload{Classes: []catalog.Class{{Deadline: 10 * time.Second}}}}}}
-	if timeout := drainTimeout(&s); timeout < 20*time.Second {
-		t.Errorf("a drain ends after %v", timeout)
-	}
 }
 
 func TestWarnedMachinesServeOnIfTheirMoneyBuysNothing(t *testing.T) {

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/reserve"
 	"larkspur/internal/serve/uplink"
@@ -19,7 +21,7 @@ const reserveDemand = 4000
 func withReserve(t *testing.T, budget int) *rig {
 	t.Helper()
 	t.Parallel()
-	return ready(t, settings(money(budget), reserveDemand))
+	return ready(t, settings(catalog.Money(budget), reserveDemand))
 }
 
 // offer plays a load for a time. missed gives the share that is missed with so many machines serving.
@@ -62,7 +64,7 @@ func TestAReserveThatDoesNotHelpIsGivenBack(t *testing.T) {
 	r.offer(100*time.Second, reserveDemand, always(0.03))
 	r.expect(r.reserve().Phase == reserve.Futile && r.billed == first.Spend && strings.Contains(r.story(), "didn't help"), "%+v", r.reserve())
 
-	r.change(Edit{InTime: new(0.9995)})
+	r.change(edits.Edit{InTime: new(0.9995)})
 	r.expect(r.reserve().Phase == reserve.Holding, "a new target kept what was found for the old one")
 }
 
@@ -89,7 +91,7 @@ func TestMissesThatAreNotTheHostsRentNothing(t *testing.T) {
 			}
 		},
 		"a lower target": func(r *rig) {
-			r.change(Edit{InTime: new(0.99)})
+			r.change(edits.Edit{InTime: new(0.99)})
 			r.offer(time.Minute, reserveDemand, always(0.007))
 		},
 		"a lost dispatcher": func(r *rig) {
@@ -130,7 +132,7 @@ func TestAReleaseOfSpareMachinesHidesNoMisses(t *testing.T) {
 	r := withReserve(t, 100)
 	const demand = 0.9 * reserveDemand
 	r.offer(5*time.Second, demand, always(0))
-	r.change(Edit{DemandQPS: new(demand)})
+	r.change(edits.Edit{DemandQPS: new(demand)})
 	r.offer(9*time.Second, demand, always(0.02))
 	r.expect(r.reserve().Share > plan.StartingReserve, "9 s into the misses, it is %+v", r.reserve())
 }

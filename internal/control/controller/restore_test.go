@@ -10,18 +10,21 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cut"
 )
 
 // restore does on a stopped controller's disk what the command does, on a clock that reads now.
-func (r *rig) restore(i int, backup []byte, now time.Time) Restored {
+func (r *rig) restore(i int, backup []byte, now time.Time) store.Restored {
 	log, err := r.disks[i].Load()
 	r.must(err)
-	folder, _, err := Replay(&log)
+	folder, _, err := store.Replay(&log)
 	r.must(err)
-	start, err := Restore(backup, folder, now)
+	start, err := store.Restore(backup, folder, now)
 	r.must(err)
 	r.must(r.disks[i].Save(consensus.Refound(3, max(start.Version.Number, log.Term+1), start.Snapshot)))
 	return start
@@ -40,13 +43,13 @@ func TestARestoreKeepsCutsAndRevocationsThatAnyWitnessKnows(t *testing.T) {
 	for _, witness := range []string{"its folder", "another folder", "a dispatcher", "a late dispatcher"} {
 		r := ready(t, settings(100, 3000))
 		for i, name := range []string{"kept", "revoked", "rotated"} {
-			r.change(Edit{Tenant: &TenantEdit{Name: name, Add: true, TokenHash: tokenHash(i)}})
+			r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: name, Add: true, TokenHash: tokenHash(i)}})
 		}
 		backup := r.leader().Snapshot()
-		r.change(Edit{Tenant: &TenantEdit{Name: "revoked", Revoke: true}})
-		r.change(Edit{Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: true}})
-		r.change(Edit{Tenant: &TenantEdit{Name: "rotated", TokenHash: tokenHash(9)}})
-		r.change(Edit{Budget: new(10 * catalog.Dollar), DemandQPS: new(2500.0)})
+		r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "revoked", Revoke: true}})
+		r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}})
+		r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "rotated", TokenHash: tokenHash(9)}})
+		r.change(edits.Edit{Budget: new(10 * catalog.Dollar), DemandQPS: new(2500.0)})
 		r.RunFor(20 * time.Second)
 		r.killControllers()
 		survivors, late := r.rented("cheap"), r.dispatchers[0]
@@ -55,7 +58,7 @@ func TestARestoreKeepsCutsAndRevocationsThatAnyWitnessKnows(t *testing.T) {
 				r.disks[i] = consensus.MemoryDisk{}
 			}
 		}
-		r.restartDispatchers(r.dispatchers[count(strings.HasSuffix(witness, "dispatcher")):])
+		r.restartDispatchers(r.dispatchers[sets.OneIf(strings.HasSuffix(witness, "dispatcher")):])
 		r.restore(0, backup, time.UnixMilli(1<<40))
 		if witness == "a late dispatcher" {
 			late.node.Cut(cut.Rule{})
@@ -64,10 +67,10 @@ func TestARestoreKeepsCutsAndRevocationsThatAnyWitnessKnows(t *testing.T) {
 		r.startControllers()
 		r.RunFor(15 * time.Second)
 		if witness == "a late dispatcher" {
-			r.change(Edit{Tenant: &TenantEdit{Name: "new", Add: true, TokenHash: tokenHash(7)}})
+			r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "new", Add: true, TokenHash: tokenHash(7)}})
 			late.node.Heal(0)
 			r.RunFor(15 * time.Second)
-			r.change(Edit{Tenant: &TenantEdit{Name: "new", Revoke: true}}) // so it was still there
+			r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "new", Revoke: true}}) // so it was still there
 		} else {
 			r.expect(len(r.store.Entries) == rented && slices.Equal(r.rented("cheap"), survivors), "%s: the pool was changed", witness)
 		}
@@ -79,7 +82,7 @@ func TestARestoreKeepsCutsAndRevocationsThatAnyWitnessKnows(t *testing.T) {
 		r.expect(slices.Equal(got, []string{"default true false", "kept false true", "rotated false false"}), "%s: the tenants are %q", witness, got)
 		r.expect(s.Budget == 10*catalog.Dollar && r.billed <= s.Budget && s.DemandQPS == 3000, "%s: the settings are %+v", witness, s)
 
-		r.change(Edit{Budget: new(100 * catalog.Dollar)})
+		r.change(edits.Edit{Budget: new(100 * catalog.Dollar)})
 		r.RunFor(time.Second)
 		r.expect(r.latest().Budget == 100*catalog.Dollar, "%s: the cut came back", witness)
 	}
@@ -92,7 +95,7 @@ func TestARestoreOnAClockThatIsBehindGoesAboveEveryWitness(t *testing.T) {
 		r.killControllers()
 		r.restore(0, backup, time.UnixMilli(1<<40))
 		r.startControllers()
-		before := r.change(Edit{DemandQPS: new(1000.0)}).Version.Number
+		before := r.change(edits.Edit{DemandQPS: new(1000.0)}).Version.Number
 		r.RunFor(10 * time.Second)
 		r.killControllers()
 		r.disks[1] = (consensus.MemoryDisk{})
@@ -134,7 +137,7 @@ func TestAnOldCopyOfARestoredDiskRestoresNothing(t *testing.T) {
 	r.restore(0, r.controllers[0].Snapshot(), time.UnixMilli(1<<40))
 	old := r.disks[0].Copy()
 	r.startControllers()
-	r.change(Edit{DemandQPS: new(1000.0)})
+	r.change(edits.Edit{DemandQPS: new(1000.0)})
 	r.RunFor(time.Second)
 	r.killControllers()
 	r.disks[0] = *old
@@ -146,7 +149,7 @@ func TestTheLaterOfTwoRestoresOverwritesEveryFolder(t *testing.T) {
 	trial := trialDisks(t, 0)
 	r := ready(t, settings(100, 3000))
 	first := r.leader().Snapshot()
-	r.change(Edit{DemandQPS: new(1000.0)})
+	r.change(edits.Edit{DemandQPS: new(1000.0)})
 	second := r.leader().Snapshot()
 	r.killControllers()
 	r.restore(0, second, time.UnixMilli(1<<40))
@@ -168,9 +171,9 @@ func TestARestoreEndsAContradictionOnWhicheverControllerItIsRun(t *testing.T) {
 	s.must(err)
 	log, err := disk.Load()
 	s.must(err)
-	backup, _, err := Replay(&log)
+	backup, _, err := store.Replay(&log)
 	s.must(err)
-	start, err := Restore(backup, backup, time.UnixMilli(1<<40))
+	start, err := store.Restore(backup, backup, time.UnixMilli(1<<40))
 	s.must(err)
 	s.must(disk.Save(consensus.Refound(3, 1<<40, start.Snapshot)))
 	s.must(disk.Close())
@@ -193,11 +196,11 @@ func TestABranchFromBeforeARaiseOrATokenUndoesNeither(t *testing.T) {
 		first := r.leading()
 		if branch == "an unsaved entry" {
 			r.nodes[first].Cut(cut.Rule{})
-			r.leader().Change(Edit{Budget: new(15 * catalog.Dollar)}, false, func(Outcome, error) {})
+			r.leader().Change(edits.Edit{Budget: new(15 * catalog.Dollar)}, false, func(edits.Outcome, error) {})
 			r.RunFor(3 * time.Second)
 			r.nodes[first].Kill()
 		}
-		r.change(Edit{Budget: new(30 * catalog.Dollar), Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+		r.change(edits.Edit{Budget: new(30 * catalog.Dollar), Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
 		tuesday := r.leader().Snapshot()
 		r.killControllers()
 		switch branch {
@@ -222,32 +225,32 @@ func TestARestoreTakesOverTheMachinesOfAClusterThatItEnds(t *testing.T) {
 	for folders, want := range map[int]bool{1: false, 2: true, 3: true} {
 		trial := trialDisks(t, 0)
 		log, err := trial[0].Load()
-		other, _ := replay(&log)
+		other, _ := store.StateOf(&log)
 		r := ready(t, settings(100, 3000))
 		r.must(err)
 		backup := r.leader().Snapshot()
 		r.killControllers()
 		copy(r.disks[:], trial[:folders])
 		r.stranger().Launch(provider.Request{
-			Token: other.mark(9) + "-0", Type: "dear", MaxPrice: 8 * catalog.Dollar, Machines: []provider.Machine{{Name: "theirs"}},
+			Token: other.Mark(9) + "-0", Type: "dear", MaxPrice: 8 * catalog.Dollar, Machines: []provider.Machine{{Name: "theirs"}},
 		}, node.Never, func(provider.Outcome, error) {})
-		r.asked["theirs"], r.pool["theirs"] = true, Machine{} // for the rig's checks
+		r.asked["theirs"], r.pool["theirs"] = true, store.Machine{} // for the rig's checks
 		r.RunFor(time.Second)
 		r.restore(0, backup, time.UnixMilli(1<<40))
 		r.startControllers()
 		r.RunFor(2 * time.Minute)
-		_, pooled := r.leader().Config().machines["theirs"]
+		_, pooled := r.leader().Config().Lookup("theirs")
 		r.expect((pooled || !r.cloud.Running("theirs")) == want, "with %d of its folders, its machine is pooled: %v", folders, pooled)
 
-		r.pool["more"], r.asked["more"] = Machine{}, true
+		r.pool["more"], r.asked["more"] = store.Machine{}, true
 		r.killControllers()
 		r.stranger().Launch(provider.Request{
-			Token: other.mark(9) + "-1", Type: "dear", MaxPrice: 8 * catalog.Dollar, Machines: []provider.Machine{{Name: "more"}},
+			Token: other.Mark(9) + "-1", Type: "dear", MaxPrice: 8 * catalog.Dollar, Machines: []provider.Machine{{Name: "more"}},
 		}, node.Never, func(provider.Outcome, error) {})
 		r.RunFor(time.Second)
 		r.restore(0, backup, time.UnixMilli(1<<41))
 		r.startControllers()
-		r.change(Edit{Budget: new(money(0))})
+		r.change(edits.Edit{Budget: new(catalog.Money(0))})
 		r.RunFor(10 * time.Second)
 		r.expect((r.billed == 0) == want, "with %d of its folders, $%.0f is billed after a second restore and a cut", folders, r.billed.USD())
 	}

@@ -10,13 +10,15 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 )
 
 // limitsStory is a state without controllers, and what its operator last said.
 type limitsStory struct {
 	*testing.T
 	*rand.Rand
-	state   *state
+	state   *store.State
 	backups []limitsBackup
 	now     time.Time
 	told    string
@@ -39,27 +41,27 @@ func (s *limitsStory) must(err error) {
 	}
 }
 
-func (s *limitsStory) open(snapshot []byte) *state {
-	opened, err := open(snapshot)
+func (s *limitsStory) open(snapshot []byte) *store.State {
+	opened, err := store.Open(snapshot)
 	s.must(err)
 	return opened
 }
 
 func (s *limitsStory) edit(kind int) {
-	d := newDraft(&s.state.Config)
+	d := store.NewDraft(&s.state.Config)
 	switch kind {
 	case 0:
-		s.budget = money(1 + s.IntN(6))
-		d.editSettings().Budget, d.change.Set = s.budget, []string{budgetSetting}
-		d.note("budget %d", s.budget)
+		s.budget = catalog.Money(1 + s.IntN(6))
+		d.EditSettings().Budget, d.Change.Set = s.budget, []string{store.BudgetSetting}
+		d.Note("budget %d", s.budget)
 	case 1:
-		s.revoked, d.change.Set = !defaultRevoked(d.settings().Tenants), []string{tenantSetting + config.DefaultTenant}
-		s.must(editTenant(d, &TenantEdit{Name: config.DefaultTenant, Revoke: s.revoked, Add: !s.revoked}))
+		s.revoked, d.Change.Set = !defaultRevoked(d.Settings().Tenants), []string{store.TenantSetting + config.DefaultTenant}
+		s.must(edits.WriteTenant(d, &edits.TenantEdit{Name: config.DefaultTenant, Revoke: s.revoked, Add: !s.revoked}))
 	default:
-		s.void, d.change.Set = append(s.void, d.settings().Tenants[1].TokenHash), []string{tenantSetting + "web"}
-		s.must(editTenant(d, &TenantEdit{Name: "web", TokenHash: tokenHash(1 + len(s.void))}))
+		s.void, d.Change.Set = append(s.void, d.Settings().Tenants[1].TokenHash), []string{store.TenantSetting + "web"}
+		s.must(edits.WriteTenant(d, &edits.TenantEdit{Name: "web", TokenHash: tokenHash(1 + len(s.void))}))
 	}
-	s.must(s.state.apply(d))
+	s.must(s.state.SaveDraft(d))
 	s.said[kind]++
 	s.heard[kind], s.told = s.said[kind], s.told+s.state.Version.Reason
 }
@@ -69,12 +71,12 @@ func (s *limitsStory) edit(kind int) {
 func (s *limitsStory) restore(exact bool) {
 	from, old := s.IntN(len(s.backups)), s.IntN(len(s.backups))
 	folders, first := [][]byte{s.state.Snapshot(), s.backups[old].snapshot}, s.IntN(2)
-	start, err := Restore(s.backups[from].snapshot, folders[first], s.now)
+	start, err := store.Restore(s.backups[from].snapshot, folders[first], s.now)
 	s.must(err)
 	s.state, s.heard = s.open(start.Snapshot), s.backups[from].heard
-	s.must(s.state.apply(s.state.hearFolders([]consensus.Identity{s.open(folders[1-first]).identity()})))
-	if d := newDraft(&s.state.Config); d.keepCut() {
-		s.must(s.state.apply(d))
+	s.must(s.state.SaveDraft(s.state.HearFolders([]consensus.Identity{s.open(folders[1-first]).Identity()})))
+	if d := store.NewDraft(&s.state.Config); d.KeepCut() {
+		s.must(s.state.SaveDraft(d))
 	}
 	got, source := &s.state.Settings, &s.open(s.backups[from].snapshot).Settings
 	s.told += fmt.Sprintf("%d restored beside folder %d: budget %d, %+v", from, old, got.Budget, got.Tenants)
@@ -93,14 +95,14 @@ func TestAnyRestoresInARowKeepTheOperatorsLatestLimits(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(1000) {
 		s := &limitsStory{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), now: time.UnixMilli(1 << 40), budget: 5}
-		s.state = newState()
-		d, latest := newDraft(&s.state.Config), seed%2 == 0
-		*d.editSettings() = Settings{Budget: s.budget, Tenants: config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: "web", Weight: 1, TokenHash: tokenHash(1)}}}
+		s.state = store.NewState()
+		d, latest := store.NewDraft(&s.state.Config), seed%2 == 0
+		*d.EditSettings() = store.Settings{Budget: s.budget, Tenants: config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: "web", Weight: 1, TokenHash: tokenHash(1)}}}
 		if latest {
-			d.change.Lineage = Lineage{Cluster: "shop", Epoch: 1}
+			d.Change.Lineage = store.Lineage{Cluster: "shop", Epoch: 1}
 		}
-		d.note("first settings")
-		s.must(s.state.apply(d))
+		d.Note("first settings")
+		s.must(s.state.SaveDraft(d))
 		for i := range 16 {
 			if s.state.Cluster == "" {
 				s.state = s.open(inFormat4(s.state.Snapshot()))

@@ -8,9 +8,12 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/reserve"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/virtual"
 )
@@ -22,11 +25,11 @@ type tester interface {
 }
 
 // settings describes a cheap type that can be reclaimed, and a dear one that does five times the work.
-func settings(budget catalog.Money, demand float64) Settings {
+func settings(budget catalog.Money, demand float64) store.Settings {
 	line := func(perHundred time.Duration) catalog.Curve {
 		return catalog.Curve{{Products: 1, Time: time.Millisecond}, {Products: 1000, Time: time.Millisecond + 10*perHundred}}
 	}
-	return Settings{
+	return store.Settings{
 		Budget: budget * catalog.Dollar, Policy: "pack",
 		Catalog: catalog.Catalog{Name: "test", Types: []catalog.Type{
 			{Name: "dear", Price: 8 * catalog.Dollar, Boot: 40 * time.Second, Slots: 1, Curve: line(2 * time.Millisecond)},
@@ -35,7 +38,7 @@ func settings(budget catalog.Money, demand float64) Settings {
 				Preemptible: true, MaxCount: 60,
 			},
 		}},
-		Traffic: Traffic{DemandQPS: demand, Workload: catalog.Workload{GapCV: 1, Classes: []catalog.Class{
+		Traffic: store.Traffic{DemandQPS: demand, Workload: catalog.Workload{GapCV: 1, Classes: []catalog.Class{
 			{Name: "only", Share: 1, Deadline: 100 * time.Millisecond, Sizes: []catalog.Size{{Products: 100, Weight: 1}}},
 		}}},
 	}
@@ -43,7 +46,7 @@ func settings(budget catalog.Money, demand float64) Settings {
 
 // withoutReserve is for tests that expect no new version. A cluster that misses nothing gives its first reserve back,
 // and saves a version for each step.
-func withoutReserve(s Settings) Settings {
+func withoutReserve(s store.Settings) store.Settings {
 	s.Reserve = &reserve.State{Phase: reserve.Holding}
 	return s
 }
@@ -52,9 +55,9 @@ func withoutReserve(s Settings) Settings {
 // workers. Whatever the test does, it checks promises 3 and 4 at each version and each ledger entry.
 type rig struct {
 	*virtual.World
-	*fleet
+	*fakeFleet
 	t       tester
-	initial Settings
+	initial store.Settings
 
 	nodes       [3]*virtual.Node
 	controllers [3]*Controller
@@ -78,7 +81,7 @@ type rig struct {
 	live      map[string]string // types, by name
 
 	versions []savedAt
-	pool     map[string]Machine // of the latest version
+	pool     map[string]store.Machine // of the latest version
 	// While the controllers say that a cut is pending on a cloud with habits, ceiling is the old budget. Otherwise it is the latest.
 	ceiling    catalog.Money
 	cutPending bool
@@ -86,18 +89,18 @@ type rig struct {
 }
 
 type savedAt struct {
-	Version
+	store.Version
 	at time.Duration
 }
 
-func newRig(t tester, seed uint64, s Settings) *rig { return newRigOn(t, seed, s, nil) }
+func newRig(t tester, seed uint64, s store.Settings) *rig { return newRigOn(t, seed, s, nil) }
 
-func newRigOn(t tester, seed uint64, s Settings, habits *cloud.Habits, prepare ...func(*rig)) *rig {
+func newRigOn(t tester, seed uint64, s store.Settings, habits *cloud.Habits, prepare ...func(*rig)) *rig {
 	r := &rig{World: virtual.NewWorld(seed), t: t, initial: s, habits: habits, live: map[string]string{}, asked: map[string]bool{}}
 	for _, change := range prepare {
 		change(r)
 	}
-	r.fleet = newFleet(r.World, 3)
+	r.fakeFleet = newFakeFleet(r.World, 3)
 	r.startCloud()
 	for i := range r.nodes {
 		r.start(i)
@@ -106,7 +109,7 @@ func newRigOn(t tester, seed uint64, s Settings, habits *cloud.Habits, prepare .
 }
 
 // ready returns a rig whose first pool is up.
-func ready(t tester, s Settings) *rig {
+func ready(t tester, s store.Settings) *rig {
 	t.Helper()
 	r := newRig(t, 1, s)
 	r.await("the first pool", 10*time.Second, r.steady)
@@ -149,13 +152,13 @@ func (r *rig) startCloud() {
 	r.cloudNode = r.world.Start(node.Peer{Role: node.Cloud, Name: "cloud"})
 	var err error
 	r.cloud, err = cloud.New(r.cloudNode, cloud.Options{
-		Listen: "cloud", Catalog: *cmp.Or(r.sold, &r.initial.Catalog), Store: &r.store, Launcher: r.fleet, Clock: r.Now, OnEntry: r.onEntry,
+		Listen: "cloud", Catalog: *cmp.Or(r.sold, &r.initial.Catalog), Store: &r.store, Launcher: r.fakeFleet, Clock: r.Now, OnEntry: r.onEntry,
 		Habits: r.habits,
 	})
 	r.must(err)
 }
 
-func (r *rig) onSaved(c *Config) {
+func (r *rig) onSaved(c *store.Config) {
 	v := c.Version
 	byNumber := func(s savedAt, number uint64) int { return cmp.Compare(s.Number, number) }
 	if i, seen := slices.BinarySearchFunc(r.versions, v.Number, byNumber); seen {
@@ -164,8 +167,8 @@ func (r *rig) onSaved(c *Config) {
 		}
 		return
 	}
-	r.versions, r.pool = append(r.versions, savedAt{v, r.Now()}), map[string]Machine{}
-	sum := money(0)
+	r.versions, r.pool = append(r.versions, savedAt{v, r.Now()}), map[string]store.Machine{}
+	sum := catalog.Money(0)
 	for _, m := range c.Pool() {
 		r.pool[m.Name] = m
 		sum += m.Price
@@ -174,8 +177,10 @@ func (r *rig) onSaved(c *Config) {
 	if sum != v.Spend || sum > c.Settings.Budget {
 		r.t.Fatalf("version %d: the pool costs %d, the version says %d, and the budget is %d", v.Number, sum, v.Spend, c.Settings.Budget)
 	}
-	for name := range c.asked {
-		r.asked[name] = true
+	for _, request := range c.Requests {
+		for _, m := range request.Machines {
+			r.asked[m.Name] = true
+		}
 	}
 	r.cutPending = c.CutPending()
 	if !r.cutPending || r.habits == nil {
@@ -213,7 +218,7 @@ func (r *rig) onEntry(e cloud.Entry) {
 	}
 }
 
-func (r *rig) latest() Version { return r.versions[len(r.versions)-1].Version }
+func (r *rig) latest() store.Version { return r.versions[len(r.versions)-1].Version }
 
 // leading returns the index of the live controller that leads the highest term, or -1.
 func (r *rig) leading() int {
@@ -238,7 +243,7 @@ func (r *rig) steady() bool {
 		return false
 	}
 	c := r.controllers[r.leading()]
-	return c.Status().Ready && len(c.state.passing) == 0 && len(r.live) == len(r.pool) && r.billed == r.latest().Spend
+	return c.Status().Ready && c.state.AllServing() && len(r.live) == len(r.pool) && r.billed == r.latest().Spend
 }
 
 func (r *rig) await(what string, within time.Duration, done func() bool) {
@@ -269,15 +274,15 @@ func (r *rig) story() (s string) {
 	return s
 }
 
-func (r *rig) try(e Edit, dryRun bool) (out Outcome, err error) {
+func (r *rig) try(e edits.Edit, dryRun bool) (out edits.Outcome, err error) {
 	r.t.Helper()
 	answered := false
-	r.leader().Change(e, dryRun, func(o Outcome, e error) { out, err, answered = o, e, true })
+	r.leader().Change(e, dryRun, func(o edits.Outcome, e error) { out, err, answered = o, e, true })
 	r.await("an answer to the edit", 10*time.Second, func() bool { return answered })
 	return out, err
 }
 
-func (r *rig) change(e Edit) Outcome {
+func (r *rig) change(e edits.Edit) edits.Outcome {
 	r.t.Helper()
 	out, err := r.try(e, false)
 	r.must(err)
@@ -309,5 +314,5 @@ func (r *rig) count(event cloud.Event) int {
 
 // rented returns the names on the ledger of one type.
 func (r *rig) rented(machineType string) []string {
-	return slices.DeleteFunc(sortedKeys(r.live), func(name string) bool { return r.live[name] != machineType })
+	return slices.DeleteFunc(sets.Sorted(r.live), func(name string) bool { return r.live[name] != machineType })
 }

@@ -1,15 +1,16 @@
 package controller
 
 import (
-	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/members"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -28,75 +29,43 @@ const (
 	// minRollCall is how long dispatchers that the membership lacks have, as an old or empty log knows nothing of them. It
 	// lets a running one try each of five controllers three times.
 	minRollCall = 500 * time.Millisecond
-	// skippedVersions is how many numbers are left out where the next ones may have been used, at the least.
-	// That is three days of versions at the leader's top rate, and months of them at the usual one.
-	skippedVersions = 1_000_000
 )
-
-// loss is the evidence that saved versions are gone.
-type loss struct {
-	Dispatcher string `json:"dispatcher"` // empty if the evidence is the cloud's
-	uplink.Used
-}
-
-// halted says why the controllers have halted, and what to do, or returns "".
-func (s *state) halted() string {
-	if s.Loss == nil {
-		return ""
-	}
-	evidence := fmt.Sprintf("dispatcher %s has used a version %d", s.Loss.Dispatcher, s.Loss.Version)
-	if s.Loss.Dispatcher == "" {
-		evidence = fmt.Sprintf("the cloud has launched or released a machine for a version %d", s.Loss.Version)
-	}
-	return fmt.Sprintf("saved versions were lost: %s that the controllers don't have, and their latest is %d. "+
-		"Stop them all, and run 'larkspur restore' with the latest folder or backup", evidence, s.Version.Number)
-}
 
 // vet judges the version that a dispatcher has used, and reports whether the dispatcher may be sent another. It may halt the
 // controllers, or begin a roll call to save what the dispatcher knows.
 func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 	s := &c.state
-	if s.has(used) {
+	if s.Has(used) {
 		return true
 	}
-	news := newDraft(&s.Config)
-	s.hearWitness(news, used)
+	news := store.NewDraft(&s.Config)
+	s.HearInformant(news, used)
 	// Anyone with a dispatcher's credentials can name a version. One without a proof is believed only if it may well be lost.
-	believed := s.proven(used) || (c.rollCall != nil && s.Restoration.Unheard)
+	believed := s.Proven(used) || (c.rollCall != nil && s.Restoration.Unheard)
 	switch {
 	case config.OtherCluster(used.Cluster, s.Cluster):
 		// After a majority has restarted, it may be the controllers who have another cluster's disks.
 		if c.rollCall != nil && !s.Restoration.Unheard &&
 			slices.ContainsFunc(s.Membership.Dispatchers, func(d config.Dispatcher) bool { return d.Name == dispatcher }) {
-			c.rollCall.suspect(loss{dispatcher, *used})
+			c.rollCall.suspect(store.Loss{Dispatcher: dispatcher, Used: *used})
 		}
 		return false
 	case !believed:
-		if c.rollCall != nil && !s.givenUp(used) {
-			c.rollCall.suspect(loss{dispatcher, *used}) // the old disks may have another key
+		if c.rollCall != nil && !s.GivenUp(used) {
+			c.rollCall.suspect(store.Loss{Dispatcher: dispatcher, Used: *used}) // the old disks may have another key
 		}
-		return s.givenUp(used) && used.Version < s.Version.Number
-	case !s.givenUp(used):
-		c.halt(loss{dispatcher, *used})
+		return s.GivenUp(used) && used.Version < s.Version.Number
+	case !s.GivenUp(used) && !s.SavedByReplaced(used):
+		c.halt(store.Loss{Dispatcher: dispatcher, Used: *used})
 		return false
-	case !news.empty():
+	case !news.Empty():
 		if c.rollCall == nil {
 			c.leaveOffice()
 			c.rollCall = newRollCall(c)
 		}
-		c.rollCall.witnesses[used.Hash] = used
+		c.rollCall.informants[used.Hash] = used
 	}
 	return true
-}
-
-// marked returns the version that a token or a release's mark names, or 0 if it isn't one of this cluster's.
-func (c *Config) marked(mark string) (version uint64) {
-	if !c.foreign(mark) {
-		_, rest, _ := strings.Cut(mark, ":v")
-		number, _, _ := strings.Cut(rest, "-")
-		version, _ = strconv.ParseUint(number, 10, 64)
-	}
-	return version
 }
 
 // traced judges a version that launched or released one of the cluster's instances. If the history lacks it, the leader resigns
@@ -104,29 +73,32 @@ func (c *Config) marked(mark string) (version uint64) {
 func (l *leader) traced(version uint64) bool {
 	s, used := &l.state, uplink.Used{Version: version}
 	switch {
-	case version < max(s.Restored, s.Restoration.Version, s.Eras[0].First) || s.inEra(0, version):
+	case version < max(s.Restored, s.Restoration.Version, s.Eras[0].First) || s.InEra(0, version):
 		return true
 	case l.resigned:
 	case s.Rebuilding:
 		l.leaveOffice()
 		l.rollCall = newRollCall(l.Controller)
-		l.rollCall.witnesses[used.Hash] = &used
+		l.rollCall.informants[used.Hash] = &used
 	default:
-		l.halt(loss{Used: used})
+		l.halt(store.Loss{Used: used})
 	}
 	return false
 }
 
 // rollCall is the start of a term in which the log may have gone back.
 type rollCall struct {
-	c        *Controller
+	c *Controller
+	// answered names the dispatchers that have joined, whether they were taken or turned away.
 	answered map[string]bool
 	// vouched says that some dispatcher was running before, and has a version of this history.
 	vouched bool
-	// unproven is a claim that would be a loss. It counts only if no dispatcher vouches for the controllers' history.
-	unproven *loss
-	// witnesses has the versions that a restore gave up, by hash.
-	witnesses     map[string]*uplink.Used
+	// unproven is a dispatcher's word that would show a loss. It counts only if no dispatcher vouches for the controllers'
+	// history.
+	unproven *store.Loss
+	// informants has the versions that a restore gave up, by hash.
+	informants    map[string]*uplink.Used
+	trail         members.Trail // which only a restore follows
 	timer         node.Timer
 	began         time.Duration
 	saving, saved bool     // the roll call's version
@@ -135,10 +107,25 @@ type rollCall struct {
 }
 
 func newRollCall(c *Controller) *rollCall {
-	r := &rollCall{c: c, answered: map[string]bool{}, witnesses: map[string]*uplink.Used{}, began: c.env.Now()}
+	r := &rollCall{c: c, answered: map[string]bool{}, informants: map[string]*uplink.Used{}, began: c.env.Now()}
 	r.timer = c.env.NewTimer(r.review)
 	r.timer.Set(r.began + minRollCall)
+	r.trail = members.NewTrail(c.env, func() {
+		if c.rollCall == r {
+			r.review()
+		}
+	})
+	r.followTrail()
 	return r
+}
+
+// followTrail returns what the registrars have told a restore, and false while some have yet to answer.
+func (r *rollCall) followTrail() (end members.TrailEnd, ended bool) {
+	s := &r.c.state
+	if !s.Restoration.Unheard {
+		return end, true
+	}
+	return r.trail.Follow(s.Settings.MemberLists(), s.Restoration.Lineup)
 }
 
 // hear takes a dispatcher that has been vetted.
@@ -150,7 +137,7 @@ func (r *rollCall) hear(k *link) {
 }
 
 // suspect takes the answer of a dispatcher that has been turned away.
-func (r *rollCall) suspect(claim loss) {
+func (r *rollCall) suspect(claim store.Loss) {
 	r.answered[claim.Dispatcher], r.unproven = true, &claim
 	r.review()
 }
@@ -159,8 +146,9 @@ func (r *rollCall) suspect(claim loss) {
 func (r *rollCall) review() {
 	c, silent, lasted := r.c, r.silent(), r.c.env.Now()-r.began
 	allOfNewCluster := c.state.Version.Number == 0 && c.opts.Dispatchers > 0 && len(r.answered) >= c.opts.Dispatchers
+	_, trailEnded := r.followTrail()
 	switch {
-	case r.saving, lasted < minRollCall && !allOfNewCluster:
+	case r.saving, !trailEnded, lasted < minRollCall && !allOfNewCluster:
 	case len(silent) > 0 && lasted < rollCallFor:
 		r.timer.Set(r.began + rollCallFor)
 	case r.unproven != nil && !r.vouched:
@@ -170,6 +158,7 @@ func (r *rollCall) review() {
 	}
 }
 
+// silent returns the membership's dispatchers that haven't answered.
 func (r *rollCall) silent() (names []string) {
 	for _, d := range r.c.state.Membership.Dispatchers {
 		if !r.answered[d.Name] {
@@ -179,24 +168,26 @@ func (r *rollCall) silent() (names []string) {
 	return names
 }
 
-// conclude saves a version that begins a new epoch and keeps what the witnesses know, and then starts to lead.
+// conclude saves a version that begins a new epoch and keeps what the informants know, and then starts to lead.
 func (r *rollCall) conclude(silent []string) {
 	c, s := r.c, &r.c.state
-	d := newDraft(&s.Config)
+	d := store.NewDraft(&s.Config)
 	if !r.saved && s.Version.Number > 0 {
 		r.beginEpoch(d, silent)
 	}
-	for _, hash := range sortedKeys(r.witnesses) {
-		s.hearWitness(d, r.witnesses[hash])
+	for _, hash := range sets.Sorted(r.informants) {
+		s.HearInformant(d, r.informants[hash])
 	}
-	if d.empty() {
+	end, _ := r.followTrail()
+	s.HearRegistrars(d, end)
+	if d.Empty() {
 		c.leader = newLeader(c, c.term)
 		r.close()
 		return
 	}
 	r.saving = true
-	c.env.Log().Warn(d.finish().Reason)
-	c.propose(&d.change, func(result any, err error) {
+	c.env.Log().Warn(d.Finish().Reason)
+	c.propose(&d.Change, func(result any, err error) {
 		r.saving = false
 		if c.rollCall == r && err == nil && result == nil {
 			r.saved = true
@@ -209,11 +200,11 @@ func (r *rollCall) conclude(silent []string) {
 
 // beginEpoch also skips the numbers that lost versions may have. Even a dispatcher that answers may lack the last
 // one. If a silent one has used a lost version, the controllers halt when it joins.
-func (r *rollCall) beginEpoch(d *draft, silent []string) {
-	s, ch, now := &r.c.state, &d.change, millis(r.c.opts.Clock())
-	d.note("numbers skipped: a majority of controllers restarted")
+func (r *rollCall) beginEpoch(d *store.Draft, silent []string) {
+	s, ch, now := &r.c.state, &d.Change, store.Millis(r.c.opts.Clock())
+	d.Note("numbers skipped: a majority of controllers restarted")
 	if len(silent) > 0 {
-		d.note("they didn't hear which version is in use at %s", strings.Join(silent, ", "))
+		d.Note("they didn't hear which version is in use at %s", strings.Join(silent, ", "))
 	}
 	// The clock keeps one old disk from leading to the same numbers twice.
 	switch {
@@ -221,20 +212,21 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	case (s.Restored > 0 || ch.Base > math.MaxUint32) && now > ch.Base: // the numbers follow the clock, and the next restore must find them behind it
 		ch.Skip = now - ch.Base
 	case s.Epoch > 0 && s.Restored == 0 && now > s.Epoch: // a record has 32 bits for a reply's version
-		ch.Skip = skippedVersions + now - s.Epoch
+		ch.Skip = store.SkippedVersions + now - s.Epoch
 	default:
-		ch.Skip = skippedVersions
+		ch.Skip = store.SkippedVersions
 	}
-	ch.Lineage = s.adopt()
+	ch.Lineage = s.NamedLineage()
 	ch.Epoch = max(now, s.Epoch+1)
 	if s.Key == "" {
 		ch.Key = r.c.newKey()
 	}
 	if s.Restoration.Unheard {
-		s.editRestoration(d).Unheard = false
+		s.EditRestoration(d).Unheard = false
 	}
 }
 
+// close ends the roll call. The joins and edits that waited go to the new leader, or are turned away if there is none.
 func (r *rollCall) close() {
 	r.timer.Set(node.Never)
 	r.c.rollCall = nil
@@ -250,10 +242,10 @@ func (r *rollCall) close() {
 
 // halt saves the evidence of a loss, so that it outlasts this term and the dispatcher. A deposed leader also meets
 // versions that it lacks, but can't save anything.
-func (c *Controller) halt(evidence loss) {
+func (c *Controller) halt(evidence store.Loss) {
 	c.leaveOffice()
 	c.halting = true
-	c.propose(&change{Loss: &evidence}, func(any, error) {
+	c.propose(&store.Change{Loss: &evidence}, func(any, error) {
 		c.halting = false
 		c.takeOffice()
 	})

@@ -8,7 +8,10 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
 )
@@ -21,7 +24,7 @@ func withOldDisks(t *testing.T, seed uint64) *rig {
 	for i := range old {
 		old[i] = *r.disks[i].Copy()
 	}
-	r.change(Edit{Budget: new(10 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
 	r.RunFor(20 * time.Second)
 	r.killControllers()
 	r.disks = old
@@ -69,7 +72,9 @@ func TestControllersThatLostUsedVersionsHaltUntilRestored(t *testing.T) {
 		r.startControllers()
 		r.RunFor(time.Minute)
 		for _, c := range r.controllers {
-			c.Change(Edit{DemandQPS: new(1.0)}, false, func(_ Outcome, err error) { r.expect(errors.Is(err, consensus.ErrNotLeader), "an edit gave %v", err) })
+			c.Change(edits.Edit{DemandQPS: new(1.0)}, false, func(_ edits.Outcome, err error) {
+				r.expect(errors.Is(err, consensus.ErrNotLeader), "an edit gave %v", err)
+			})
 		}
 		r.RunFor(time.Second)
 		r.expect(r.halted() && r.latest() == used && len(r.store.Entries) == entries && r.dispatchers[0].snapshot == nil, "the controllers went on")
@@ -94,7 +99,7 @@ func TestNoNumberIsReusedWhileTheDispatchersAreCutOff(t *testing.T) {
 	r.cloudNode.Kill() // the rig would take the old budget's rentals for a violation
 	r.startControllers()
 	r.await("a version", 2*rollCallFor, func() bool { return r.latest() != used })
-	r.expect(r.latest().Number > skippedVersions, "the next version is %+v", r.latest())
+	r.expect(r.latest().Number > store.SkippedVersions, "the next version is %+v", r.latest())
 	r.dispatchers[0].node.Heal(0)
 	r.await("the halt", 5*time.Second, r.halted)
 	r.expect(r.dispatchers[0].snapshot.Hash == used.Hash, "the dispatcher took version %d", r.dispatchers[0].snapshot.Version)
@@ -109,8 +114,8 @@ func TestAFullRestartThatLosesNothingGoesOn(t *testing.T) {
 			d.node.Kill()
 		}
 		r.startControllers()
-		saved := r.change(Edit{DemandQPS: new(2000.0)}).Version.Number
-		r.expect(saved > before+skippedVersions, "with %d dead dispatchers, version %d followed %d", dead, saved, before)
+		saved := r.change(edits.Edit{DemandQPS: new(2000.0)}).Version.Number
+		r.expect(saved > before+store.SkippedVersions, "with %d dead dispatchers, version %d followed %d", dead, saved, before)
 		r.await("its use", 5*time.Second, func() bool { return r.dispatchers[2].snapshot.Version >= saved })
 	}
 }
@@ -124,7 +129,7 @@ func TestACutThatNoDispatcherHeardOfIsNotLostUnnoticed(t *testing.T) {
 	for _, d := range r.dispatchers {
 		d.node.Cut(fromControllers)
 	}
-	r.change(Edit{Budget: new(10 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
 	r.RunFor(10 * time.Second)
 	r.killControllers()
 	r.disks = old
@@ -150,7 +155,7 @@ func rentOnOldDisks(t *testing.T, cutOff bool) {
 	for i := range old {
 		old[i] = *r.disks[i].Copy()
 	}
-	for _, d := range r.dispatchers[:len(r.dispatchers)*count(cutOff)] {
+	for _, d := range r.dispatchers[:len(r.dispatchers)*sets.OneIf(cutOff)] {
 		d.node.Cut(fromControllers)
 	}
 	r.RunFor(2 * time.Second)
@@ -160,10 +165,10 @@ func rentOnOldDisks(t *testing.T, cutOff bool) {
 	for _, d := range r.dispatchers {
 		d.node.Heal(0)
 	}
-	r.restartDispatchers(r.dispatchers[len(r.dispatchers)*count(cutOff):])
+	r.restartDispatchers(r.dispatchers[len(r.dispatchers)*sets.OneIf(cutOff):])
 	r.startControllers()
-	_, _ = r.try(Edit{DemandQPS: new(0.0)}, false) // the halt may come first
-	r.await("the halt", 2*time.Minute, r.halted)   // the rig fails at a rent over the budget
+	_, _ = r.try(edits.Edit{DemandQPS: new(0.0)}, false) // the halt may come first
+	r.await("the halt", 2*time.Minute, r.halted)         // the rig fails at a rent over the budget
 }
 
 func TestAFullRestartRentsOnceItHasCountedTheCloudAndSaysHowLongThatTakes(t *testing.T) {
@@ -173,11 +178,27 @@ func TestAFullRestartRentsOnceItHasCountedTheCloudAndSaysHowLongThatTakes(t *tes
 	r.killControllers()
 	r.RunFor(10 * time.Second)
 	r.startControllers()
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	billed := r.billed
 	r.RunFor(lag - 10*time.Second)
 	left := r.leader().Status().CountsIn
 	r.expect(r.billed == billed && left != nil && *left > 9*time.Second && *left <= 10*time.Second, "it waits for %v", left)
 	r.await("the machines", 15*time.Second, func() bool { return r.billed == r.initial.Budget })
 	r.expect(r.leader().Status().CountsIn == nil, "it still says that it waits")
+}
+
+func TestStatusVouchesForNoBillDuringARollCall(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	r.killControllers()
+	r.startControllers()
+	var caller *Controller
+	r.await("a roll call", time.Minute, func() bool {
+		for _, c := range r.controllers {
+			if c.rollCall != nil {
+				caller = c
+			}
+		}
+		return caller != nil
+	})
+	r.expect(caller.Status().CountsIn != nil, "the operator isn't told that the cloud has yet to be counted")
 }

@@ -12,27 +12,30 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/base/shoppers"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
 
 const whole = config.WholeWeight
 
-func rolloutOf(id string) Edit {
-	return Edit{Rollout: &RolloutEdit{ModelID: catalog.ParseModelID(id), Canary: whole / 20, Bake: 10 * time.Second, Weight: whole}}
+func rolloutOf(id string) edits.Edit {
+	return edits.Edit{Rollout: &edits.RolloutEdit{ModelID: catalog.ParseModelID(id), Canary: whole / 20, Bake: 10 * time.Second, Weight: whole}}
 }
 
 // quick has short boots, since a rollout takes many.
-func quick(budget catalog.Money, demand float64) Settings {
+func quick(budget catalog.Money, demand float64) store.Settings {
 	s := withoutReserve(settings(budget, demand))
 	s.Catalog.Types[0].Boot, s.Catalog.Types[1].Boot = 3*time.Second, 2*time.Second
 	return s
 }
 
-func (r *rig) model(name string) *Model { return r.leader().Config().Settings.Model(name) }
+func (r *rig) model(name string) *store.Model { return r.leader().Config().Settings.Model(name) }
 
 func (r *rig) awaitPhase(p rollout.Phase, within time.Duration) {
 	r.t.Helper()
@@ -44,7 +47,7 @@ func (r *rig) awaitPhase(p rollout.Phase, within time.Duration) {
 // runningAs counts the machines that run a version.
 func (r *rig) runningAs(id string) (n int) {
 	for _, m := range r.running {
-		n += count(runs(m).String() == id)
+		n += sets.OneIf(runs(m).String() == id)
 	}
 	return n
 }
@@ -63,7 +66,7 @@ func TestARolloutAndItsRollbackKeepTheRatingOnATightBudget(t *testing.T) {
 	routes := r.dispatchers[0].snapshot.Routes()
 	r.expect(!routes.Split(), "clients are still told of two versions")
 
-	r.change(Edit{Rollback: &RollbackEdit{}})
+	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
 	r.awaitPhase(rollout.RolledBack, 2*time.Minute)
 	r.RunFor(5 * time.Second)
 	r.expect(r.runningAs("ranker/2") == 0 && r.latest().Spend == price, "%d new machines are left, and the pool costs %d", r.runningAs("ranker/2"), r.latest().Spend)
@@ -79,9 +82,9 @@ func TestARollbackDoesNotWaitForTheBadVersionToBoot(t *testing.T) {
 	r.change(edit)
 	r.await("a second wave", time.Minute, func() bool { return r.model("").Version("2").Weight > 0 })
 	r.RunFor(3 * time.Second)
-	r.change(Edit{Rollback: &RollbackEdit{}})
+	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
 	r.RunFor(time.Second)
-	booting := r.leader().Config().Counts()["ranker/2:cheap"][Booting]
+	booting := r.leader().Config().Counts()["ranker/2:cheap"][store.Booting]
 	r.expect(booting == 0, "%d machines of the bad version still boot", booting)
 	r.awaitPhase(rollout.RolledBack, 2*time.Minute)
 }
@@ -102,7 +105,7 @@ func TestARolloutOutlastsItsLeaders(t *testing.T) {
 	r.awaitPhase(rollout.Done, 3*time.Minute)
 	r.expect(r.lowestRating(began) >= 3000, "the rating fell to %.0f", r.lowestRating(began))
 
-	restored := newState()
+	restored := store.NewState()
 	r.must(restored.Restore(r.leader().Snapshot()))
 	r.expect(reflect.DeepEqual(restored.ConfigSnapshot(), r.leader().Config().ConfigSnapshot()), "a snapshot lost part of the models")
 	r.expect(strings.HasPrefix(string(r.leader().Snapshot()), `{"format":6,`), "an earlier release would open the snapshot, and ignore the models")
@@ -134,7 +137,7 @@ func TestWithoutRoomARolloutWaitsAndSaysSo(t *testing.T) {
 	r.RunFor(20 * time.Second)
 	detail := r.leader().RolloutDetail(r.model(""))
 	r.expect(r.model("").Version("2").Weight == 0 && strings.Contains(detail, "budget"), "it says %q", detail)
-	r.change(Edit{Budget: new(40 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(40 * catalog.Dollar)})
 	r.awaitPhase(rollout.Done, 2*time.Minute)
 	r.await("the whole budget in use again", 20*time.Second, func() bool { return r.latest().Spend == 40*catalog.Dollar })
 	r.expect(r.lowestRating(began) >= rated, "the rating fell from %.0f to %.0f", rated, r.lowestRating(began))
@@ -166,7 +169,7 @@ func TestWeightsFollowTheOperatorsOwnWorkers(t *testing.T) {
 	r.awaitPhase(rollout.Done, 10*time.Second)
 	r.expect(r.lowestRating(began) >= rated, "the rating fell from %.0f to %.0f", rated, r.lowestRating(began))
 
-	r.change(Edit{Rollback: &RollbackEdit{}})
+	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
 	r.expect(r.model("").Version("1").Weight == whole, "the old workers still run, and didn't get the queries back at once")
 }
 
@@ -209,7 +212,7 @@ func TestModelsShareAShortBudgetByTheirWork(t *testing.T) {
 	r := ready(t, quick(60, 3000))
 	began, add := r.Now(), rolloutOf("ads/1")
 	_, err := r.try(add, false)
-	r.expect(errors.Is(err, ErrInvalid) && strings.Contains(err.Error(), "give it a demand"), "a mistyped name gave %v", err)
+	r.expect(errors.Is(err, edits.ErrInvalid) && strings.Contains(err.Error(), "give it a demand"), "a mistyped name gave %v", err)
 	add.DemandQPS, add.Rollout.Products = new(3000.0), 50
 	r.change(add)
 	ratings := func() (ranker, ads float64) {
@@ -221,17 +224,17 @@ func TestModelsShareAShortBudgetByTheirWork(t *testing.T) {
 	r.expect(ranker >= 3000 && ads >= 3000 && r.lowestRating(began) >= 3000, "they are rated for %.0f and %.0f", ranker, ads)
 	r.expect(r.runningAs("ads/1") < 6*r.runningAs("ranker/1")/10, "queries of half the size got %d machines", r.runningAs("ads/1"))
 
-	r.change(Edit{Budget: new(30 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(30 * catalog.Dollar)})
 	ranker, ads = ratings()
 	r.expect(ranker > 1600 && ads > 1600 && ranker < 1.2*ads && ads < 1.2*ranker, "after a cut they are rated for %.0f and %.0f", ranker, ads)
-	r.change(Edit{Model: "ads", DemandQPS: new(9000.0)})
+	r.change(edits.Edit{Model: "ads", DemandQPS: new(9000.0)})
 	ranker, ads = ratings()
 	r.expect(ads > 2.5*ranker && ranker > 900, "with three times the demand, %.0f against %.0f", ads, ranker)
 	saved := len(r.versions)
 	r.RunFor(time.Minute)
 	r.expect(len(r.versions) == saved, "the pools don't settle")
 
-	r.change(Edit{Retire: "ads"})
+	r.change(edits.Edit{Retire: "ads"})
 	r.await("its end", 30*time.Second, func() bool { return r.model("ads") == nil && r.latest().Spend == 30*catalog.Dollar })
 	r.expect(len(r.leader().Config().Settings.Catalog.Types) == 2 && r.runningAs("ads/1") == 0, "some of it is left")
 }
@@ -252,39 +255,39 @@ func TestAVersionHasItsOwnCurvesAndDemand(t *testing.T) {
 	for _, m := range r.running {
 		r.expect(m.Runs == nil || m.Type.SameProfile(&slower.Types[0]), "the cloud started %+v", m.Type)
 	}
-	r.change(Edit{Model: "ranker/1", DemandQPS: new(300.0)})
+	r.change(edits.Edit{Model: "ranker/1", DemandQPS: new(300.0)})
 	r.await("machines for those who name the old one", 20*time.Second, func() bool { return r.latest().RatedQPS >= 1800 })
-	r.change(Edit{Retire: "ranker/1"})
+	r.change(edits.Edit{Retire: "ranker/1"})
 	r.await("its end", 20*time.Second, func() bool { return len(r.model("").Versions) == 1 })
-	_, err := r.try(Edit{Rollback: &RollbackEdit{}}, false)
-	r.expect(errors.Is(err, ErrInvalid) && strings.Contains(err.Error(), "retired"), "a rollback to it gave %v", err)
+	_, err := r.try(edits.Edit{Rollback: &edits.RollbackEdit{}}, false)
+	r.expect(errors.Is(err, edits.ErrInvalid) && strings.Contains(err.Error(), "retired"), "a rollback to it gave %v", err)
 }
 
 func TestBadChangesOfModelsSayWhy(t *testing.T) {
 	t.Parallel()
 	r := ready(t, quick(100, 3000))
-	refused := func(e Edit, why string) {
+	refused := func(e edits.Edit, why string) {
 		t.Helper()
 		_, err := r.try(e, false)
 		r.expect(err != nil && strings.Contains(err.Error(), why), "wanted %q, and got %v", why, err)
 	}
-	refused(Edit{Rollback: &RollbackEdit{}}, "no rollout")
+	refused(edits.Edit{Rollback: &edits.RollbackEdit{}}, "no rollout")
 	refused(rolloutOf("ranker/--help"), "is not NAME/VERSION")
 	refused(rolloutOf("ranker/../x"), "is not NAME/VERSION")
 	refused(rolloutOf("ranker/1"), "has all the queries")
-	refused(Edit{Model: "ads", DemandQPS: new(1.0)}, "no model has been rolled out")
+	refused(edits.Edit{Model: "ads", DemandQPS: new(1.0)}, "no model has been rolled out")
 	r.expect(r.model("").Open(), "a refused change listed the models")
 
 	base := r.latest().Number
 	r.change(rolloutOf("ranker/2"))
 	refused(rolloutOf("ranker/3"), "still being rolled out")
-	refused(Edit{Retire: "ranker/1"}, "has a share")
-	refused(Edit{Retire: "ranker"}, "default model")
-	refused(Edit{Model: "ranker/9", DemandQPS: new(1.0)}, "no version")
-	r.change(Edit{Rollback: &RollbackEdit{}})
+	refused(edits.Edit{Retire: "ranker/1"}, "has a share")
+	refused(edits.Edit{Retire: "ranker"}, "default model")
+	refused(edits.Edit{Model: "ranker/9", DemandQPS: new(1.0)}, "no version")
+	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
 	late := rolloutOf("ranker/2")
 	late.Base = &base
-	refused(late, ErrConflict.Error())
+	refused(late, edits.ErrConflict.Error())
 }
 
 // The rig checks the budget at every version and ledger entry.
@@ -300,12 +303,12 @@ func TestRandomChangesOfModelsKeepTheWeightsWholeAndSettle(t *testing.T) {
 			if r.model(model) == nil {
 				rollout.DemandQPS = new(500.0)
 			}
-			edits := []Edit{
-				rollout, rollout, rollout, {Rollback: &RollbackEdit{Model: model, Now: random.IntN(2) == 0}}, {Retire: id}, {Retire: model},
-				{Model: id, DemandQPS: new(float64(200 * random.IntN(2)))}, {Budget: new(money(15+random.IntN(40)) * catalog.Dollar)},
+			changes := []edits.Edit{
+				rollout, rollout, rollout, {Rollback: &edits.RollbackEdit{Model: model, Now: random.IntN(2) == 0}}, {Retire: id}, {Retire: model},
+				{Model: id, DemandQPS: new(float64(200 * random.IntN(2)))}, {Budget: new(catalog.Money(15+random.IntN(40)) * catalog.Dollar)},
 			}
-			_, err := r.try(edits[random.IntN(len(edits))], false)
-			r.expect(err == nil || errors.Is(err, ErrInvalid), "%v", err)
+			_, err := r.try(changes[random.IntN(len(changes))], false)
+			r.expect(err == nil || errors.Is(err, edits.ErrInvalid), "%v", err)
 			r.RunFor(time.Duration(random.IntN(8000)) * time.Millisecond)
 			for _, m := range r.leader().Config().Settings.Models {
 				weights, goals := 0, 0
@@ -315,10 +318,10 @@ func TestRandomChangesOfModelsKeepTheWeightsWholeAndSettle(t *testing.T) {
 				r.expect((weights == whole && goals == whole) || m.Versions[0].Retired, "seed %d: %+v", seed, m)
 			}
 		}
-		r.change(Edit{Budget: new(100 * catalog.Dollar)})
+		r.change(edits.Edit{Budget: new(100 * catalog.Dollar)})
 		r.await(fmt.Sprint("every demand met, with seed ", seed), time.Minute, func() bool {
 			c := r.leader().Config()
-			return r.steady() && !slices.ContainsFunc(c.Settings.Models, func(m Model) bool {
+			return r.steady() && !slices.ContainsFunc(c.Settings.Models, func(m store.Model) bool {
 				return m.Rollout.Active() || c.ModelRating(&m) < c.Settings.TrafficOf(&m).DemandQPS
 			})
 		})

@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/store"
 )
 
 // BenchmarkIdleRound shows that a round's work doesn't grow with the pool.
@@ -31,7 +32,7 @@ func BenchmarkIdleRound(b *testing.B) {
 func BenchmarkRoundInAReclaim(b *testing.B) {
 	for _, machines := range []int{3700, 37000} {
 		b.Run(strconv.Itoa(machines), func(b *testing.B) {
-			s := settings(money(machines), 0)
+			s := settings(catalog.Money(machines), 0)
 			s.Catalog.Types[1].MaxCount, s.Pool = 0, plan.Pool{"cheap": machines}
 			r := ready(b, s)
 			r.reclaim(0.3, 2*time.Minute, time.Hour)
@@ -48,14 +49,14 @@ func BenchmarkRoundInAReclaim(b *testing.B) {
 // founded returns a rig that is founded with many models, whose shares follow Zipf's law. As in scenarios/many-models.yaml,
 // its catalog has nine types.
 func founded(t tester, models int) *rig {
-	s, shares := withoutReserve(settings(money(20*models), 100*float64(models))), []ModelShare(nil)
+	s, shares := withoutReserve(settings(catalog.Money(20*models), 100*float64(models))), []store.ModelShare(nil)
 	for i := range 7 {
 		dearer := s.Catalog.Types[0]
-		dearer.Name, dearer.Price = fmt.Sprint("dearer-", i), dearer.Price+money(i+1)*catalog.Dollar
+		dearer.Name, dearer.Price = fmt.Sprint("dearer-", i), dearer.Price+catalog.Money(i+1)*catalog.Dollar
 		s.Catalog.Types = append(s.Catalog.Types, dearer)
 	}
 	for i := range models {
-		shares = append(shares, ModelShare{ModelID: catalog.ModelID{Model: fmt.Sprint("m", i), Version: "1"}, Share: 1 / float64(i+1)})
+		shares = append(shares, store.ModelShare{ModelID: catalog.ModelID{Model: fmt.Sprint("m", i), Version: "1"}, Share: 1 / float64(i+1)})
 	}
 	plain := s.Catalog
 	s.ListModels(shares)
@@ -91,11 +92,11 @@ func BenchmarkModels(b *testing.B) {
 			})
 			b.Run("saving one demand", func(b *testing.B) {
 				for b.Loop() {
-					d := newDraft(&l.state.Config)
-					d.editTraffic(d.settings().Model("m1")).DemandQPS++
-					d.note("a new demand")
+					d := store.NewDraft(&l.state.Config)
+					d.EditTraffic(d.Settings().Model("m1")).DemandQPS++
+					d.Note("a new demand")
 					l.opts.OnSaved = nil // the rig's own checks
-					r.must(l.state.apply(d))
+					r.must(l.state.SaveDraft(d))
 				}
 			})
 		})

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"larkspur/internal/base/schedule"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/scale"
+	"larkspur/internal/control/store"
 )
 
 func automatic(t *testing.T) *rig {
@@ -39,7 +41,7 @@ func TestANewLeaderMeetsABurstThatTheOldOneLearnt(t *testing.T) {
 	f, _ := r.leader().Forecast()
 	r.expect(f.Basis == scale.Season && f.Period == period, "the forecast is %+v", f)
 
-	restored := newState()
+	restored := store.NewState()
 	r.must(restored.Restore(r.leader().Snapshot()))
 	r.expect(len(restored.Learnt) == 1 && bytes.Equal(restored.Snapshot(), r.leader().Snapshot()), "a snapshot loses what was learnt")
 }
@@ -47,7 +49,7 @@ func TestANewLeaderMeetsABurstThatTheOldOneLearnt(t *testing.T) {
 func TestAFloorIsServedFromItsStartUnderANewLeader(t *testing.T) {
 	r := automatic(t)
 	floor := schedule.Floor{Name: "sale", QPS: 4000, From: time.Unix(300, 0), Until: time.Unix(330, 0)}
-	r.change(Edit{Floor: &floor})
+	r.change(edits.Edit{Floor: &floor})
 	r.runUntil(100 * time.Second)
 	r.expect(r.latest().RatedQPS < 1500, "it rented for the floor long before its time")
 	r.nodes[r.leading()].Kill()
@@ -56,6 +58,6 @@ func TestAFloorIsServedFromItsStartUnderANewLeader(t *testing.T) {
 	r.runUntil(329 * time.Second)
 	r.expect(r.latest().RatedQPS >= 4000, "the floor ends with a rating of %.0f", r.latest().RatedQPS)
 	r.await("a small pool again", 10*time.Second, func() bool { return r.latest().RatedQPS < 1500 })
-	_, err := r.try(Edit{Floor: &floor}, false)
-	r.expect(errors.Is(err, ErrInvalid), "a floor in the past gave %v", err)
+	_, err := r.try(edits.Edit{Floor: &floor}, false)
+	r.expect(errors.Is(err, edits.ErrInvalid), "a floor in the past gave %v", err)
 }

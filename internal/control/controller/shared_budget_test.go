@@ -9,6 +9,9 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
@@ -32,7 +35,7 @@ func editAtRandom(t *testing.T, seed uint64) {
 	r.change(ads)
 	r.odd = []config.Offered{{Model: "ranker", Deadline: 200 * time.Millisecond, Queries: 40, Products: 40 * 50}}
 	for step := range 8 {
-		model, e := []string{"ranker", "ads"}[draw.IntN(2)], Edit{}
+		model, e := []string{"ranker", "ads"}[draw.IntN(2)], edits.Edit{}
 		switch draw.IntN(8) {
 		case 0, 1, 2:
 			e.Budget = new(catalog.Money(20+draw.IntN(250)) * cent)
@@ -45,10 +48,10 @@ func editAtRandom(t *testing.T, seed uint64) {
 		case 6:
 			e = shareOf(fmt.Sprint(model, "/v", step), []int{10, 50, 100}[draw.IntN(3)])
 		case 7:
-			e.Rollback = &RollbackEdit{Model: model, Now: draw.IntN(2) == 0}
+			e.Rollback = &edits.RollbackEdit{Model: model, Now: draw.IntN(2) == 0}
 		}
 		_, err := r.try(e, false)
-		r.expect(err == nil || errors.Is(err, ErrInvalid), "%s gave %v", encode(e), err)
+		r.expect(err == nil || errors.Is(err, edits.ErrInvalid), "%s gave %v", store.Encode(e), err)
 		r.await("the cut", 10*time.Second, func() bool { return !r.cutPending })
 		r.RunFor(time.Duration(draw.IntN(6000)) * time.Millisecond)
 	}
@@ -62,7 +65,7 @@ func editAtRandom(t *testing.T, seed uint64) {
 
 func (r *rig) runningOf(model string) (n int) {
 	for _, m := range r.running {
-		n += count(runs(m).Model == model)
+		n += sets.OneIf(runs(m).Model == model)
 	}
 	return n
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
 )
 
@@ -27,6 +28,6 @@ func TestAClusterWithoutAListKeepsToItsFirstRealModel(t *testing.T) {
 
 	c := r.initial.Catalog
 	c.Model = "ranker"
-	r.change(Edit{Catalog: &c})
+	r.change(edits.Edit{Catalog: &c})
 	r.await("the catalog's model", 2*time.Second, func() bool { return sole() == "ranker" })
 }

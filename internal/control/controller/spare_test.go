@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"larkspur/internal/control/store"
 )
 
 // The stand-ins are spare once the cheap machines have booted. A second before that others fall silent, which is too late
@@ -31,7 +33,7 @@ func TestNoStandInGoesWhileOtherMachinesHaveJustFallenSilent(t *testing.T) {
 			fault(r, old[:10])
 			r.RunFor(2 * time.Second)
 			for _, name := range standIns {
-				r.expect(r.pool[name].Stage == Serving, "%s was given up", name)
+				r.expect(r.pool[name].Stage == store.Serving, "%s was given up", name)
 			}
 			r.expect(len(standIns) > 1, "there were no stand-ins")
 		})

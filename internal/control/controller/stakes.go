@@ -4,14 +4,17 @@ import (
 	"cmp"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/budget"
+	"larkspur/internal/control/fleet"
 	"larkspur/internal/control/pool"
+	"larkspur/internal/control/store"
 )
 
 // divideBudget gives each pool its allowance.
-func (l *leader) divideBudget(d *draft, c *census, pools []*poolRound) {
+func (l *leader) divideBudget(d *store.Draft, c *fleet.Census, pools []*poolRound) {
 	stakes := make([]*budget.Stake, len(pools))
-	awaited := map[*Model]catalog.Money{} // the price of the first machines that an immediate rollback waits for
+	awaited := map[*store.Model]catalog.Money{} // the price of the first machines that an immediate rollback waits for
 	for i, p := range pools {
 		stakes[i] = l.stakeOf(d, c, p)
 		if p.rollsBackAtOnce() && stakes[i].Kept == 0 {
@@ -23,7 +26,7 @@ func (l *leader) divideBudget(d *draft, c *census, pools []*poolRound) {
 			stakes[i].Yields = min(stakes[i].Kept, awaited[p.model])
 		}
 	}
-	for i, allowance := range budget.Divide(stakes, d.spendable()) {
+	for i, allowance := range budget.Divide(stakes, d.Spendable()) {
 		p := pools[i]
 		p.spent = stakes[i].Spent
 		if p.model.WantsMachines(p.version) {
@@ -35,29 +38,32 @@ func (l *leader) divideBudget(d *draft, c *census, pools []*poolRound) {
 // rollsBackAtOnce reports whether the pool's version gets its weight back as soon as it has a machine.
 func (p *poolRound) rollsBackAtOnce() bool { return p.model.Rollout.Now && p.growing() }
 
-func (l *leader) stakeOf(d *draft, c *census, p *poolRound) *budget.Stake {
-	k := &budget.Stake{Spent: c.spent[p.tag()], Unsure: p.Latest() == nil, Auto: p.settings.Auto, Cost: p.Cost(p.carriesQPS, d.spendable())}
+// stakeOf sums up what a pool has and could rent, for the division of the budget.
+func (l *leader) stakeOf(d *store.Draft, c *fleet.Census, p *poolRound) *budget.Stake {
+	k := &budget.Stake{Spent: c.Spent[p.tag()], Unsure: p.Latest() == nil, Auto: p.settings.Auto, Cost: p.Cost(p.carriesQPS, d.Spendable())}
 	least := func(a, b catalog.Money) catalog.Money { return min(cmp.Or(a, b), b) }
 	best := 0.0 // the most queries a second for the money
 	for i, limit := range p.Limits(&p.settings) {
 		t := &p.settings.Catalog.Types[i]
-		has := c.count(t.Name)
-		k.Kept += has.kept.price
-		if has.kept.count > 0 {
+		has := c.Count(t.Name)
+		k.Kept += has.Kept.Price
+		if has.Kept.Count > 0 {
 			// Those that are booting go first. If a cheaper one lowered the floor, renting it would be a reason to release it.
-			last := cmp.Or(has.up, has.kept)
-			k.Each = least(k.Each, (last.price+money(last.count-1))/money(last.count))
+			last := cmp.Or(has.Up, has.Kept)
+			k.Each = least(k.Each, (last.Price+catalog.Money(last.Count-1))/catalog.Money(last.Count))
 		}
-		room := pool.Stock{Serving: has.kept.count}.Room(t, d.spendable())
-		if supply := l.supply(c, t.Name); !l.rents(d.settings(), t) || supply.Scarce || supply.Lately || limit == 0 {
+		room := pool.Stock{Serving: has.Kept.Count}.Room(t, d.Spendable())
+		supply := l.fleet.Supply(c, t.Name)
+		unavailable := !l.fleet.Rents(d.Settings(), t) || supply.Scarce || supply.Lately
+		if unavailable || limit == 0 {
 			room = 0
 		} else if supply.Refused {
 			room = min(room, 1) // so that the others give up no more than it takes to find out
 		}
 		if room > 0 {
-			k.Unit, k.Ceiling = least(k.Unit, t.Price), k.Ceiling+money(room)*t.Price
+			k.Unit, k.Ceiling = least(k.Unit, t.Price), k.Ceiling+catalog.Money(room)*t.Price
 		}
-		if room > 0 || has.kept.count > 0 {
+		if room > 0 || has.Kept.Count > 0 {
 			best = max(best, limit/float64(max(1, t.Price)))
 		}
 	}
@@ -70,7 +76,7 @@ func (l *leader) stakeOf(d *draft, c *census, p *poolRound) *budget.Stake {
 	case p.rollsBackAtOnce():
 		k.Floor = first
 	case p.model.Indispensable(p.version):
-		k.Floor, k.Rank = first, 1+count(k.Kept == 0)
+		k.Floor, k.Rank = first, 1+sets.OneIf(k.Kept == 0)
 	}
 	return k
 }

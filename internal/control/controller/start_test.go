@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/edits"
 )
 
 func TestANewProfileKeepsHowATypeIsStarted(t *testing.T) {
@@ -26,9 +27,9 @@ func TestANewProfileKeepsHowATypeIsStarted(t *testing.T) {
 	profiled := s.Catalog
 	profiled.Types = []catalog.Type{s.Catalog.Types[0]}
 	profiled.Types[0].Start, profiled.Types[0].InstanceTypes = nil, nil
-	r.change(Edit{Catalog: &profiled})
+	r.change(edits.Edit{Catalog: &profiled})
 	had := len(r.live)
-	r.change(Edit{DemandQPS: new(1000.0)})
+	r.change(edits.Edit{DemandQPS: new(1000.0)})
 	r.await("more machines", 20*time.Second, grown(had))
 	r.expect(slices.Equal(r.leader().Config().Settings.Catalog.Types[0].InstanceTypes, []string{"c7g.large"}), "it lost its instance types")
 }

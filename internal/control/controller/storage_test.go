@@ -19,6 +19,8 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/consensus/fixture"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 )
@@ -78,8 +80,8 @@ func (s *stored) run() {
 	world.RunFor(rollCallFor - time.Second)
 }
 
-func (s *stored) onSaved(c *Config) {
-	content := string(encode([]any{c, c.all()}))
+func (s *stored) onSaved(c *store.Config) {
+	content := string(store.Encode([]any{c, c.All()}))
 	if first, ok := s.contents[c.Version.Number]; ok && first != content {
 		s.t.Errorf("version %d is both\n%s\nand\n%s", c.Version.Number, first, content)
 	}
@@ -89,9 +91,9 @@ func (s *stored) onSaved(c *Config) {
 // wantWhole checks that every controller has all that the release said that it had saved.
 func (s *stored) wantWhole(name string) {
 	s.t.Helper()
-	var want []Version
+	var want []store.Version
 	s.must(json.Unmarshal(fixture.Read(s.t, name+"-versions.json"), &want))
-	same := func(a, b Version) bool { return a.Number == b.Number && a.Hash == b.Hash && a.Reason == b.Reason }
+	same := func(a, b store.Version) bool { return a.Number == b.Number && a.Hash == b.Hash && a.Reason == b.Reason }
 	for i, c := range s.controllers {
 		got := c.Config().Settings
 		if !slices.EqualFunc(c.History(), want, same) || len(c.Config().Pool()) != 1 ||
@@ -266,14 +268,14 @@ func TestDamagedDisksNeverStartANewCluster(t *testing.T) {
 
 func TestABrokenHashChainIsDamage(t *testing.T) {
 	r := ready(t, settings(17, 2000))
-	r.change(Edit{DemandQPS: new(1000.0)})
+	r.change(edits.Edit{DemandQPS: new(1000.0)})
 	log, err := r.disks[r.leading()].Load()
 	r.must(err)
-	_, v, err := Replay(&log)
+	_, v, err := store.Replay(&log)
 	r.expect(err == nil && v.Number > 2, "the whole log gave %+v, %v", v, err)
 	for _, e := range log.Entries {
 		e.Data = bytes.Replace(e.Data, []byte(`"budget":17000000`), []byte(`"budget":97000000`), 1)
 	}
-	_, _, err = Replay(&log)
+	_, _, err = store.Replay(&log)
 	r.expect(errors.Is(err, consensus.ErrDamaged) && strings.Contains(err.Error(), "hash chain"), "the changed log gave %v", err)
 }

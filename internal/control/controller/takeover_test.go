@@ -6,6 +6,8 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cut"
 )
 
@@ -21,7 +23,7 @@ func TestTheControllerThatReachesTheCloudKeepsTheLeadership(t *testing.T) {
 	}
 	r.RunFor(10 * time.Second)
 	term := r.leader().term
-	v := r.change(Edit{Budget: new(10 * catalog.Dollar)}).Version
+	v := r.change(edits.Edit{Budget: new(10 * catalog.Dollar)}).Version
 	r.await("the ledger under the budget", 10*time.Second, func() bool { return r.billed <= v.Budget })
 	r.RunFor(30 * time.Second)
 	r.expect(r.leading() == lucky && r.leader().term == term, "the leadership went round")
@@ -34,7 +36,7 @@ func TestACutIsMetThroughAControllerThatTheLeaderCannotReach(t *testing.T) {
 		lucky := (leader + step) % 3
 		r.cutOff(node.Cloud)(lucky)
 		r.nodes[leader].Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes[lucky].Self()}})
-		v := r.change(Edit{Budget: new(10 * catalog.Dollar)}).Version
+		v := r.change(edits.Edit{Budget: new(10 * catalog.Dollar)}).Version
 		r.await("the ledger under the budget", 10*time.Second, func() bool { return r.billed <= v.Budget })
 	}
 }
@@ -47,10 +49,10 @@ func TestAFollowerWithTheCloudGoesBeforeOneThatReachesMore(t *testing.T) {
 		lucky, other := (leader+1)%3, (leader+2)%3
 		r.cutOff(node.Cloud)(lucky)
 		// As with five controllers: both followers hear that the leader lacks one which the unlucky follower reaches.
-		r.change(Edit{Budget: new(10 * catalog.Dollar)})
+		r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
 		l := r.leader()
 		for _, i := range []int{lucky, other} {
-			r.controllers[i].state.Cutoff = Cutoff{Term: l.term, Cloud: true, Controllers: 1 << lucky}
+			r.controllers[i].state.Cutoff = store.Cutoff{Term: l.term, Cloud: true, Controllers: 1 << lucky}
 			r.controllers[i].takeoverWatch.arm()
 		}
 		r.await("another leader", 3*time.Second, func() bool { return r.leading() >= 0 && r.leading() != leader })

@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/fleet"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/reserve"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 )
 
@@ -31,15 +34,15 @@ func (r *rig) stillRented(names []string) int {
 	return len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return r.live[name] == "" }))
 }
 
-func fixed(budget, machines int) Settings {
-	s := settings(money(budget), 0)
+func fixed(budget, machines int) store.Settings {
+	s := settings(catalog.Money(budget), 0)
 	s.Pool = plan.Pool{"cheap": machines}
 	return s
 }
 
 func TestAnUnwellMachineIsReleasedOnlyOnceItsReplacementServes(t *testing.T) {
 	for name, ailment := range ailments {
-		for pool, s := range map[string]Settings{"demand": settings(100, 3000), "fixed": fixed(100, 10)} {
+		for pool, s := range map[string]store.Settings{"demand": settings(100, 3000), "fixed": fixed(100, 10)} {
 			t.Run(name+", "+pool, func(t *testing.T) {
 				r := ready(t, s)
 				before, rented, unwell := r.latest(), r.count(cloud.Rented), r.ail(3, ailment)
@@ -62,7 +65,7 @@ func TestAnOutlierThatTheReserveCoversIsReplacedOnlyIfItStaysOne(t *testing.T) {
 	rented := r.count(cloud.Rented)
 	r.keepsItsPool(func() {
 		r.ail(2, ailments["outlier"])
-		r.RunFor(coveredAfter - 10*time.Second)
+		r.RunFor(fleet.CoveredAfter - 10*time.Second)
 	})
 	r.await("replacements", 20*time.Second, func() bool { return r.count(cloud.Rented) == rented+2 })
 }
@@ -101,7 +104,7 @@ func TestAnUnwellMachineGoesFirstOnlyForWantOfMoney(t *testing.T) {
 
 func TestATroubleThatMostShareChangesNoMachine(t *testing.T) {
 	for name, ailment := range ailments {
-		for _, s := range []Settings{fixed(10, 10), fixed(100, 10), settings(10, 0)} {
+		for _, s := range []store.Settings{fixed(10, 10), fixed(100, 10), settings(10, 0)} {
 			t.Run(name, func(t *testing.T) {
 				r := ready(t, s)
 				before := r.latest().RatedQPS

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 )
 
@@ -27,7 +30,7 @@ func TestTheWaitAfterARestoreOutlastsItsLeaders(t *testing.T) {
 	r.await("the first pool", 10*time.Second, r.steady)
 	r.restoreFrom(r.leader().Snapshot())
 	rented := r.count(cloud.Rented)
-	r.change(Edit{DemandQPS: new(4000.0)})
+	r.change(edits.Edit{DemandQPS: new(4000.0)})
 	r.restartLeaders(lag - 30*time.Second)
 	r.expect(r.count(cloud.Rented) == rented, "it didn't wait")
 	r.restartLeaders(time.Minute)
@@ -40,12 +43,12 @@ func TestTheWaitAfterARestoreOutlastsACompactionOfTheLog(t *testing.T) {
 	r.await("the first pool", 10*time.Second, r.steady)
 	r.restoreFrom(r.leader().Snapshot())
 	rented := r.count(cloud.Rented)
-	r.change(Edit{DemandQPS: new(4000.0)})
+	r.change(edits.Edit{DemandQPS: new(4000.0)})
 	r.RunFor(time.Second)
 	r.cloudNode.Pause() // so the leader's last word on the wait is that it is over
 	r.RunFor(lag + waitsEvery)
 	for range 600 {
-		r.leader().propose(&change{Learning: &learning{}}, func(any, error) {})
+		r.leader().propose(&store.Change{Learning: &store.Learning{}}, func(any, error) {})
 		r.RunFor(time.Millisecond)
 	}
 	for i := range r.nodes {
@@ -114,7 +117,7 @@ func TestTheMinimumBillRunsFromWhenAnInstanceRuns(t *testing.T) {
 		r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return slowToRun{p, r, 40 * time.Second} }
 	})
 	r.RunFor(45 * time.Second)
-	r.change(Edit{Budget: new(money(0))})
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.RunFor(50 * time.Second)
 	r.expect(r.cutPending, "the money is free while the cloud still bills")
 	r.await("the cut", 10*time.Second, func() bool { return !r.cutPending })

@@ -8,8 +8,10 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 )
 
@@ -24,10 +26,10 @@ func (r *rig) restoreAll(backup []byte) {
 func TestCutsAndRevocationsOutliveARestoreOfAnEarlierBackup(t *testing.T) {
 	r := ready(t, settings(10, 500))
 	monday := r.leader().Snapshot()
-	r.change(Edit{Budget: new(30 * catalog.Dollar), Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
-	r.change(Edit{Tenant: &TenantEdit{Name: "kept", Add: true, TokenHash: tokenHash(2)}})
+	r.change(edits.Edit{Budget: new(30 * catalog.Dollar), Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "kept", Add: true, TokenHash: tokenHash(2)}})
 	tuesday := r.leader().Snapshot()
-	r.change(Edit{Budget: new(15 * catalog.Dollar), Tenant: &TenantEdit{Name: "web", Revoke: true}})
+	r.change(edits.Edit{Budget: new(15 * catalog.Dollar), Tenant: &edits.TenantEdit{Name: "web", Revoke: true}})
 	r.RunFor(10 * time.Second)
 	r.cloudNode.Kill()
 	r.restoreAll(monday)
@@ -40,11 +42,11 @@ func TestCutsAndRevocationsOutliveARestoreOfAnEarlierBackup(t *testing.T) {
 
 func TestACutOrRevocationBackToAnEarlierBackupsOutlivesItsRestore(t *testing.T) {
 	r := ready(t, settings(10, 500))
-	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
-	tight := Edit{Budget: new(10 * catalog.Dollar), Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: true}}
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	tight := edits.Edit{Budget: new(10 * catalog.Dollar), Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}}
 	r.change(tight)
 	before := r.leader().Snapshot()
-	r.change(Edit{Budget: new(30 * catalog.Dollar), Tenant: &TenantEdit{Name: config.DefaultTenant, Add: true}})
+	r.change(edits.Edit{Budget: new(30 * catalog.Dollar), Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Add: true}})
 	during := r.leader().Snapshot()
 	r.change(tight)
 	for _, backup := range [][]byte{before, before, during} {
@@ -59,35 +61,35 @@ func TestATokenThatTheLastReleaseRevokedStaysVoidThroughTwoRestores(t *testing.T
 	r := ready(t, settings(10, 500))
 	save := func() []byte { return inFormat4(r.leader().Snapshot()) }
 	monday := save()
-	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
-	r.change(Edit{Tenant: &TenantEdit{Name: "kept", Add: true, TokenHash: tokenHash(2)}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "kept", Add: true, TokenHash: tokenHash(2)}})
 	tuesday := save()
-	r.change(Edit{Tenant: &TenantEdit{Name: "web", Revoke: true}})
+	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Revoke: true}})
 	folder := save()
 	for i, backup := range [][]byte{monday, monday, tuesday} {
-		start, err := Restore(backup, folder, time.UnixMilli(1<<(40+i)))
+		start, err := store.Restore(backup, folder, time.UnixMilli(1<<(40+i)))
 		r.must(err)
 		folder = start.Snapshot
 	}
-	s, err := open(folder)
+	s, err := store.Open(folder)
 	r.must(err)
 	r.expect(!honours(s.Settings.Tenants, tokenHash(1)) && honours(s.Settings.Tenants, tokenHash(2)), "the tenants are %+v", s.Settings.Tenants)
 }
 
 func TestAnOldFolderBringsBackNoCutOrRevocationThatAnOperatorHasSinceLifted(t *testing.T) {
-	for name, edits := range map[string][2]Edit{
+	for name, changes := range map[string][2]edits.Edit{
 		"budget": {{Budget: new(10 * catalog.Dollar)}, {Budget: new(30 * catalog.Dollar)}},
-		"tenant": {{Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: true}}, {Tenant: &TenantEdit{Name: config.DefaultTenant, Add: true}}},
+		"tenant": {{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}}, {Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Add: true}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := ready(t, settings(30, 500))
-			r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+			r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
 			first := r.leader().Snapshot()
-			r.change(edits[0])
+			r.change(changes[0])
 			r.RunFor(time.Second)
 			old := r.disks[2].Copy()
 			r.restoreAll(first)
-			r.change(edits[1])
+			r.change(changes[1])
 			for range 2 {
 				latest := r.leader().Snapshot()
 				r.killControllers()
@@ -101,46 +103,46 @@ func TestAnOldFolderBringsBackNoCutOrRevocationThatAnOperatorHasSinceLifted(t *t
 
 func TestARevocationThatARestoreRemembersIsNoLaterThanItWas(t *testing.T) {
 	r := ready(t, settings(30, 500))
-	add, revoke := Edit{Tenant: &TenantEdit{Name: config.DefaultTenant, Add: true}}, Edit{Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: true}}
-	after := func(edits ...Edit) []byte {
-		for _, e := range edits {
+	add, revoke := edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Add: true}}, edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}}
+	after := func(changes ...edits.Edit) []byte {
+		for _, e := range changes {
 			r.change(e)
 		}
 		return r.leader().Snapshot()
 	}
-	first := after(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}}, revoke)
+	first := after(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}}, revoke)
 	folder, last := after(add, revoke), after(add)
-	start, err := Restore(first, folder, time.UnixMilli(1<<40))
+	start, err := store.Restore(first, folder, time.UnixMilli(1<<40))
 	r.must(err)
-	start, err = Restore(last, start.Snapshot, time.UnixMilli(1<<41))
+	start, err = store.Restore(last, start.Snapshot, time.UnixMilli(1<<41))
 	r.expect(err == nil && len(start.Kept) == 0, "it kept %q, and ended with %v", start.Kept, err)
 }
 
 func TestWhatARestoreKeptFromAnOldFolderGivesWayToABackupThatLiftedIt(t *testing.T) {
-	limit := func(budget catalog.Money, revoke bool) Edit {
-		return Edit{Budget: new(budget * catalog.Dollar), Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: revoke, Add: !revoke}}
+	limit := func(budget catalog.Money, revoke bool) edits.Edit {
+		return edits.Edit{Budget: new(budget * catalog.Dollar), Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: revoke, Add: !revoke}}
 	}
 	for name, c := range map[string]struct {
-		afterBackup, afterRestore []Edit
+		afterBackup, afterRestore []edits.Edit
 		budget                    catalog.Money
 		revoked                   bool
 	}{
 		"nothing since":                {nil, nil, 30, false},
-		"a cut to under the first":     {[]Edit{limit(15, true)}, nil, 15, true},
-		"a cut to over the first":      {[]Edit{limit(25, true)}, nil, 25, true},
-		"an operator who gave it anew": {nil, []Edit{{Budget: new(10 * catalog.Dollar)}}, 10, false},
+		"a cut to under the first":     {[]edits.Edit{limit(15, true)}, nil, 15, true},
+		"a cut to over the first":      {[]edits.Edit{limit(25, true)}, nil, 25, true},
+		"an operator who gave it anew": {nil, []edits.Edit{{Budget: new(10 * catalog.Dollar)}}, 10, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := ready(t, settings(20, 500))
-			after := func(edits ...Edit) []byte {
-				for _, e := range edits {
+			after := func(changes ...edits.Edit) []byte {
+				for _, e := range changes {
 					r.change(e)
 				}
 				r.RunFor(time.Second)
 				return r.leader().Snapshot()
 			}
-			first := after(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+			first := after(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
 			after(limit(10, true))
 			r.nodes[2].Kill()
 			second := after(limit(30, false))
@@ -165,7 +167,7 @@ func TestAControllerThatMissedTheNamingHasNotLostItsDisk(t *testing.T) {
 	r := upgrading(t)
 	behind := r.disks[2].Copy()
 	r.start(2)
-	r.change(Edit{Budget: new(80 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(80 * catalog.Dollar)})
 	r.killControllers()
 	log, err := behind.Load()
 	r.must(err)
@@ -177,7 +179,7 @@ func TestAControllerThatMissedTheNamingHasNotLostItsDisk(t *testing.T) {
 
 func TestAControllerThatCopiesALogKnowsHowOldItsEditsAre(t *testing.T) {
 	r := ready(t, settings(100, 3000))
-	r.change(Edit{Budget: new(90 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(90 * catalog.Dollar)})
 	r.killControllers()
 	r.disks[2] = consensus.MemoryDisk{}
 	r.start(0)
@@ -193,13 +195,13 @@ func TestARestoreFromBeforeARolloutKeepsServingUntilItCanRent(t *testing.T) {
 	for _, budget := range []catalog.Money{100, 34} {
 		r := newRigOn(t, 1, quick(100, 3000), &cloud.Habits{ListLag: 30 * time.Second})
 		r.await("the first pool", 10*time.Second, r.steady)
-		r.change(Edit{Budget: new(budget * catalog.Dollar)})
+		r.change(edits.Edit{Budget: new(budget * catalog.Dollar)})
 		backup := r.leader().Snapshot()
-		r.change(Edit{Budget: new(100 * catalog.Dollar)})
+		r.change(edits.Edit{Budget: new(100 * catalog.Dollar)})
 		r.change(canaryOf("ranker/2", 0, 0))
 		r.awaitPhase(rollout.Done, 2*time.Minute)
 		r.RunFor(time.Minute)
-		r.change(Edit{Budget: new(budget * catalog.Dollar)})
+		r.change(edits.Edit{Budget: new(budget * catalog.Dollar)})
 		r.restoreAll(backup)
 		began := r.Now()
 		r.expectRefusal(canaryOf("ranker/3", 0, 0), "still being replaced")
@@ -217,9 +219,9 @@ func TestABackupsOpenRequestIsNeverLaunchedAfterACut(t *testing.T) {
 			backup = r.controllers[i].Snapshot()
 			r.nodes[i].Post(func() { done(provider.Outcome{}, provider.ErrRejected) })
 		}
-		r.change(Edit{DemandQPS: new(4000.0)})
+		r.change(edits.Edit{DemandQPS: new(4000.0)})
 		r.RunFor(time.Second)
-		r.change(Edit{Budget: new(r.billed)})
+		r.change(edits.Edit{Budget: new(r.billed)})
 		r.RunFor(10 * time.Second)
 		r.around = nil
 		rented := r.count(cloud.Rented)
@@ -238,11 +240,11 @@ func TestABackupsOpenRequestKeepsItsMoneyWhileItsMachinesRun(t *testing.T) {
 		})
 		r.await("the first pool", 10*time.Second, r.steady)
 		r.cloudNode.Pause()
-		r.change(Edit{DemandQPS: new(2000.0)})
+		r.change(edits.Edit{DemandQPS: new(2000.0)})
 		backup := r.leader().Snapshot()
 		r.cloudNode.Resume()
 		r.RunFor(time.Minute)
-		r.change(Edit{Budget: new(14 * catalog.Dollar)})
+		r.change(edits.Edit{Budget: new(14 * catalog.Dollar)})
 		r.RunFor(20 * time.Second)
 		r.restoreAll(backup)
 		r.await("a pool within the cut", 2*time.Minute, func() bool { return r.steady() && r.billed == 14*catalog.Dollar })
@@ -257,21 +259,21 @@ func TestMachinesThatABackupsRequestWasRefusedCountThoughALaterOneLaunchedThem(t
 	})
 	r.await("the first pool", 10*time.Second, r.steady)
 	r.cloudNode.Pause()
-	r.change(Edit{DemandQPS: new(1400.0)})
+	r.change(edits.Edit{DemandQPS: new(1400.0)})
 	backup := r.leader().Snapshot()
 	r.cloudNode.Resume()
 	r.await("the throttled machines", time.Minute, func() bool { return r.steady() && r.latest().RatedQPS >= 1400 })
 	r.killControllers()
 	r.restore(0, backup, time.UnixMilli(1<<40))
 	r.startControllers()
-	r.change(Edit{DemandQPS: new(500.0)})
+	r.change(edits.Edit{DemandQPS: new(500.0)})
 	r.await("the request's outcome", time.Minute, func() bool { return len(r.leader().Config().Requests) == 0 })
-	r.change(Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.await("the whole budget's pool", time.Minute, func() bool { return r.steady() && r.billed == s.Budget })
 }
 
 func TestARestoreFromBeforeALaterRolloutRollsItBack(t *testing.T) {
-	for _, later := range []Edit{canaryOf("ranker/3", 0, 0), {Rollback: &RollbackEdit{}}} {
+	for _, later := range []edits.Edit{canaryOf("ranker/3", 0, 0), {Rollback: &edits.RollbackEdit{}}} {
 		r := newRigOn(t, 1, quick(40, 1500), &cloud.Habits{ListLag: 40 * time.Second})
 		r.await("the first pool", 10*time.Second, r.steady)
 		r.change(canaryOf("ranker/2", 0, 0))

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/rollout"
 	"larkspur/lab/long"
@@ -24,7 +26,7 @@ func (r *rig) startWorkers(version string, from, to int) {
 
 // freezeVersion freezes all but some of a version's machines for a while.
 func (r *rig) freezeVersion(id string, but int, span time.Duration) {
-	for _, name := range sortedKeys(r.running) {
+	for _, name := range sets.Sorted(r.running) {
 		if runs(r.running[name]).String() == id {
 			r.frozen[name], but = but <= 0, but-1
 		}
@@ -59,7 +61,7 @@ func TestAnOutageOfTheVersionThatLosesLeavesTheWeightsAsTheyWere(t *testing.T) {
 				delete(r.running, fmt.Sprint("1-", i))
 			}
 			r.RunFor(5 * time.Second)
-			r.change(Edit{Rollback: &RollbackEdit{}})
+			r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
 			loser, gainer = gainer, loser
 		}
 		r.RunFor(5 * time.Second)
@@ -114,11 +116,11 @@ func TestAnImmediateRollbackKeepsServingUntilTheOldVersionIsUp(t *testing.T) {
 		r.change(canaryOf("ranker/2", 0, 0))
 		r.awaitPhase(rollout.Done, time.Minute)
 		r.await("the old machines' end", 10*time.Second, func() bool { return r.runningAs("ranker/1") == 0 && r.steady() })
-		r.change(Edit{Budget: new(r.latest().Spend + spare)})
+		r.change(edits.Edit{Budget: new(r.latest().Spend + spare)})
 		began, had := r.Now(), r.runningAs("ranker/2")
-		r.change(Edit{Rollback: &RollbackEdit{Now: true}})
+		r.change(edits.Edit{Rollback: &edits.RollbackEdit{Now: true}})
 		r.await("an old machine", 10*time.Second, func() bool { return r.runningAs("ranker/1") > 0 })
-		r.expect(r.runningAs("ranker/2") >= had-count(spare == 0), "%d of %d machines answered meanwhile", r.runningAs("ranker/2"), had)
+		r.expect(r.runningAs("ranker/2") >= had-sets.OneIf(spare == 0), "%d of %d machines answered meanwhile", r.runningAs("ranker/2"), had)
 		r.await("the weight", 2*time.Second, func() bool { return r.weight("1") == whole })
 		r.await("the demand", 20*time.Second, func() bool { return r.latest().RatedQPS >= 3000 && r.runningAs("ranker/2") == 0 })
 		r.expect(r.lowestRating(began) > 0, "nothing served for a while")
@@ -131,7 +133,7 @@ func TestARollbackOutlastsTheRetirementOfItsVersion(t *testing.T) {
 	r.change(canaryOf("ranker/2", 0, 0))
 	r.awaitPhase(rollout.Done, time.Minute)
 	r.await("the old machines' end", 10*time.Second, func() bool { return r.runningAs("ranker/1") == 0 })
-	for _, e := range []Edit{{Rollback: &RollbackEdit{}}, rolloutOf("ranker/3"), {Rollback: &RollbackEdit{}}, {Retire: "ranker/3"}} {
+	for _, e := range []edits.Edit{{Rollback: &edits.RollbackEdit{}}, rolloutOf("ranker/3"), {Rollback: &edits.RollbackEdit{}}, {Retire: "ranker/3"}} {
 		r.change(e)
 	}
 	r.expect(r.weight("1") < whole, "the rollback was over too soon for this test")

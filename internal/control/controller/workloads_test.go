@@ -7,15 +7,17 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
 
 // loaded returns a rig whose first pool is up, with a steady load of the declared queries.
-func loaded(t *testing.T, s Settings, qps float64) *rig {
+func loaded(t *testing.T, s store.Settings, qps float64) *rig {
 	t.Helper()
 	r := ready(t, s)
 	r.qps = func(time.Duration) float64 { return qps }
@@ -29,7 +31,7 @@ func extra(qps float64, size int, deadline time.Duration) []config.Offered {
 	return []config.Offered{{Deadline: deadline, Queries: n, Products: n * uint64(size)}}
 }
 
-func (r *rig) saved() *Settings { return &r.leader().Config().Settings }
+func (r *rig) saved() *store.Settings { return &r.leader().Config().Settings }
 
 // keepsItsPool runs a function, and fails if a machine was rented or released meanwhile.
 func (r *rig) keepsItsPool(during func()) {
@@ -259,11 +261,11 @@ func TestAnOperatorDeclaresAnotherWorkload(t *testing.T) {
 	first := r.billed
 	r.size = 50
 	r.RunFor(10 * time.Second)
-	r.change(Edit{Workload: &Declaration{AcceptMix: true}})
+	r.change(edits.Edit{Workload: &edits.Declaration{AcceptMix: true}})
 	r.await("half the pool", 5*time.Second, func() bool { return r.billed < first*6/10 })
 
 	half := r.billed
-	r.change(Edit{Workload: &Declaration{Path: new(85 * time.Millisecond)}})
+	r.change(edits.Edit{Workload: &edits.Declaration{Path: new(85 * time.Millisecond)}})
 	r.await("machines for the delay", 2*time.Second, func() bool { return r.billed > half })
 }
 
@@ -274,7 +276,7 @@ func TestTheBudgetCanBeCutWhileTheDelayLeavesNoTime(t *testing.T) {
 		r.RunFor(30 * time.Second)
 	})
 	r.expect(r.latest().RatedQPS == 0, "it has a rating")
-	r.change(Edit{Budget: new(20 * catalog.Dollar)})
+	r.change(edits.Edit{Budget: new(20 * catalog.Dollar)})
 	r.await("the cut", 10*time.Second, func() bool { return r.billed <= 20*catalog.Dollar })
 	r.expect(r.billed > 15*catalog.Dollar, "the cut left a pool of %d", r.billed)
 }

@@ -5,18 +5,20 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"larkspur/internal/control/edits"
 )
 
 func TestAZoneIsInsuredAndUninsuredWhileTheClusterRuns(t *testing.T) {
 	t.Parallel()
 	r := ready(t, inZones(quick(100, 2000)))
 	plain := len(r.live)
-	r.change(Edit{InsureZone: new(true)})
+	r.change(edits.Edit{InsureZone: new(true)})
 	r.await("the insured pool", time.Minute, func() bool { return r.steady() && r.latest().RatedQPS >= 3000 })
-	r.change(Edit{InsureZone: new(false)})
+	r.change(edits.Edit{InsureZone: new(false)})
 	r.await("the plain pool", time.Minute, func() bool { return r.steady() && len(r.live) <= plain+1 })
 
-	r.change(Edit{InsureZone: new(true)})
+	r.change(edits.Edit{InsureZone: new(true)})
 	r.await("the insured pool", time.Minute, func() bool { return r.steady() && r.latest().RatedQPS >= 3000 })
 	r.expect(r.leader().AvoidedZones() == nil, "a zone is avoided for no reason")
 	began := r.Now()
@@ -28,6 +30,6 @@ func TestAZoneIsInsuredAndUninsuredWhileTheClusterRuns(t *testing.T) {
 func TestACatalogWithoutZonesHasNoneToInsure(t *testing.T) {
 	t.Parallel()
 	r := ready(t, quick(100, 2000))
-	_, err := r.try(Edit{InsureZone: new(true)}, false)
-	r.expect(errors.Is(err, ErrInvalid), "got %v", err)
+	_, err := r.try(edits.Edit{InsureZone: new(true)}, false)
+	r.expect(errors.Is(err, edits.ErrInvalid), "got %v", err)
 }

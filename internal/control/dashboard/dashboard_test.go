@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"html"
 	"net/http"
 	"net/http/httptest"
@@ -42,7 +43,10 @@ func status(version uint64) telemetry.Status {
 			{Name: "small", PriceUSD: 0.0125, Machines: 40, Booting: 3, Warned: 12, Work: telemetry.Work{Serving: 37, Throttled: 5, Speed: 1, Share: 0.4}},
 		},
 		Models: []telemetry.Model{{Name: "ranker", Rollout: &telemetry.Rollout{Version: "2", Phase: "canary", Detail: markup}, Versions: []telemetry.ModelVersion{
-			{Version: "2", Weight: 0.05, Goal: 0.05, RatedQPS: 160, Serving: 3, USD: 0.3, VersionRates: telemetry.VersionRates{OfferedQPS: 150, InTimeQPS: 147, RejectedQPS: 3}},
+			{
+				Version: "2", Weight: 0.05, Goal: 0.05, RatedQPS: 160, Serving: 3, USD: 0.3, BillShare: 0.06,
+				VersionRates: telemetry.VersionRates{OfferedQPS: 150, InTimeQPS: 147, RejectedQPS: 3}, Recent: telemetry.RecentTraffic{Queries: 4000, Missed: 8, P50: 30, P99: 56},
+			},
 		}}},
 		Dispatchers: []telemetry.Dispatcher{{Name: "d1"}},
 		Workers:     workers, Registrars: []telemetry.Registrar{{Name: "r2", Addr: "h:2", State: telemetry.RegistrarSilent, Asking: 1, SlowestMS: 1500}},
@@ -93,7 +97,7 @@ func TestPageIsLive(t *testing.T) {
 	for _, want := range []string{
 		"version 102", "$5.25 an hour", "budget $6.50", "3,000 queries/s", "rated for 2,750", "p99 54 ms", "90% in time",
 		"small $0.0125 40 37 3 12 5 1.00× 40%", "d1 silent", "2 " + markup, "1 first pool",
-		"ranker/2 5% 5% 150 98% 0 3 160 3 $0.30 canary: " + markup,
+		"ranker/2 5% 5% 150 160 99.8% 8 0 3 30 ms 56 ms 3 $0.30 6% canary: " + markup,
 		"Worker gpu-7 is slow: " + markup, "Registrar r2 is silent", "in all 42 40 model, 2 queue", "machine gpu-7 40 40 model", "trip 1.0 12.0 25.0",
 		"12,000 in all, 1 slow, 11,999 serving; 1 of 12,000 shown", "gpu-7 gpu (own) d1 ranker/2 0.30× 1.2 ms 40 slow " + markup,
 	} {
@@ -109,10 +113,12 @@ func TestPageIsLive(t *testing.T) {
 func TestPageJudgesEachModelByItsOwnRating(t *testing.T) {
 	model := func(name string, rated, offered, inTime float64) telemetry.Model {
 		rates := telemetry.VersionRates{OfferedQPS: offered, InTimeQPS: inTime, RefusedQPS: offered - inTime}
-		return telemetry.Model{Name: name, RatedQPS: rated, Versions: []telemetry.ModelVersion{{Version: "1", Weight: 1, Goal: 1, RatedQPS: rated, VersionRates: rates}}}
+		recent := telemetry.RecentTraffic{OfferedQPS: offered, Queries: uint64(30 * offered), Missed: uint64(30 * (offered - inTime))}
+		return telemetry.Model{Name: name, RatedQPS: rated, Versions: []telemetry.ModelVersion{{Version: "1", Weight: 1, Goal: 1, RatedQPS: rated, VersionRates: rates, Recent: recent}}}
 	}
 	s := status(1)
 	s.Models = []telemetry.Model{model("ranker", 20_000, 10_000, 10_000), model("ads", 60, 100, 64)}
+	telemetry.RankModels(s.Models)
 	s.RatedQPS, s.Traffic = 20_060, telemetry.Sample{OfferedQPS: 10_100, InTimeQPS: 10_064, MissedQPS: map[string]float64{"overloaded": 36}}
 	_, dom := render(t, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(s) })
 	for _, want := range []string{
@@ -121,6 +127,29 @@ func TestPageJudgesEachModelByItsOwnRating(t *testing.T) {
 		if !strings.Contains(dom, want) {
 			t.Errorf("the page lacks %q", want)
 		}
+	}
+}
+
+func TestPageShowsTheWorstOfAThousandModelsAndKeepsTheirTextAsText(t *testing.T) {
+	s := status(1)
+	s.Models, s.Memory = nil, &telemetry.Memory{TotalGB: 4000, UsedGB: 3000}
+	for i := range 1000 {
+		v := telemetry.ModelVersion{Version: "1", Weight: 1, Serving: 2, Copies: &telemetry.Copies{MemoryGB: 1.5, Held: 2, Zones: []string{"a", "b"}}}
+		s.Models = append(s.Models, telemetry.Model{Name: fmt.Sprint("model-", i), Versions: []telemetry.ModelVersion{v}})
+	}
+	worst := s.Models[999].Versions[0].Copies
+	worst.Failed, worst.Failure = 1, "gpu-7: "+markup
+	telemetry.RankModels(s.Models)
+	text, dom := render(t, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(s) })
+	for _, want := range []string{
+		"1,000 in all, 1 in trouble; 50 shown", "3,000 of 4,000 GB", "notes model-999/1 ", "1 failed a b 1.5", "failed on gpu-7: " + markup, "model-48/1",
+	} {
+		if !strings.Contains(text, want) {
+			t.Errorf("the page lacks %q: %.3000s", want, text)
+		}
+	}
+	if strings.Contains(text, "model-49/1") || strings.Contains(dom, "<img") {
+		t.Error("the page has over 50 models, or a failure's markup")
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	resendAfter = time.Second
 	// retryAfter is how long a failed copy keeps its version from being loaded anywhere.
 	retryAfter = time.Minute
+	// patience is how long a new version waits for more copies than it needs to be safe.
+	patience = 50 * time.Second
 	// lingerFor is how long a version stays loaded after its last weight has gone, for the callers that have yet to hear of that.
 	lingerFor = 3 * time.Second
 	// vacateFor is how long a machine counts as leaving after the last request to release it.
@@ -32,40 +34,69 @@ const (
 
 // Tracker is what one leader knows of the shared machines.
 type Tracker struct {
-	machines map[string]*machine
-	versions map[string]*version
-	due      time.Duration // when Place next has something to do
-	arrived  time.Duration // when a machine was last new
-	placed   []place.Machine
+	dispatchers map[string]spell
+	machines    map[string]*machine
+	versions    map[string]*version
+	crashes     map[string]crash
+	debuts      map[string]debut
+	speeds      map[string]Speed
+	speedsAt    time.Duration // when one last changed
+	due         time.Duration // when Place next has something to do
+	arrived     time.Duration // when a machine was last new
+	placed      []place.Machine
+	divided     []place.Version // as of the latest Orders
+	usable      float64
 }
 
 type machine struct {
-	cell, machineType string
-	report            wire.Holdings
-	order             wire.Order // the latest, which the report may not show yet
-	sentAt, failedAt  time.Duration
-	vacateUntil       time.Duration
-	releasable        bool
+	whereabouts
+	// pinned is the one version of a machine that isn't shared. In a shared pool it serves that, gets no order, and counts as leaving.
+	pinned                    *catalog.ModelID
+	machineType               string
+	report                    wire.Holdings
+	order                     wire.Order // the latest, which the report may not show yet
+	arrived, sentAt, failedAt time.Duration
+	vacateFrom, vacateUntil   time.Duration
+	joinedLate                bool // the pool was serving by then
+	stocked                   bool // it has had all of some order loaded
+	releasable                bool
 }
 
 type version struct {
 	place.Version
-	unloadAt time.Duration // Never while it is wanted
-	ready    float64
-	failure  string
+	waitsSince time.Duration // for its first weight
+	unloadAt   time.Duration // Never while it is wanted
+	ready      float64
+	failure    string
+	absences   int        // machines that have no way to load it
+	model      wire.Model // as some machine that holds it has described it
+
+	crashedLately bool // see barCrashers
 }
 
 // New returns a tracker that has heard nothing.
 func New() *Tracker {
-	return &Tracker{machines: map[string]*machine{}, versions: map[string]*version{}}
+	return &Tracker{machines: map[string]*machine{}, versions: map[string]*version{}, crashes: map[string]crash{}, debuts: map[string]debut{}, dispatchers: map[string]spell{}}
 }
 
 // Hear takes one dispatcher's summary.
 func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) {
+	t.hearFrom(dispatcher, now)
+	if s.Full {
+		t.forgetFormer(dispatcher)
+	}
 	for _, reported := range s.Machines {
-		if reported.Shared && reported.State == config.Serving {
+		if m := t.machines[reported.Name]; m != nil && reported.State == config.Gone {
+			t.detach(m, dispatcher, now)
+		}
+		if reported.State == config.Serving {
 			m := t.machine(reported.Name, now)
-			m.cell, m.machineType = dispatcher, reported.Type
+			m.machineType = reported.Type
+			m.attach(dispatcher, now)
+			m.pinned = nil
+			if !reported.Shared {
+				m.pinned = &catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}
+			}
 		}
 		t.Touch()
 	}
@@ -74,20 +105,26 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 		if len(h.Failed) > len(m.report.Failed) {
 			m.failedAt = now
 		}
+		t.noteProofs(&h)
+		t.noteCrashes(&m.report, &h, now)
 		m.report = h.Holdings
 		if h.Order.Number >= m.order.Number {
 			m.order = h.Order
 		}
+		m.stocked = m.stocked || !m.loading()
 		t.Touch()
 	}
 }
 
 func (t *Tracker) machine(name string, now time.Duration) *machine {
 	if t.machines[name] == nil {
-		t.machines[name], t.arrived = new(machine), now
+		t.machines[name], t.arrived = &machine{arrived: now, joinedLate: t.usable > 0}, now
 	}
 	return t.machines[name]
 }
+
+func (m *machine) isPinned() bool { return m.pinned != nil }
+func (m *machine) serves() bool   { return m.isPinned() || len(m.report.Held) > 0 }
 
 // Forget drops a machine that has gone.
 func (t *Tracker) Forget(name string) { delete(t.machines, name) }
@@ -110,23 +147,60 @@ func (t *Tracker) Gathering(within, now time.Duration) bool {
 	return now < t.arrived+within
 }
 
-// Empty reports whether a shared machine has yet to load, or to fail to load, its first version.
-func (t *Tracker) Empty(name string) bool {
+// Warming reports whether a shared machine is too new to be rated. In a first pool that ends with its first version. In one that
+// serves it ends with its first order, or after warmFor, since a rating may not leave a machine out for over 10 s.
+func (t *Tracker) Warming(name string, now time.Duration) bool {
+	const warmFor = 9 * time.Second
 	m := t.machines[name]
-	return m != nil && len(m.report.Held) == 0 && (m.report.Order.Number == 0 || len(m.report.Failed) < len(m.order.Versions))
+	if m == nil || m.isPinned() {
+		return false
+	}
+	if m.joinedLate {
+		return m.loading() && now < m.arrived+warmFor
+	}
+	return m.loading() && !m.serves()
+}
+
+func (m *machine) loading() bool {
+	return m.report.Order.Number == 0 || len(m.report.Held)+len(m.report.Failed) < len(m.order.Versions)
 }
 
 // Vacate has a machine's copies loaded elsewhere, and reports whether it may be released. Ask again until it may.
 func (t *Tracker) Vacate(name string, now time.Duration) bool {
 	m := t.machines[name]
-	if m == nil || len(m.report.Held) == 0 {
+	if m == nil || !m.serves() {
 		return true
 	}
 	if m.vacateUntil <= now {
+		m.vacateFrom = now
 		t.Touch()
 	}
 	m.vacateUntil = now + vacateFor
 	return m.releasable
+}
+
+// VacatingFor returns for how long Vacate has been asked about a machine.
+func (t *Tracker) VacatingFor(name string, now time.Duration) time.Duration {
+	if m := t.machines[name]; m != nil && now < m.vacateUntil {
+		return now - m.vacateFrom
+	}
+	return 0
+}
+
+// Usable is as in place.Division, less what newcomers make unsure, as of the latest Orders. It is 0 before any, and for a nil tracker.
+func (t *Tracker) Usable() float64 {
+	if t == nil {
+		return 0
+	}
+	return t.usable
+}
+
+// Cut starts giving up machines from what they held at the latest Orders. For a nil tracker, they hold nothing.
+func (t *Tracker) Cut() *place.Cut {
+	if t == nil {
+		return place.NewCut(nil, nil)
+	}
+	return place.NewCut(t.placed, t.divided)
 }
 
 // Ready returns the load that a version may be given, as of the latest Place.
@@ -135,6 +209,14 @@ func (t *Tracker) Ready(id string) float64 {
 		return v.ready
 	}
 	return 0
+}
+
+// Model describes a version, as of the latest Place. It is zero if no machine holds it.
+func (t *Tracker) Model(id string) wire.Model {
+	if v := t.versions[id]; v != nil {
+		return v.model
+	}
+	return wire.Model{}
 }
 
 // Failure says where and why a version failed, as of the latest Place. It is empty if it hasn't.
@@ -148,10 +230,12 @@ func (t *Tracker) Failure(id string) string {
 // Describe gives a machine's zone, memory and capacity, and whether it is leaving. It reports false for one that doesn't serve.
 type Describe func(name, machineType string) (place.Machine, bool)
 
-// Place works out what each machine should hold next. Call Orders afterwards.
-func (t *Tracker) Place(wanted []place.Version, describe Describe, now time.Duration) {
+// Place works out what each machine should hold next. idOf gives the ID of a version that a worker has declared, perhaps by an alias.
+// Call Orders afterwards.
+func (t *Tracker) Place(wanted []place.Version, describe Describe, idOf func(catalog.ModelID) string, now time.Duration) {
 	t.due, t.placed = node.Never, nil
 	versions := t.withLingering(wanted, now)
+	t.barCrashers(versions, now)
 	for _, name := range slices.Sorted(maps.Keys(t.machines)) {
 		m := t.machines[name]
 		described, serves := describe(name, m.machineType)
@@ -163,15 +247,24 @@ func (t *Tracker) Place(wanted []place.Version, describe Describe, now time.Dura
 			described.Leaving = true
 			t.wakeAt(m.vacateUntil)
 		}
-		described.Name, described.Cell, described.Copies = name, m.cell, t.copies(name, now)
+		described.Name, described.Cell, described.Copies = name, t.homeOf(m, now), t.copies(name, now)
+		if m.isPinned() {
+			described.Leaving, described.Copies = true, []place.Copy{{ID: idOf(*m.pinned), State: place.Held}}
+		}
 		t.placed = append(t.placed, described)
 	}
+	t.followSpeeds(now)
 	step := place.Next(t.placed, versions)
 	for i := range t.placed {
-		t.placed[i].Copies, t.machines[t.placed[i].Name].releasable = step.Lists[i], step.Releasable[i]
+		m := t.machines[t.placed[i].Name]
+		t.placed[i].Cell, t.placed[i].Copies, m.releasable = m.cell, step.Lists[i], step.Releasable[i]
 	}
+	t.placeDebuts()
 	for i, v := range versions {
 		t.versions[v.ID].ready = step.Ready[i]
+		if absences := t.versions[v.ID].absences; absences > 0 && absences == len(t.placed) {
+			t.versions[v.ID].failure = "no machine's server has it, and none loads models on request"
+		}
 	}
 }
 
@@ -179,8 +272,11 @@ func (t *Tracker) Place(wanted []place.Version, describe Describe, now time.Dura
 func (t *Tracker) withLingering(wanted []place.Version, now time.Duration) []place.Version {
 	was, all := t.versions, slices.Clone(wanted)
 	t.versions = make(map[string]*version, len(wanted))
-	for _, v := range wanted {
-		t.versions[v.ID] = &version{Version: v, unloadAt: node.Never}
+	for i, v := range wanted {
+		t.versions[v.ID] = &version{Version: v, unloadAt: node.Never, waitsSince: now}
+		if old := was[v.ID]; old != nil && v.Load == 0 {
+			t.versions[v.ID].waitsSince, all[i].Impatient = old.waitsSince, now > old.waitsSince+patience
+		}
 		delete(was, v.ID)
 	}
 	for _, id := range slices.Sorted(maps.Keys(was)) {
@@ -198,15 +294,22 @@ func (t *Tracker) copies(name string, now time.Duration) (copies []place.Copy) {
 	m := t.machines[name]
 	for _, w := range m.order.Versions {
 		c := place.Copy{ID: w.String()}
+		c.Overdue = slices.ContainsFunc(m.report.Overdue, func(o wire.Wanted) bool { return o.Key() == w.Key() })
 		failure := slices.IndexFunc(m.report.Failed, func(f wire.LoadFailure) bool { return f.Name == w.Name && f.Version == w.Version })
+		held := slices.IndexFunc(m.report.Held, func(h wire.Model) bool { return h.Name == w.Name && h.Version == w.Version })
 		if failure >= 0 {
-			c.State = place.Failed
-			if v := t.versions[c.ID]; v != nil {
+			c.State, c.Absent = place.Failed, m.report.Failed[failure].Absent
+			if v := t.versions[c.ID]; v != nil && c.Absent {
+				v.absences++
+			} else if v != nil {
 				v.failure = "it failed on " + name + ": " + m.report.Failed[failure].Reason
 			}
 			t.wakeAt(m.failedAt + retryAfter)
-		} else if slices.ContainsFunc(m.report.Held, func(h wire.Model) bool { return h.Name == w.Name && h.Version == w.Version }) {
+		} else if held >= 0 {
 			c.State = place.Held
+			if v := t.versions[c.ID]; v != nil {
+				v.model = m.report.Held[held]
+			}
 		}
 		copies = append(copies, c)
 	}
@@ -215,7 +318,8 @@ func (t *Tracker) copies(name string, now time.Duration) (copies []place.Copy) {
 
 // Part is what one version has of the pool.
 type Part struct {
-	Share    float64        // of the pool's capacity
+	Share    float64        // of the pool's capacity. It is at most its share of the load, since any more may be in the wrong zone.
+	Sure     float64        // as place.Division.Sure returns it
 	Machines map[string]int // that hold it, by type
 }
 
@@ -223,24 +327,38 @@ type Part struct {
 // dispatcher, and the part of each version that is held.
 func (t *Tracker) Orders(versions []place.Version, now time.Duration) (map[string][]config.Order, map[string]Part) {
 	division, capacity := place.Divide(t.placed, versions), 0.0
+	newcomers, all := t.newcomers()
+	t.divided, t.usable = versions, division.Usable(versions)*(1-unsureShare*newcomers/max(1, all))
 	orders, holders := map[string][]config.Order{}, map[string]map[string]int{}
 	for i, placed := range t.placed {
 		m := t.machines[placed.Name]
-		capacity += placed.Capacity
-		if t.reorder(m, t.list(m, placed.Copies, division.Shares[i], now), now) {
+		if !m.isPinned() && t.reorder(m, t.list(m, placed.Copies, division.Shares[i], now), now) {
 			orders[m.cell] = append(orders[m.cell], config.Order{Machine: placed.Name, Order: m.order})
 		}
-		for id := range division.Shares[i] {
+		for _, c := range placed.Copies { // one that stands by counts too, since it serves as soon as the others are lost
+			id := c.ID
+			if c.State != place.Held {
+				continue
+			}
+			if t.debutOn(m, id) == wire.Barred {
+				continue
+			}
 			if holders[id] == nil {
 				holders[id] = map[string]int{}
 			}
 			holders[id][m.machineType]++
 		}
 	}
-	parts := make(map[string]Part, len(versions))
+	load := 0.0
+	for i, part := range division.Capacity {
+		if part > 0 {
+			capacity, load = capacity+part, load+versions[i].Load
+		}
+	}
+	parts, sure := make(map[string]Part, len(versions)), division.Sure(versions)
 	for i, v := range versions {
-		if holders[v.ID] != nil {
-			parts[v.ID] = Part{division.Capacity[i] / capacity, holders[v.ID]}
+		if division.Capacity[i] > 0 {
+			parts[v.ID] = Part{min(division.Capacity[i]/capacity, max(v.Load, leastShare*v.Planned)/max(load, leastShare)), sure[i], holders[v.ID]}
 		}
 	}
 	return orders, parts
@@ -253,8 +371,12 @@ func (t *Tracker) list(m *machine, copies []place.Copy, shares map[string]float6
 			continue
 		}
 		id, v := catalog.ParseModelID(c.ID), t.versions[c.ID]
-		w := wire.Wanted{Name: id.Model, Version: id.Version, MemoryGB: v.MemoryGB}
+		w := wire.Wanted{Name: id.Model, Version: id.Version, MemoryGB: v.MemoryGB, Cost: t.speeds[c.ID].Cost, Tilt: t.speeds[c.ID].Tilt}
+		w.Debut = t.debutOn(m, c.ID)
 		w.Share = max(1, math.Floor(shares[c.ID]/leastShare)) / (1 / leastShare)
+		if _, useful := shares[c.ID]; !useful && t.usable > 0 {
+			w.Share = wire.StandbyShare
+		}
 		if old := m.order.Find(w.Key()); old != nil && v.Planned == 0 {
 			w.Share = old.Share // for its last queries
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/place"
@@ -34,7 +35,7 @@ func (r *rig) round(after time.Duration) []config.Order {
 	if !r.Due(r.now) {
 		return nil
 	}
-	r.Place(r.wanted, func(_, _ string) (place.Machine, bool) { return place.Machine{MemoryGB: 4, Capacity: 1}, true }, r.now)
+	r.Place(r.wanted, func(_, _ string) (place.Machine, bool) { return place.Machine{MemoryGB: 4, Capacity: 1}, true }, catalog.ModelID.String, r.now)
 	orders, _ := r.Orders(r.wanted, r.now)
 	return orders["d"]
 }
@@ -57,12 +58,12 @@ func (r *rig) obey(orders []config.Order) {
 func TestAnOrderIsSentUntilItIsReportedAndThenNothingIsDue(t *testing.T) {
 	r := newRig("a")
 	first, early, again := r.round(0), r.round(resendAfter/2), r.round(resendAfter/2)
-	if len(first) != 1 || len(early) != 0 || len(again) != 1 || again[0].Number != first[0].Number || !r.Empty("a") {
+	if len(first) != 1 || len(early) != 0 || len(again) != 1 || again[0].Number != first[0].Number || !r.Warming("a", 0) {
 		t.Fatalf("it sent %v, %v and %v", first, early, again)
 	}
 	r.obey(again)
 	r.obey(r.round(0)) // its share of the time
-	if orders := r.round(0); len(orders) > 0 || r.Due(time.Hour) || r.Empty("a") {
+	if orders := r.round(0); len(orders) > 0 || r.Due(time.Hour) || r.Warming("a", 0) {
 		t.Errorf("at rest it sent %v, or has more to do", orders)
 	}
 }

@@ -19,6 +19,7 @@ const (
 // calls is the state of the leader's calls to the cloud. Listing, releasing (releases.go) and each request (launches.go)
 // go on side by side, each with a backoff of its own, so one that is slow or fails holds up no other.
 type calls struct {
+	// pinging says that a ping is under way.
 	pinging bool
 	answers bool // see Answers
 	// reached is when a call last succeeded or was throttled. unanswered is when the first call after that was made, or Never.

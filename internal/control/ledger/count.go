@@ -29,7 +29,7 @@ type Waits struct {
 	// Counting is the wait for the proof in an Epoch.
 	Epoch    uint64        `json:"epoch,omitempty"`
 	Counting time.Duration `json:"counting,omitempty"`
-	// Denied is as in provider.Doubter.
+	// Denied is as in provider.DenialTimer.
 	Denied map[string]time.Duration `json:"denied,omitempty"`
 }
 
@@ -38,7 +38,7 @@ func (l *Ledger) Waits(epoch uint64) (w Waits) {
 	if l.terms != nil && l.terms.Lag > 0 && !l.keeper.Saved().Counted {
 		w.Epoch, w.Counting = epoch, l.terms.Lag-l.CountsIn()
 	}
-	if p, ok := l.cloud.(provider.Doubter); ok {
+	if p, ok := l.cloud.(provider.DenialTimer); ok {
 		w.Denied = p.Denied()
 	}
 	return w
@@ -49,7 +49,7 @@ func (l *Ledger) Resume(epoch uint64, w Waits, asOf time.Duration) {
 	if w.Counting > 0 && w.Epoch == epoch {
 		l.countingSince = asOf - w.Counting
 	}
-	if p, ok := l.cloud.(provider.Doubter); ok {
+	if p, ok := l.cloud.(provider.DenialTimer); ok {
 		denied := maps.Clone(w.Denied)
 		for id := range denied {
 			denied[id] += l.env.Now() - asOf

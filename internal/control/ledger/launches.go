@@ -40,8 +40,10 @@ type launches struct {
 
 // attempt is this leader's progress with one saved request.
 type attempt struct {
+	// calling says that a copy of the request, or its withdrawal, is under way.
 	calling bool
 	backoff
+	// outcome is nil until the cloud has given one, or the request has been settled on other evidence.
 	outcome *provider.Outcome
 	// firstDoubt and lastDoubt are when the first and the last copy ended that may have had an effect. firstDoubt is Never
 	// if there is none.
@@ -53,6 +55,8 @@ type attempt struct {
 	listed  map[string]struct{} // the IDs that listings have shown with its token
 }
 
+// attempt returns the progress with a request, and starts it if need be. An inherited request starts in doubt, since
+// the previous leader may have sent it a moment ago.
 func (l *Ledger) attempt(r provider.Request) *attempt {
 	try := l.launches.attempts[r.Token]
 	if try == nil {
@@ -68,6 +72,7 @@ func (l *Ledger) attempt(r provider.Request) *attempt {
 // spent reports whether the request has taken effect, so that a repeat launches nothing, and only fetches its outcome.
 func (try *attempt) spent() bool { return len(try.listed) > 0 }
 
+// doubt notes that a copy has ended with no word on whether it launched anything.
 func (try *attempt) doubt(now time.Duration) {
 	try.firstDoubt, try.lastDoubt = min(try.firstDoubt, now), now
 }
@@ -85,6 +90,8 @@ func (l *Ledger) Launching() bool {
 		slices.ContainsFunc(l.keeper.Saved().Requests, func(r provider.Request) bool { return l.attempt(r).outcome == nil })
 }
 
+// callLaunches pursues each saved request that is due. It begins nothing while a cut is about to be saved, or a steady
+// run of launches would keep the cut waiting.
 func (l *Ledger) callLaunches(now time.Duration) {
 	saved := l.keeper.Saved()
 	maps.DeleteFunc(l.launches.attempts, func(token string, _ *attempt) bool {
@@ -93,7 +100,10 @@ func (l *Ledger) callLaunches(now time.Duration) {
 	for _, r := range saved.Requests {
 		try := l.attempt(r)
 		due := !try.calling && try.outcome == nil && now >= try.until
-		if due && !l.keeper.Cutting() && (try.spent() || l.knowsBill(&saved)) {
+		if !due || l.keeper.Cutting() {
+			continue
+		}
+		if try.spent() || l.knowsBill(&saved) {
 			l.pursue(r, try, now)
 		}
 	}
@@ -102,15 +112,19 @@ func (l *Ledger) callLaunches(now time.Duration) {
 // knowsBill reports whether a saved request may be sent. It was saved beside all that was known then, which orphans may add to.
 func (l *Ledger) knowsBill(saved *Saved) bool {
 	orphans := l.OrphansPrice()
-	return saved.Counted && l.listed && (orphans == 0 || orphans <= l.keeper.Spare())
+	knowsCloud := saved.Counted && l.listed
+	return knowsCloud && (orphans == 0 || orphans <= l.keeper.Spare())
 }
 
 // pursue takes the next step towards a request's outcome. It withdraws one that is unwanted or doesn't fit a budget cut.
 func (l *Ledger) pursue(r provider.Request, try *attempt, now time.Duration) {
 	t, wanted := l.keeper.TypeOf(r), l.keeper.Wants(r)
 	// The cloud would bill today's price, and the request counts at an earlier one.
-	outdated := l.terms.Uncapped && !r.Spot && t != nil && t.Price > r.MaxPrice
-	if l.terms.ByInstanceType && len(r.InstanceTypes) == 0 && t != nil && t.Preemptible == r.Spot && !outdated {
+	priceRose := t != nil && t.Price > r.MaxPrice
+	outdated := l.terms.Uncapped && !r.Spot && priceRose
+	lacksInstanceTypes := l.terms.ByInstanceType && len(r.InstanceTypes) == 0
+	sameMarket := t != nil && t.Preemptible == r.Spot
+	if lacksInstanceTypes && sameMarket && !outdated {
 		r.InstanceTypes, r.Zone = t.InstanceTypes, t.Zone // it was saved in a format that has no place for them
 	}
 	switch {
@@ -137,6 +151,7 @@ func (l *Ledger) accountedFor(r provider.Request, try *attempt) bool {
 	return len(try.listed) >= len(r.Machines) || (l.terms.Doubt > 0 && l.listedFrom > try.lastDoubt+l.terms.Doubt)
 }
 
+// launch sends one copy of a request, once a majority has confirmed the leader.
 func (l *Ledger) launch(r provider.Request, try *attempt) {
 	try.calling, l.launches.last = true, l.env.Now()
 	// The budget holds without confirming or expiring. They keep a deposed or frozen leader's launch from landing after
@@ -152,6 +167,9 @@ func (l *Ledger) launch(r provider.Request, try *attempt) {
 }
 
 // launched takes the end of a call for a request.
+//
+// A call that the cloud rejected had no effect, so it settles the request as refused, but only if no earlier copy is in
+// doubt. That one may have launched machines, whose money must stay counted.
 func (l *Ledger) launched(r provider.Request, try *attempt, outcome provider.Outcome, err error) {
 	now, throttled := l.env.Now(), errors.Is(err, provider.ErrThrottled)
 	try.calling = false
@@ -183,6 +201,7 @@ func (l *Ledger) launched(r provider.Request, try *attempt, outcome provider.Out
 	}
 }
 
+// readOutcome learns what an outcome says of the instances, the rate limit and the type's supply.
 func (l *Ledger) readOutcome(r provider.Request, outcome *provider.Outcome) {
 	for _, got := range outcome.Instances {
 		l.learn(got)

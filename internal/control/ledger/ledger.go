@@ -1,15 +1,3 @@
-// Package ledger keeps what a cloud bills within the budget, by one rule:
-//
-//	A machine counts at its price cap from the version that saves a request for it, until the cloud has said that it
-//	will never start or that it has ended. A request is saved only if the sum of those caps fits the budget, and only
-//	on saved proof that nothing is missing from that sum.
-//
-// A request is sent only after it is saved, and always unchanged. So whoever sends it, however often and however late,
-// it launches only machines that are already counted. The proof is a count of the cloud (count.go).
-//
-// A Ledger lasts for one term of leadership. It makes the calls to the cloud, and collects the evidence that lets the next
-// version count less. No stale or partial listing takes any of that evidence back. It saves nothing, and reads the saved
-// version only through a Keeper. journal/ledger.md has the designs that were tried.
 package ledger
 
 import (
@@ -78,6 +66,7 @@ type Ledger struct {
 	env    node.Env
 	cloud  provider.Provider // nil if nothing is rented
 	keeper Keeper
+	// began is when the term began.
 	began  time.Duration
 	closed bool
 
@@ -86,6 +75,7 @@ type Ledger struct {
 	launches   launches
 	releases   releases
 	foreigners foreigners
+	marks      marks
 	// countingSince is a time by which all was asked for that the saved epoch may not know of.
 	countingSince time.Duration
 }
@@ -97,6 +87,7 @@ func New(env node.Env, cloud provider.Provider, keeper Keeper, version uint64) *
 	l.calls = calls{reached: now, unanswered: node.Never, lastErrors: map[string]string{}}
 	l.listings = listings{listedFrom: -1, instances: map[string]instance{}, orphans: map[string]provider.Instance{}}
 	l.foreigners = foreigners{predecessors: map[string]struct{}{}, prices: map[string]catalog.Money{}}
+	l.marks = marks{generations: map[string]uint64{}}
 	l.launches = launches{
 		pacer: newPacer(env), attempts: map[string]*attempt{}, inherited: version, last: now,
 		faults: map[string]int{}, cooldownUntil: map[string]time.Duration{},

@@ -20,9 +20,11 @@ const (
 
 // listings is what the cloud has said of its instances.
 type listings struct {
-	listing   bool
-	begun     int    // how many listings have been begun
-	page      string // the next to ask for
+	// listing says that a call for a page is under way.
+	listing bool
+	begun   int    // how many listings have been begun
+	page    string // the next to ask for
+	// listRetry says when the next page, or the next listing, may be asked for.
 	listRetry backoff
 	// listingFrom is when the latest listing was begun, and listedFrom when the latest that got to its last page was.
 	listingFrom, listedFrom time.Duration
@@ -38,7 +40,8 @@ type listings struct {
 
 // instance is what is known of one machine at the cloud.
 type instance struct {
-	launchedBy    time.Duration // no earlier than the start of its bill; Never while that may be to come
+	launchedBy time.Duration // no earlier than the start of its bill; Never while that may be to come
+	// ended says that the cloud has confirmed its end, and warned that it has had a notice.
 	ended, warned bool
 	endedBy       time.Duration // if ended
 	reclaimAt     time.Duration // if warned
@@ -64,9 +67,14 @@ func (l *Ledger) ReclaimAt(id string) (at time.Duration, warned bool) {
 }
 
 // Billed reports whether the cloud may still be billing for an instance.
+// That includes one of which nothing is known, since only the cloud's word may free any money.
 func (l *Ledger) Billed(id string) bool {
 	i := l.instances[id]
-	return !i.ended || l.terms == nil || l.env.Now()-l.terms.MinimumBill < i.launchedBy
+	if !i.ended || l.terms == nil {
+		return true
+	}
+	now := l.env.Now()
+	return now-l.terms.MinimumBill < i.launchedBy || now < i.endedBy+l.terms.Hold
 }
 
 // OrphansPrice returns the most that the cloud bills for the cluster's instances that the saved version lacks.
@@ -107,9 +115,10 @@ func (l *Ledger) learn(got provider.Instance) {
 	l.instances[got.ID] = i
 }
 
+// hearNotice takes the cloud's warning of a reclaim. Of several for one instance, the earliest end stands.
 func (l *Ledger) hearNotice(n provider.Notice) {
 	l.learn(provider.Instance{ID: n.ID})
-	if i := l.instances[n.ID]; !i.warned {
+	if i := l.instances[n.ID]; !i.warned || l.env.Now()+n.Left < i.reclaimAt {
 		i.warned, i.reclaimAt = true, l.env.Now()+n.Left
 		l.instances[n.ID] = i
 		l.changed = l.keeper.Changed(n.ID) || l.changed
@@ -118,6 +127,7 @@ func (l *Ledger) hearNotice(n provider.Notice) {
 	}
 }
 
+// callListing asks for the next page, or begins the next listing, if that is due.
 func (l *Ledger) callListing(now time.Duration) {
 	if l.terms != nil && now >= l.began+maxFirstListing && l.keeper.Saved().Whole {
 		l.listed = true
@@ -212,7 +222,8 @@ func (l *Ledger) forget(saved *Saved) {
 		}
 		_, foreign := l.foreigners.prices[id]
 		_, orphan := l.orphans[id]
-		if !foreign && !orphan && len(saved.Requests) == 0 && !l.keeper.Lists(id) {
+		stillCounted := foreign || orphan
+		if !stillCounted && len(saved.Requests) == 0 && !l.keeper.Lists(id) {
 			delete(l.instances, id)
 		}
 	}

@@ -22,6 +22,8 @@ const usualGrowth, gentleGrowth = 2, 1.1
 // backoff spaces out the retries of one kind of call. Each failure lengthens the wait, up to maxBackoff, and a random
 // part of up to half is taken off, so that clusters that share an account don't retry in step.
 type backoff struct {
+	// wait is the latest wait before its random part is taken off, or 0 if nothing has failed. until is when the next call
+	// may begin.
 	wait, until time.Duration
 }
 
@@ -42,6 +44,7 @@ func newPacer(env node.Env) pacer { return pacer{env: env, size: catalog.MaxMach
 
 func (p *pacer) due() bool { return p.env.Now() >= p.until }
 
+// throttled takes a call for so many machines that the cloud refused for its rate, and accepted one that it took.
 func (p *pacer) throttled(machines int, growth float64) {
 	p.size = max(1, machines/2)
 	p.fail(p.env, growth)

@@ -24,6 +24,7 @@ type Predecessors struct {
 
 // foreigners is what a leader's listings have shown of other clusters.
 type foreigners struct {
+	// predecessors names the clusters whose machines count, and later those whose machines don't.
 	predecessors map[string]struct{}
 	prices       map[string]catalog.Money // of those clusters' instances, by ID
 	later        []string

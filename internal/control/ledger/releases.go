@@ -35,7 +35,8 @@ type releases struct {
 
 // release is an instance that is to be ended.
 type release struct {
-	id      string
+	id string
+	// price orders the releases. The dearest go first, so that a cut is met soonest under a rate limit.
 	price   catalog.Money
 	kind    string // its type, and so its zone
 	calling bool
@@ -44,6 +45,7 @@ type release struct {
 }
 
 // Release has an instance ended.
+// It may be called again and again. The ledger goes on trying until the cloud confirms the end.
 func (l *Ledger) Release(id, machineType string, price catalog.Money) {
 	if _, known := l.releases.waiting[id]; !known && !l.instances[id].ended {
 		l.releases.waiting[id] = release{id: id, price: price, kind: machineType}
@@ -84,6 +86,7 @@ func (r *releases) nextCall() (ids []string) {
 	return ids
 }
 
+// callReleases begins one call to end instances, if any wait and the pace allows.
 func (l *Ledger) callReleases(now time.Duration) {
 	r := &l.releases
 	if len(r.waiting) == 0 {

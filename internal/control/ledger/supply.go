@@ -35,7 +35,9 @@ func (l *Ledger) Supply(machineType string) Supply {
 		try := l.attempt(r)
 		return r.Type == plain && try.givenUp && now < try.failsUntil
 	})
-	return Supply{Scarce: soldOut || stuck || (refused && now < until), Refused: refused, Lately: refused && now < until+RefusalMemory}
+	stillRefused := refused && now < until
+	refusedLately := refused && now < until+RefusalMemory
+	return Supply{Scarce: soldOut || stuck || stillRefused, Refused: refused, Lately: refusedLately}
 }
 
 // Bucket returns an estimate of the cloud's bucket of launches. It starts full.
@@ -44,7 +46,8 @@ func (l *Ledger) Bucket() *provider.Bucket { return new(l.launches.bucket) }
 // Queued is a machine that is in the pool, and in no request yet.
 type Queued struct {
 	provider.Machine
-	Type  string
+	Type string
+	// Price is the cap at which it will count.
 	Price catalog.Money
 }
 
@@ -77,7 +80,8 @@ func (l *Ledger) Pick(queued []Queued, open []provider.Request, money catalog.Mo
 	slices.SortStableFunc(queued, func(a, b Queued) int { return cmp.Or(cmp.Compare(b.Price, a.Price), cmp.Compare(a.Type, b.Type)) })
 	for i, m := range queued {
 		// One machine of each type jumps the queue. If the type is refused, the rest stop holding a place in the pool.
-		if room > 0 && m.Price <= free && (len(picked) < room || m.Type != queued[i-1].Type) {
+		affordable := room > 0 && m.Price <= free
+		if affordable && (len(picked) < room || m.Type != queued[i-1].Type) {
 			free, picked = free-m.Price, append(picked, m)
 		}
 	}

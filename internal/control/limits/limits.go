@@ -19,6 +19,8 @@ const (
 	// maxVoid bounds Limits.Void, which goes to every dispatcher with every version. An older token is still void, by its
 	// tenant's later word. The list is for words whose order a wrong clock has swapped.
 	maxVoid = 512
+	// maxFormer bounds Limits.Former likewise.
+	maxFormer = 64
 	// tokenDigits is how much of a token's hash is kept.
 	tokenDigits = 12
 )
@@ -52,6 +54,21 @@ type Limits struct {
 	Tenants map[string]Access `json:"tenants,omitempty"`
 	// Void has the tokens that were revoked or replaced, oldest first.
 	Void []string `json:"void,omitempty"`
+	// Former has the budgets that were replaced, oldest first. An old settings file may still hold any of them.
+	Former []catalog.Money `json:"former,omitempty"`
+	// Revision is the highest of any settings file that was applied. Only a file with a higher one is known to be new.
+	Revision uint64 `json:"revision,omitempty"`
+}
+
+// NoteFormer remembers a budget that has been replaced.
+func (l *Limits) NoteFormer(amount catalog.Money) {
+	others := slices.DeleteFunc(slices.Clone(l.Former), func(other catalog.Money) bool { return other == amount })
+	l.Former = append(others[max(0, len(others)+1-maxFormer):], amount)
+}
+
+// MayHaveHad reports whether that amount is a former budget. Once the list is full, any amount may be.
+func (l *Limits) MayHaveHad(amount catalog.Money) bool {
+	return len(l.Former) == maxFormer || slices.Contains(l.Former, amount)
 }
 
 // Token returns the part of a token's hash that is kept.
@@ -96,8 +113,14 @@ func (l *Limits) void(token string) {
 
 // Merge adds what other limits know. Of two budgets with one stamp, the lower holds.
 func (l *Limits) Merge(other Limits) {
+	l.Revision = max(l.Revision, other.Revision)
 	if b := other.Budget; b.Amount >= 0 && cmp.Or(b.compare(l.Budget.Stamp), cmp.Compare(l.Budget.Amount, b.Amount)) > 0 {
-		l.Budget = b
+		l.Budget, l.Former, other.Former = b, other.Former[:min(len(other.Former), maxFormer)], l.Former
+	}
+	for _, amount := range slices.Backward(other.Former) { // those that go with the earlier word, as far as there is room
+		if len(l.Former) < maxFormer && !slices.Contains(l.Former, amount) {
+			l.Former = append([]catalog.Money{amount}, l.Former...)
+		}
 	}
 	for _, token := range other.Void {
 		l.void(token)

@@ -11,7 +11,9 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/members"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cut"
@@ -28,7 +30,7 @@ type cluster struct {
 	disks       map[string]*consensus.MemoryDisk
 	registrars  map[string]*registrar.Server
 	dispatchers map[string]*dispatcher
-	saved       controller.Config // the latest version, without its machines
+	saved       store.Config // the latest version, without its machines
 	attempts    []*attempt
 	rules       int
 }
@@ -111,20 +113,20 @@ func (c *cluster) cut(name string, from ...string) (heal func()) {
 }
 
 func (c *cluster) controllerOptions(name string) controller.Options {
-	peers := firstControllers
-	if !slices.Contains(peers, name) {
+	peers, isFirst := firstControllers, slices.Contains(firstControllers, name)
+	if !isFirst {
 		peers = []string{name}
 	}
 	if c.disks[name] == nil {
 		c.disks[name] = new(consensus.MemoryDisk)
 	}
-	first := controller.Settings{Policy: "pack", Registrars: firstRegistrars}
+	first := store.Settings{Policy: "pack", Registrars: firstRegistrars}
 	first.Catalog.Types = []catalog.Type{{Name: "only", Price: catalog.Dollar, Slots: 1, Curve: catalog.Curve{{Products: 100, Time: time.Millisecond}}}}
 	first.Workload = catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: time.Second, Sizes: []catalog.Size{{Products: 1, Weight: 1}}}}}
 	return controller.Options{
-		Consensus: consensus.Options{Peers: peers, Index: slices.Index(peers, name), Disk: c.disks[name], NewCluster: len(peers) > 1, OnFailure: c.must},
+		Consensus: consensus.Options{Peers: peers, Index: slices.Index(peers, name), Disk: c.disks[name], NewCluster: isFirst, OnFailure: c.must},
 		Initial:   first, Clock: func() time.Time { return time.Unix(0, 0).Add(c.Now()) },
-		OnSaved: func(v *controller.Config) {
+		OnSaved: func(v *store.Config) {
 			if v.Version.Number > c.saved.Version.Number {
 				c.saved = *v
 			}
@@ -161,11 +163,14 @@ func newDispatcher(c *cluster, n *virtual.Node) *dispatcher {
 }
 
 // reserve has a dispatcher try for a key.
-func (c *cluster) reserve(by string, key uint64) *attempt {
+func (c *cluster) reserve(by string, key uint64) *attempt { return c.reserveSentAt(by, key, c.Now()) }
+
+// reserveSentAt is like reserve, for a request that has been held up since then.
+func (c *cluster) reserveSentAt(by string, key uint64, sent time.Duration) *attempt {
 	a, handle := &attempt{key: key, by: by, sent: c.Now(), verdict: registrar.Unknown}, len(c.attempts)
 	c.attempts = append(c.attempts, a)
 	if n, reserver := c.nodes[by], c.dispatchers[by].reserver; reserver != nil {
-		r := registrar.Request{Key: registrar.Key{Hash: key}, Attempt: uint32(handle), SentAfter: n.Now(), By: n.Now() + registrar.Patience}
+		r := registrar.Request{Key: registrar.Key{Hash: key}, Attempt: uint32(handle), SentAfter: n.Now() - (c.Now() - sent), By: n.Now() + registrar.Patience}
 		n.Post(func() { reserver.Reserve(r, &a.hold, uint64(handle)) })
 	}
 	return a
@@ -210,25 +215,27 @@ func (c *cluster) waitsFor() string {
 }
 
 // send returns the leader's answer to an edit.
-func (c *cluster) send(e controller.Edit) (answer error) {
+func (c *cluster) send(e edits.Edit) (answer error) {
 	c.t.Helper()
 	c.await("led", time.Minute, func() bool { return c.leader() != "" })
 	answered := false
-	c.controllers[c.leader()].Change(e, false, func(_ controller.Outcome, err error) { answer, answered = err, true })
+	c.controllers[c.leader()].Change(e, false, func(_ edits.Outcome, err error) { answer, answered = err, true })
 	c.await("answered", time.Minute, func() bool { return answered })
 	return answer
 }
 
 func (c *cluster) edit(e members.Edit) error {
 	c.t.Helper()
-	return c.send(controller.Edit{Members: &e})
+	return c.send(edits.Edit{Members: &e})
 }
 
 func (c *cluster) step() config.Step { return c.saved.Settings.Members.Handover.Step }
 
 func (c *cluster) awaitEnd() {
 	c.t.Helper()
-	c.await("complete", 2*registrar.Keep, func() bool { return c.step() == "" && c.saved.Settings.Members.NextControllers == nil })
+	c.await("complete", 2*registrar.Keep, func() bool {
+		return !c.saved.Settings.Members.Changing() && !c.saved.Settings.Members.Succession.Untold
+	})
 }
 
 // change adds a node, removes one or does both, and waits until that is complete.

@@ -26,6 +26,7 @@ type contact struct {
 	// confirmed the leader since the first.
 	account         registrar.Account
 	heard, mayBrief bool
+	stopped         bool // by the last dial
 }
 
 // keepContacts makes the contacts those to some addresses.
@@ -62,15 +63,29 @@ func (c *contact) answers() bool { return c.heard }
 
 func (c *contact) counts() bool { return c.heard && c.account.Briefed }
 
-func (c *contact) canVote() bool { return c.counts() && c.account.Whole }
+func (c *contact) canVote() bool { return c.counts() && c.account.CanVote() }
+
+// isTold reports whether the registrar can't go by an earlier lineup. One that is stopped has none, and must be briefed if it starts.
+func (c *contact) isTold() bool {
+	return c.stopped || (c.heard && c.account.Lineup.Number >= c.driver.lineup.Number)
+}
 
 func (c *contact) hasCopied() bool {
 	return c.heard && c.account.Copied && c.account.Lineup.Number == c.driver.lineup.Number
 }
 
+// dismissAfter lets the lineup's own registrars hear first. A restore may name one of them by a new address, and one that heard the
+// lineup under its old address would take itself for left out.
+const dismissAfter = 500 * time.Millisecond
+
 func (c *contact) hurry() {
-	if !c.asking {
-		c.timer.Set(c.driver.env.Now())
+	d := c.driver
+	switch {
+	case c.asking:
+	case slices.Contains(d.lineup.All(), c.addr):
+		c.timer.Set(d.env.Now())
+	default:
+		c.timer.Set(max(d.env.Now(), d.began+dismissAfter))
 	}
 }
 
@@ -95,6 +110,7 @@ func (c *contact) hangUp(redialAt time.Duration) {
 		c.conn.Close()
 	}
 	c.conn, c.asking, c.heard, c.mayBrief = nil, false, false, false
+	c.stopped = false
 	c.timer.Set(redialAt)
 }
 
@@ -107,7 +123,10 @@ func (c *contact) nextAskAt() time.Duration {
 
 func (*contact) Opened(node.Conn) {}
 
-func (c *contact) Closed(node.Conn, error) { c.hangUp(c.nextAskAt()) }
+func (c *contact) Closed(_ node.Conn, err error) {
+	c.hangUp(c.nextAskAt())
+	c.stopped = isStopped(err)
+}
 
 func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
 	account, err := readAccount(kind, body)
@@ -115,7 +134,7 @@ func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
 		c.Closed(conn, err)
 		return
 	}
-	c.account, c.heard, c.asking = account, true, false
+	c.account, c.heard, c.asking, c.stopped = account, true, false, false
 	c.timer.Set(c.nextAskAt())
 	if !account.Briefed {
 		// A deposed leader could hold a lineup from before one that this registrar knew in its last run.
@@ -136,45 +155,20 @@ func readAccount(kind byte, body []byte) (a registrar.Account, err error) {
 	return a, err
 }
 
-// probe asks a registrar that is to be added about itself.
-type probe struct {
-	driver *Driver
-	addr   string
-	conn   node.Conn
-	timer  node.Timer
-	done   func(error)
-}
-
+// probeRegistrar asks a registrar that is to be added about itself.
 func (d *Driver) probeRegistrar(addr string, done func(error)) {
-	p := &probe{driver: d, addr: addr, done: done}
-	p.timer = d.env.NewTimer(func() { p.end(fmt.Errorf("no registrar has answered there in %v", silentAfter)) })
-	p.timer.Set(d.env.Now() + silentAfter)
-	p.conn = d.env.Dial(addr, node.Registrar, p)
-	node.SendJSON(p.conn, registrar.KindInquiry, registrar.Inquiry{})
-}
-
-func (p *probe) end(err error) {
-	p.conn.Close()
-	p.timer.Set(node.Never)
-	p.done(err)
-}
-
-func (*probe) Opened(node.Conn) {}
-
-func (p *probe) Closed(_ node.Conn, err error) {
-	p.end(fmt.Errorf("no registrar answers there: %w", err))
-}
-
-func (p *probe) Frame(_ node.Conn, kind byte, body []byte) {
-	a, err := readAccount(kind, body)
-	contacts := p.driver.contacts
-	twin := slices.IndexFunc(contacts, func(c *contact) bool { return c.addr != p.addr && c.account.Run == a.Run })
-	switch {
-	case err != nil:
-	case twin >= 0:
-		err = fmt.Errorf("it is the same registrar as %s", contacts[twin].addr)
-	case a.Lineup.Number > p.driver.lineup.Number:
-		err = errors.New("it serves another cluster, or has since it was started")
-	}
-	p.end(err)
+	askOnce(d.env, addr, func(a registrar.Account, err error) {
+		twin := slices.IndexFunc(d.lineup.All(), func(other string) bool {
+			c := d.contact(other)
+			return other != addr && c != nil && c.account.Run == a.Run
+		})
+		switch {
+		case err != nil:
+		case twin >= 0:
+			err = fmt.Errorf("it is the same registrar as %s", d.lineup.All()[twin])
+		case a.Lineup.Number > d.lineup.Number:
+			err = errors.New("it serves another cluster, or has since it was started")
+		}
+		done(err)
+	})
 }

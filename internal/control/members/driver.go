@@ -10,11 +10,14 @@ import (
 	"larkspur/internal/control/consensus"
 )
 
-// Cluster is what a Driver reads of the latest saved version.
+// Cluster is what a Driver needs of the latest saved version.
 type Cluster interface {
 	Version() uint64
+	Epoch() uint64
 	Lists() Lists
 	Dispatchers() []config.Dispatcher
+	// MarkPool has the version marked on its machines at the cloud, and reports whether that is done for this State.Generation.
+	MarkPool() bool
 }
 
 // silentAfter is when a dispatcher or a registrar that says nothing counts as silent.
@@ -31,7 +34,7 @@ type Driver struct {
 	began   time.Duration
 	closed  bool
 
-	contacts []*contact        // one for each registrar of the lineup
+	contacts []*contact        // one for each registrar of the lineup, and each dismissed one
 	reports  map[string]report // by dispatcher
 	// lineup is the saved one, since is a version that has it, and spread says that half of the dispatchers have had it.
 	lineup config.Lineup
@@ -65,12 +68,17 @@ func (d *Driver) Close() {
 // Saved is told of each new version.
 func (d *Driver) Saved() {
 	maps.DeleteFunc(d.reports, func(_ string, r report) bool { return d.env.Now()-r.at > reportsKeptFor })
-	lineup := d.cluster.Lists().lineup()
-	if d.closed || (d.since > 0 && lineup.Number == d.lineup.Number) {
+	if d.closed {
 		return
 	}
-	d.lineup, d.since, d.spread = lineup, d.cluster.Version(), false
-	d.keepContacts(lineup.All())
+	l := d.cluster.Lists()
+	isNew := d.since == 0 || l.Handover.Number != d.lineup.Number
+	if isNew {
+		d.lineup, d.since, d.spread = l.lineup(), d.cluster.Version(), false
+	}
+	if addrs := union(d.lineup.All(), l.Dismissed); isNew || len(addrs) != len(d.contacts) {
+		d.keepContacts(addrs)
+	}
 }
 
 // Hear takes a dispatcher's summary.
@@ -81,11 +89,17 @@ func (d *Driver) Hear(dispatcher string, s *config.Summary) {
 // Step returns the lists that are to be saved next, with a note for the version. The note is empty if there are none.
 func (d *Driver) Step() (next Lists, note string) {
 	l := d.cluster.Lists()
+	if len(l.Dismissed) > 0 && len(d.registrarsNot(l.Dismissed, (*contact).isTold)) == 0 {
+		l.Dismissed = nil
+		return l, "the registrars that the restore left out grant no more IDs"
+	}
 	switch {
 	case l.NextControllers != nil:
 		d.waitsFor = d.member.Approach(l.NextControllers)
 	case l.Handover.Step != "":
 		d.waitsFor = d.handoverWaitsFor()
+	case l.Succession.Untold:
+		d.waitsFor = d.successionWaitsFor()
 	default:
 		d.waitsFor = ""
 		return l, ""
@@ -93,19 +107,21 @@ func (d *Driver) Step() (next Lists, note string) {
 	if d.waitsFor != "" {
 		return l, ""
 	}
-	return l.stepped()
+	return l.stepped(d.cluster.Epoch())
 }
 
-// stepped returns the lists after the step that is under way.
-func (l Lists) stepped() (next Lists, note string) {
+// stepped returns the lists after the step that is under way, which ends in that epoch.
+func (l Lists) stepped(epoch uint64) (next Lists, note string) {
 	switch {
 	case l.NextControllers != nil:
-		l.Controllers, l.NextControllers = l.NextControllers, nil
-		return l, "the controllers are now " + strings.Join(l.Controllers, ", ")
+		return l.succeeded(epoch), "the controllers are now " + strings.Join(l.NextControllers, ", ")
 	case l.Handover.Step == config.Connecting:
 		return l.atStep(config.Copying), "the next registrars record IDs, and copy the older ones"
 	case l.Handover.Step == config.Copying:
 		return l.atStep(config.Switching), "the next registrars vote"
+	case l.Handover.Step == config.Switching:
+		return l.endedWith(l.Handover.Next), "the registrars are now " + strings.Join(l.Handover.Next, ", ")
 	}
-	return l.endedWith(l.Handover.Next), "the registrars are now " + strings.Join(l.Handover.Next, ", ")
+	l.Succession.Untold = false
+	return l, "the change of the controllers is known outside their log"
 }

@@ -22,7 +22,8 @@ type Edit struct {
 	Remove string    `json:"remove,omitempty"`
 	// Withdraw turns back the change that is under way. It goes alone.
 	Withdraw bool `json:"withdraw,omitempty"`
-	// Forget is the operator's word that every dispatcher which has left the membership has stopped. It goes alone too.
+	// Forget is the operator's word that every dispatcher which has left the membership has stopped, and so has every registrar
+	// that a restore left out. It goes alone too.
 	Forget bool `json:"forget,omitempty"`
 }
 
@@ -130,7 +131,7 @@ func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 	case e.Withdraw:
 		return d.withdraw(l)
 	case e.Forget:
-		l.PastMemberships = d.withoutLeavers(l.PastMemberships)
+		l.PastMemberships, l.Dismissed = d.withoutLeavers(l.PastMemberships), nil
 		return l, "the dispatchers that have left are known to have stopped", nil
 	case l.Changing():
 		return l, "", fmt.Errorf("the cluster is still %s: wait for that, or withdraw it", l.underWay())

@@ -1,22 +1,19 @@
 package members
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/serve/registrar"
 )
 
 // handoverWaitsFor says what the next step of the handover waits for, or returns "".
 func (d *Driver) handoverWaitsFor() string {
-	if !d.spread {
-		if behind := d.uninformed(); len(behind) > 0 {
-			return strings.Join(behind, ", ") + " to hear of it" + d.advice(behind)
-		}
-		d.spread = true
-		for _, c := range d.contacts {
-			c.hurry()
-		}
+	if waitsFor := d.spreadWaitsFor(); waitsFor != "" {
+		return waitsFor
 	}
 	switch d.lineup.Step {
 	case config.Connecting:
@@ -26,6 +23,21 @@ func (d *Driver) handoverWaitsFor() string {
 	default:
 		return ""
 	}
+}
+
+// spreadWaitsFor names the dispatchers that keep the lineup from having spread, or returns "".
+func (d *Driver) spreadWaitsFor() string {
+	if d.spread {
+		return ""
+	}
+	if behind := d.uninformed(); len(behind) > 0 {
+		return strings.Join(behind, ", ") + " to hear of it" + d.advice(behind)
+	}
+	d.spread = true
+	for _, c := range d.contacts {
+		c.hurry()
+	}
+	return ""
 }
 
 // advice says what to do about dispatchers that hold a handover up, though they have left the membership.
@@ -62,12 +74,29 @@ func (r report) reaches(addr string) bool {
 func (d *Driver) copyingWaitsFor() string {
 	copying := d.registrarsNot(d.lineup.Copiers(), (*contact).hasCopied)
 	if len(copying) > 0 && d.shortOfMajority(d.lineup.Next, (*contact).hasCopied) != "" {
-		return strings.Join(copying, ", ") + " to copy the IDs"
+		return strings.Join(copying, ", ") + " to copy the IDs" + d.memoryAdvice()
 	}
 	if late := d.shortOfMajority(d.lineup.Next, (*contact).canVote); late != "" {
 		return late + " to be able to vote"
 	}
 	return ""
+}
+
+// memoryAdvice says for how long a removal must wait after a loss of memory. Those that stay copy only from whole registrars.
+func (d *Driver) memoryAdvice() string {
+	var memories []time.Duration
+	for _, addr := range d.lineup.Addrs {
+		if c := d.contact(addr); c.answers() {
+			memories = append(memories, c.account.Remembers)
+		}
+	}
+	slices.Sort(memories)
+	spare := len(memories) - (len(d.lineup.Addrs)+1)/2
+	if len(d.lineup.Next) >= len(d.lineup.Addrs) || spare < 0 || memories[spare] >= registrar.Keep {
+		return ""
+	}
+	left := (registrar.Keep - memories[spare]).Round(time.Second)
+	return fmt.Sprintf(". They can do so %v after most registrars lost their memory, which is in about %v", registrar.Keep, left)
 }
 
 // dispatchersNot names the dispatchers of the membership whose last report doesn't match.

@@ -11,8 +11,9 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/members"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/registrar"
 )
 
@@ -165,7 +166,7 @@ func TestRefusals(t *testing.T) {
 		"names no address":                                {Role: node.Registrar},
 		"no change of the members is under way":           {Withdraw: true},
 	} {
-		if err := c.edit(e); !errors.Is(err, controller.ErrInvalid) || !strings.Contains(err.Error(), want) {
+		if err := c.edit(e); !errors.Is(err, edits.ErrInvalid) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want %q", e, err, want)
 		}
 	}
@@ -238,9 +239,9 @@ func TestRemovedControllersThatAllReturnWithOldDisksSaveNothing(t *testing.T) {
 // restore restores a controller from its own log, and returns the version that that makes.
 func (c *cluster) restore(name string, controllers int) uint64 {
 	log, _ := c.disks[name].Load()
-	state, _, err := controller.Replay(&log)
+	state, _, err := store.Replay(&log)
 	c.must(err)
-	restored, err := controller.Restore(state, state, time.Unix(1000, 0))
+	restored, err := store.Restore(state, state, time.Unix(1000, 0))
 	c.must(err)
 	c.must(c.disks[name].Save(consensus.Refound(controllers, restored.Version.Number, restored.Snapshot)))
 	return restored.Version.Number
@@ -311,4 +312,45 @@ func TestControllersThatARestoreLeftOutDoNotTakeItsLogForTheirOwn(t *testing.T) 
 			t.Errorf("%s says %q", name, why)
 		}
 	}
+}
+
+// The newcomer has run for long, so it must give up its claim to remember what the others have forgotten.
+func TestAMoveNeedNotWaitForRestartedRegistrarsToBeWhole(t *testing.T) {
+	for _, dead := range []string{"", "r0"} {
+		c := newCluster(t, 1, 6, 2)
+		c.start(firstRegistrars...)
+		c.kill(dead)
+		restarted := c.Now()
+		c.RunFor(registrar.LookBack + time.Second)
+		c.expect("d0", 7, won)
+		c.stream()
+		for i, old := range firstRegistrars {
+			c.change(old, names("r", 6)[3+i])
+		}
+		c.expect("d1", 7, duplicate)
+		if took := c.Now() - restarted; took > 30*time.Second {
+			t.Errorf("the moves ended %v after the restart", took)
+		}
+		ended := c.attempts[:len(c.attempts)-10]
+		if missed := slices.DeleteFunc(slices.Clone(ended), func(a *attempt) bool { return a.verdict != unknown }); len(missed) > len(ended)/1000 {
+			t.Errorf("%d of %d reservations failed", len(missed), len(ended))
+		}
+		old := c.reserveSentAt("d1", 8, restarted-time.Second)
+		c.RunFor(time.Second)
+		if old.verdict != unknown {
+			t.Errorf("a request from before the restart ended %v", old.verdict)
+		}
+	}
+}
+
+func TestARemovalSaysHowLongItWaitsForRestartedRegistrars(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.start(firstRegistrars...)
+	c.RunFor(10 * time.Second)
+	c.must(c.edit(members.Edit{Role: node.Registrar, Remove: "r0"}))
+	c.RunFor(10 * time.Second)
+	if got := c.waitsFor(); !strings.Contains(got, "after most registrars lost their memory, which is in about 1m3") {
+		t.Errorf("it waits for %q", got)
+	}
+	c.awaitEnd()
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/members"
 	"larkspur/internal/serve/registrar"
 	"larkspur/lab/long"
@@ -57,7 +57,7 @@ func (s *storm) operate() {
 	}
 	if name := s.leader(); name != "" {
 		leader := s.controllers[name]
-		s.nodes[name].Post(func() { leader.Change(controller.Edit{Members: &e}, false, func(controller.Outcome, error) {}) })
+		s.nodes[name].Post(func() { leader.Change(edits.Edit{Members: &e}, false, func(edits.Outcome, error) {}) })
 	}
 }
 

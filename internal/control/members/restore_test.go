@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/control/consensus"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/registrar"
 )
 
@@ -33,7 +33,7 @@ func TestARestoreOfAnEarlierBackupKeepsTheRegistrarsThatHaveTheIDs(t *testing.T)
 			if witness != "d0" {
 				c.start("d0")
 			}
-			restored, err := controller.Restore(backup, folder, time.Unix(1000, 0))
+			restored, err := store.Restore(backup, folder, time.Unix(1000, 0))
 			c.must(err)
 			c.must(c.disks["c0"].Save(consensus.Refound(3, restored.Version.Number, restored.Snapshot)))
 			c.start(firstControllers...)
@@ -67,5 +67,79 @@ func TestARestoreThatNamesOtherRegistrarsGrantsNoIDAgain(t *testing.T) {
 		c.expect("d0", 7, duplicate, unknown)
 		c.RunFor(registrar.LookBack)
 		c.expect("d0", 8, won)
+	}
+}
+
+func TestARestoreTakesTheOldRegistrarsFromADispatcherThatIsCutOff(t *testing.T) {
+	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
+	c := newCluster(t, 1, 6, 2)
+	c.cut("d0", firstControllers...)
+	c.kill(firstControllers...)
+	c.restore("c0", 3)
+	firstRegistrars = []string{"r3", "r4", "r5"}
+	c.start("c0", "c1", "c2", "d1")
+	c.RunFor(20 * time.Second)
+	c.expect("d1", 7, won)
+	c.expect("d0", 7, duplicate, unknown)
+	if got := c.saved.Settings.Members.Dismissed; len(got) > 0 {
+		t.Errorf("the leader still dials %v", got)
+	}
+}
+
+// No folder and no dispatcher tells the restore of the move. Only the old registrars know, and each of just one step.
+func TestARestoreFollowsTheOldRegistrarsToThoseThatReplacedThem(t *testing.T) {
+	c := newCluster(t, 1, 7, 2)
+	putBack := c.copyDisks(firstControllers...)
+	for _, move := range [][2]string{{"r0", "r3"}, {"r1", "r4"}, {"r2", "r5"}, {"r3", "r6"}} {
+		c.change(move[0], move[1])
+	}
+	c.RunFor(time.Second)
+	c.cut("d0", firstControllers...)
+	c.kill("c0", "c1", "c2", "r0")
+	putBack()
+	c.restore("c0", 3)
+	c.start("c0", "c1", "c2", "d1")
+	c.RunFor(20 * time.Second)
+	c.expect("d0", 7, won)
+	c.expect("d1", 7, duplicate)
+	if got := c.saved.Settings.Registrars; !slices.Equal(got, []string{"r6", "r4", "r5"}) {
+		t.Errorf("the registrars are %v", got)
+	}
+}
+
+func TestABackupThatIsTriedOutBesideItsClusterLeavesThatItsRegistrars(t *testing.T) {
+	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
+	c := newCluster(t, 1, 6, 1)
+	c.disks["c3"] = c.disks["c0"].Copy()
+	c.restore("c3", 1)
+	firstRegistrars = []string{"r3", "r4", "r5"}
+	c.start("c3")
+	c.RunFor(20 * time.Second)
+	c.kill("c3", "r3", "r4", "r5")
+	c.expect("d0", 7, won)
+}
+
+// The removed one tells the others of its roster, at any moment of their restore.
+func TestARestoreIntoEmptyFoldersEndsBesideARemovedController(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.start("c3")
+	c.change("", "c3")
+	c.change("c3", "")
+	putBack := c.copyDisks("c0", "c3")
+	for delay := time.Duration(0); delay < 3*time.Millisecond; delay += 50 * time.Microsecond {
+		c.kill("c0", "c1", "c2", "c3", "d0")
+		putBack()
+		delete(c.disks, "c1")
+		delete(c.disks, "c2")
+		c.restore("c0", 3)
+		c.start(firstControllers...)
+		c.RunFor(delay)
+		c.start("c3")
+		c.RunFor(3 * time.Second)
+		for _, name := range firstControllers {
+			if why := c.controllers[name].Status().Recovering; why != "" {
+				t.Fatalf("with c3 %v late, %s says %q", delay, name, why)
+			}
+		}
 	}
 }

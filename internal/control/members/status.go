@@ -15,6 +15,8 @@ func (d *Driver) Status() (controllers []telemetry.ControllerMember, change *tel
 	}
 	if l := d.cluster.Lists(); l.Changing() {
 		change = &telemetry.MembersChange{Doing: l.underWay().String(), WaitsFor: d.waitsFor}
+	} else if l.Succession.Untold {
+		change = &telemetry.MembersChange{Doing: "making the new controllers known", WaitsFor: d.waitsFor}
 	}
 	return controllers, change
 }

@@ -63,10 +63,12 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 	if r.Controller.Leading && r.Version > 0 {
 		out.cluster(&r.Status)
 		out.zones(&r.Status)
+		out.wanted(&r.Status)
 		out.forecast(r.Forecast)
 		out.troubles(&r.Status)
 		out.tenants(r.Tenants)
 		out.models(r.Models)
+		out.memory(r.Memory)
 	}
 }
 

@@ -29,7 +29,7 @@ func scrape(t *testing.T, leading bool) string {
 			Workers: telemetry.Workers{Workers: []telemetry.Worker{
 				{WorkerReport: config.WorkerReport{Name: "gpu-7", State: config.WorkerSlow, Speed: 0.3, Model: "ranker/2"}, Dispatcher: "0"},
 			}},
-			Models:     []telemetry.Model{{Name: "ads", Versions: []telemetry.ModelVersion{{Version: "1"}}}},
+			Models: []telemetry.Model{sharedModel("ads")}, Memory: new(telemetry.Memory),
 			Registrars: []telemetry.Registrar{{Name: "r2", Addr: "h:2", Answers: 1, Asking: 4, SlowestMS: 300}},
 		},
 		Totals: telemetry.Totals{InTime: 9, Hedged: 7, Ejections: 2, Latency: make([]uint64, 100)},
@@ -117,14 +117,43 @@ func TestTroublesAreNamed(t *testing.T) {
 }
 
 func TestAlertsNameRealMetrics(t *testing.T) {
-	rules, err := os.ReadFile("../../../deploy/alerts.yml")
+	checkNames(t, "alerts.yml")
+}
+
+func TestTheGrafanaDashboardNamesRealMetrics(t *testing.T) {
+	checkNames(t, "helm/files/dashboard.json")
+}
+
+func checkNames(t *testing.T, file string) {
+	t.Helper()
+	rules, err := os.ReadFile("../../../deploy/" + file)
 	if err != nil {
 		t.Fatal(err)
 	}
 	text := scrape(t, true)
 	for _, name := range regexp.MustCompile(`larkspur_\w+`).FindAllString(string(rules), -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[{ ]`).MatchString(text) {
-			t.Errorf("an alert uses %s, which isn't exported", name)
+			t.Errorf("%s uses %s, which isn't exported", file, name)
 		}
+	}
+}
+
+func sharedModel(name string) telemetry.Model {
+	v := telemetry.ModelVersion{Version: "1", Recent: telemetry.RecentTraffic{P50: 30, P99: 56}, Copies: &telemetry.Copies{Held: 2, Failed: 1}}
+	return telemetry.Model{Name: name, MinZones: 2, Versions: []telemetry.ModelVersion{v}}
+}
+
+func BenchmarkScrapeOfAThousandModels(b *testing.B) {
+	r := Reading{Status: telemetry.Status{Controller: telemetry.Controller{Leading: true}, Version: 1}}
+	r.Totals.Versions = map[catalog.ModelID]config.VersionUsage{}
+	for i := range 1000 {
+		r.Models = append(r.Models, sharedModel(fmt.Sprint("model-", i)))
+		r.Totals.Versions[catalog.ModelID{Model: r.Models[i].Name, Version: "1"}] = config.VersionUsage{}
+	}
+	handler := Handler(func() (Reading, error) { return r, nil })
+	for b.Loop() {
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+		b.ReportMetric(float64(strings.Count(w.Body.String(), "\nlarkspur_")), "series")
 	}
 }

@@ -35,7 +35,33 @@ func (out sink) models(models []telemetry.Model) {
 			out.gauge("model_version_goal_ratio", "The share that it is moving to.", v.Goal, labels...)
 			out.gauge("model_version_rated_qps", "The rating of a version's machines.", v.RatedQPS, labels...)
 			out.gauge("model_version_serving_machines", "The machines that serve a version.", float64(v.Serving), labels...)
-			out.gauge("model_version_dollars", "An hour's price of a version's rented machines.", v.USD, labels...)
+			out.gauge("model_version_dollars", "An hour's price of a version's machines.", v.USD, labels...)
+			out.gauge("model_version_bill_ratio", "A version's share of what all the machines cost.", v.BillShare, labels...)
+			if r := v.Recent; r.P99 > 0 { // a histogram for each version would take twenty series
+				out.gauge("model_version_median_latency_seconds", "Over a version's predictions in the last 30 s.", r.P50/1000, labels...)
+				out.gauge("model_version_p99_latency_seconds", "Over a version's predictions in the last 30 s.", r.P99/1000, labels...)
+			}
+			if v.Copies != nil {
+				out.copies(v.Copies, labels)
+			}
 		}
+		if m.MinZones > 1 {
+			out.gauge("model_min_zones", "The fewest zones that a model must serve from.", float64(m.MinZones), "model", m.Name)
+		}
+	}
+}
+
+func (out sink) copies(c *telemetry.Copies, labels []string) {
+	out.gauge("model_version_zones", "The zones in which shared machines hold a version.", float64(c.ZoneCount()), labels...)
+	out.gauge("model_version_memory_bytes", "What all of a version's copies take.", float64(c.Held)*c.MemoryGB*catalog.Gigabyte, labels...)
+	if c.Failed > 0 {
+		out.gauge("model_version_failed_copies", "The machines that have failed to load a version, or have lost it.", float64(c.Failed), labels...)
+	}
+}
+
+func (out sink) memory(m *telemetry.Memory) {
+	if m != nil {
+		out.gauge("shared_memory_bytes", "The shared machines' memory for models.", m.TotalGB*catalog.Gigabyte)
+		out.gauge("shared_memory_used_bytes", "The part of it that copies take.", m.UsedGB*catalog.Gigabyte)
 	}
 }

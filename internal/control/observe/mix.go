@@ -54,7 +54,8 @@ func (m *Mix) Observe(offered []config.Offered, assumed, declared *catalog.Workl
 	m.ignoring, m.declaredSize = max(0, m.ignoring-1), declared.MeanSize()
 	for _, o := range offered {
 		b := bin{o.Deadline, float64(o.Queries), float64(o.Products)}
-		if o.Queries > 0 && o.Products >= o.Queries && feasible(o.Deadline) && m.counts(b) {
+		plausible := o.Queries > 0 && o.Products >= o.Queries
+		if plausible && feasible(o.Deadline) && m.counts(b) {
 			m.window.add(b)
 		}
 	}

@@ -49,7 +49,7 @@ func (s *Speeds) Observe(measured, saved map[string]float64) (speeds map[string]
 		s.recent[name] = recent
 		was := cmp.Or(saved[name], 1)
 		fell := len(recent) >= fallSamples && slices.Max(stats.Last(recent, fallSamples)) < was*(1-minDrift)
-		rose := len(recent) == riseSamples && (slices.Min(recent) > was*(1+minDrift) || (was < 1 && slices.Min(recent) == 1))
+		rose := len(recent) == riseSamples && hasRisen(was, slices.Min(recent))
 		rounded := max(0.01, math.Round(speed*200)/200)
 		if (!fell && !rose) || rounded == was {
 			continue
@@ -65,3 +65,6 @@ func (s *Speeds) Observe(measured, saved map[string]float64) (speeds map[string]
 	}
 	return speeds, changed
 }
+
+// hasRisen reports whether a speed has grown by more than drift, or is back at its profile's.
+func hasRisen(was, is float64) bool { return is > was*(1+minDrift) || (was < 1 && is == 1) }

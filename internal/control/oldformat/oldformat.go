@@ -44,7 +44,7 @@ func (o *origins) addTo(l *limits.Limits, revoked bool) {
 	}
 }
 
-// HeardIn returns the limits that a change has from a restore's witnesses. The change has been decoded before.
+// HeardIn returns the limits that a change has from a restore's informants. The change has been decoded before.
 func HeardIn(change []byte) (l limits.Limits) {
 	var ch struct {
 		Witnessed   origins

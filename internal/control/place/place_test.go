@@ -1,10 +1,14 @@
 package place
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
+
+	"larkspur/lab/known"
 )
 
 // world carries steps out, and checks the invariant at each.
@@ -31,7 +35,7 @@ func newWorld(t testing.TB, seed uint64, machines, versions int) *world {
 	}
 	for k := range versions {
 		load := 0.9 * float64(machines) / sum / float64(k+1)
-		w.versions = append(w.versions, Version{fmt.Sprint("v", k), []float64{4, 1, 8, 0.5, 2}[k%5], 2, load, load})
+		w.versions = append(w.versions, Version{ID: fmt.Sprint("v", k), MemoryGB: []float64{4, 1, 8, 0.5, 2}[k%5], MinZones: 2, Load: load, Planned: load})
 	}
 	return w
 }
@@ -42,11 +46,24 @@ func (w *world) addMachine() {
 	w.machines = append(w.machines, Machine{Cell: zone, Zone: zone, MemoryGB: []float64{24, 21}[n%2], Capacity: []float64{1.1, 0.9}[n%2]})
 }
 
+// vary gives the machines several kinds and cells, and the versions queries that some must split.
+func (w *world) vary(r *rand.Rand) {
+	const scale = 1.0 / 30000 // to a capacity of about 1
+	for i := range w.machines {
+		m, like := &w.machines[i], []Machine{small, mid, accel}[r.IntN(3)]
+		m.Cell += fmt.Sprint("-", r.IntN(2))
+		m.Region, m.Capacity, m.Batches = m.Zone, scale*like.Capacity, Batches{like.Slots, scale * like.Full, scale * like.Overhead}
+	}
+	for i := range w.versions {
+		w.versions[i].Queries = Queries{220 * scale, 600 * scale, 18 * time.Millisecond}
+	}
+}
+
 // zonesOf counts the zones in which machines hold a version.
 func (w *world) zonesOf(id string) int {
 	zones := map[string]bool{}
 	for _, m := range w.machines {
-		if slices.Contains(m.Copies, Copy{id, Held}) {
+		if slices.Contains(m.Copies, Copy{ID: id, State: Held}) {
 			zones[m.Zone] = true
 		}
 	}
@@ -143,50 +160,62 @@ func (w *world) worstPart() float64 {
 // renew lists a version that is to take another's load, and returns its index.
 func (w *world) renew(i int) int {
 	next := w.versions[i]
-	next.ID, next.Load = next.ID+"'", 0
+	next.ID, next.Model, next.Load = next.ID+"'", cmp.Or(next.Model, next.ID), 0
 	w.versions = append(w.versions, next)
 	return len(w.versions) - 1
 }
 
 func TestAnyHistoryKeepsTheInvariantAndComesToRest(t *testing.T) {
 	for seed := range uint64(150) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			r := rand.New(rand.NewPCG(seed, 1))
-			machines := 2 + r.IntN(16)
-			w := newWorld(t, seed, machines, 1+r.IntN(4*machines)) // up to more than fits twice
-			for range 12 {
-				i, m := r.IntN(len(w.versions)), r.IntN(len(w.machines))
-				switch v := &w.versions[i]; r.IntN(5) {
-				case 0:
-					v.Load = r.Float64() * float64(machines) / 4
-					v.Planned = v.Load
-				case 1:
-					w.machines[m].Leaving = true
-				case 2:
-					w.machines[m].Copies = nil
-				case 3:
-					w.addMachine()
-				case 4:
-					next := w.renew(i)
-					w.settle()
-					w.versions[next].Load = w.versions[next].Planned
-					w.versions = slices.Delete(w.versions, i, i+1)
-				}
-				for range r.IntN(10) {
-					w.step()
-				}
-			}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playHistory(t, seed) })
+	}
+}
+
+func TestKnownIssueAPoolWithFarTooLittleMemoryComesToRest(t *testing.T) {
+	known.Issue(t, "versions that lack a zone can take the same room from each other in turn")
+	playHistory(t, 761)
+}
+
+// playHistory changes a random pool in a dozen ways, and lets it settle.
+func playHistory(t *testing.T, seed uint64) {
+	t.Helper()
+	r := rand.New(rand.NewPCG(seed, 1))
+	machines := 2 + r.IntN(16)
+	w := newWorld(t, seed, machines, 1+r.IntN(4*machines)) // up to more than fits twice
+	if seed%2 == 1 {
+		w.vary(r)
+	}
+	for range 12 {
+		i, m := r.IntN(len(w.versions)), r.IntN(len(w.machines))
+		switch v := &w.versions[i]; r.IntN(5) {
+		case 0:
+			v.Load = r.Float64() * float64(machines) / 4
+			v.Planned = v.Load
+		case 1:
+			w.machines[m].Leaving = true
+		case 2:
+			w.machines[m].Copies = nil
+		case 3:
+			w.addMachine()
+		case 4:
+			next := w.renew(i)
 			w.settle()
-			for i, shares := range Divide(w.machines, w.versions).Shares {
-				sum := 0.0
-				for _, share := range shares {
-					sum += share
-				}
-				if sum > 1+rounding {
-					t.Errorf("machine %d has %v of its time given out", i, sum)
-				}
-			}
-		})
+			w.versions[next].Load = w.versions[next].Planned
+			w.versions = slices.Delete(w.versions, i, i+1)
+		}
+		for range r.IntN(10) {
+			w.step()
+		}
+	}
+	w.settle()
+	for i, shares := range Divide(w.machines, w.versions).Shares {
+		sum := 0.0
+		for _, share := range shares {
+			sum += share
+		}
+		if sum > 1+rounding {
+			t.Errorf("machine %d has %v of its time given out", i, sum)
+		}
 	}
 }
 
@@ -195,7 +224,7 @@ func TestAFirstPoolIsPlacedInOneStepWithRoomForEveryLoad(t *testing.T) {
 		w := newWorld(t, 1, machines, 100)
 		for i, list := range Next(w.machines, w.versions).Lists {
 			for _, c := range list {
-				w.machines[i].Copies = append(w.machines[i].Copies, Copy{c.ID, Held})
+				w.machines[i].Copies = append(w.machines[i].Copies, Copy{ID: c.ID, State: Held})
 			}
 		}
 		if w.step() {
@@ -242,12 +271,12 @@ func TestSmallCopiesMoveSoThatALargeVersionFits(t *testing.T) {
 	w := newWorld(t, 1, 6, 0)
 	for i := range 9 { // which leaves each machine 4 GB
 		id := fmt.Sprint("small", i)
-		w.versions = append(w.versions, Version{id, 4, 2, 0.1, 0.1})
+		w.versions = append(w.versions, Version{ID: id, MemoryGB: 4, MinZones: 2, Load: 0.1, Planned: 0.1})
 		for _, m := range []*Machine{&w.machines[2*i%6], &w.machines[(2*i+1)%6]} {
-			m.MemoryGB, m.Copies = 16, append(m.Copies, Copy{id, Held})
+			m.MemoryGB, m.Copies = 16, append(m.Copies, Copy{ID: id, State: Held})
 		}
 	}
-	w.versions = append(w.versions, Version{"large", 8, 2, 0, 0.1})
+	w.versions = append(w.versions, Version{ID: "large", MemoryGB: 8, MinZones: 2, Planned: 0.1})
 	w.settle()
 	if w.zonesOf("large") != 2 {
 		t.Errorf("the machines hold %v", w.last.Lists)
@@ -262,7 +291,7 @@ func TestAVersionThatFailsToLoadGoesNoFurther(t *testing.T) {
 	w.settle()
 	tried := 0
 	for _, m := range w.machines {
-		if slices.Contains(m.Copies, Copy{w.broken, Failed}) {
+		if slices.Contains(m.Copies, Copy{ID: w.broken, State: Failed}) {
 			tried++
 		}
 	}
@@ -299,11 +328,20 @@ func BenchmarkAPoolAtRest(b *testing.B) {
 	w := newWorld(b, 1, 600, 1000)
 	for i, list := range Next(w.machines, w.versions).Lists {
 		for _, c := range list {
-			w.machines[i].Copies = append(w.machines[i].Copies, Copy{c.ID, Held})
+			w.machines[i].Copies = append(w.machines[i].Copies, Copy{ID: c.ID, State: Held})
 		}
 	}
 	for b.Loop() {
 		Next(w.machines, w.versions)
 		Divide(w.machines, w.versions)
+	}
+}
+
+func TestAVersionWithQueriesAndNoCopyIsTriedPastOneFailure(t *testing.T) {
+	w := newWorld(t, 1, 6, 1)
+	w.machines[0].Copies = []Copy{{ID: "v0", State: Failed}}
+	w.settle()
+	if w.zonesOf("v0") == 0 {
+		t.Errorf("the machines hold %v", w.last.Lists)
 	}
 }

@@ -2,118 +2,219 @@ package place
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
-func (p *pool) fits(m *machine, v *version, u urgency) bool {
-	_, lacksGB := p.room(m, v.MemoryGB, u)
+// strainWithout returns the strain that unloading a machine's copy would leave. A stray has none, unless its version may still need it.
+func (r replica) strainWithout(m *machine) float64 {
+	switch {
+	case r.Planned == 0:
+		return 0
+	case !r.home && r.wide(r.held) && r.Load > 0:
+		return safeStrain
+	case !r.home:
+		return 0
+	case r.fresh:
+		return r.strain(r.with(r.listed, m, -1))
+	}
+	strain := r.strain(r.with(r.held, m, -1))
+	if r.Load == 0 { // so a rollout yields to queries that are at risk
+		return min(strain, safeStrain+rounding)
+	}
+	return strain
+}
+
+// yields reports whether a machine's copy may be unloaded under a right.
+func (r replica) yields(m *machine, to right) bool {
+	switch {
+	case r.state != Held && !r.fresh:
+		return false
+	case r.model == to.heir && r.state == Held && r.superseded():
+		left := r.with(r.held, m, -1)
+		return r.wide(left) && left.capacity >= r.load && r.outlasts(m)
+	case r.strainWithout(m) > to.strain:
+		return false
+	case r.fresh:
+		return r.version.listed > 1
+	case to.rescue || r.Planned == 0:
+		copies, _ := r.heldCopies()
+		return copies > 1
+	}
+	return r.outlasts(m)
+}
+
+// outlasts reports whether the version has its fewest copies and zones without a machine's loaded copy.
+func (v *version) outlasts(m *machine) bool {
+	copies, zones := v.heldCopies()
+	return copies > SafeCopies && (v.heldInZone[m.cell.zone] > 1 || zones > v.model.zones)
+}
+
+// fits reports whether a machine lacks a group's version, and has or can make room for it.
+func (m *machine) fits(g *group, r right) bool {
+	if m.has(g) || (m.reserved && !r.rescue) {
+		return false
+	}
+	_, lacksGB := m.room(g.MemoryGB, r)
 	return lacksGB <= rounding
 }
 
-// room returns the copies that a machine would unload to have some memory free for a need, and how much it would still lack.
-func (p *pool) room(m *machine, memoryGB float64, u urgency) (unload []replica, lacksGB float64) {
+// room returns the copies that a machine would unload to have some memory free, and how much it would still lack.
+func (m *machine) room(memoryGB float64, to right) (unload []replica, lacksGB float64) {
 	lacksGB = memoryGB - m.freeGB
 	if lacksGB <= rounding {
 		return nil, lacksGB
 	}
-	var spare []replica
+	spare, spareGB := make([]replica, 0, 16), 0.0
 	for _, r := range m.copies {
-		if r.state == Held && r.needs[u].spares(&r.held, m) {
-			spare = append(spare, r)
+		if r.yields(m, to) {
+			spare, spareGB = append(spare, r), spareGB+r.MemoryGB
 		}
 	}
-	slices.SortStableFunc(spare, func(a, b replica) int {
-		return cmp.Or(cmp.Compare(b.meets(m), a.meets(m)), cmp.Compare(a.density(), b.density()))
-	})
-	hunger := p.hunger(m)
+	if spareGB+rounding < lacksGB {
+		return nil, lacksGB
+	}
+	slices.SortStableFunc(spare, func(a, b replica) int { return cmp.Compare(a.strainWithout(m), b.strainWithout(m)) })
+	mayLose := cmp.Or(to.food, math.Inf(1))
+	if to.appetite {
+		mayLose = max(0, m.food()-m.appetite())
+	}
 	for _, r := range spare {
-		if lacksGB <= rounding {
-			break
+		if lacksGB > rounding && r.food <= mayLose {
+			unload, lacksGB, mayLose = append(unload, r), lacksGB-r.MemoryGB, mayLose-r.food
 		}
-		if u >= fed && r.busy > 0 && hunger+r.busy > 0 {
-			continue
+	}
+	for i, r := range slices.Backward(unload) { // a large copy that came late may have made room enough by itself
+		if lacksGB+r.MemoryGB <= rounding {
+			unload, lacksGB = slices.Delete(unload, i, i+1), lacksGB+r.MemoryGB
 		}
-		unload, lacksGB, hunger = append(unload, r), lacksGB-r.MemoryGB, hunger+r.busy
 	}
 	return unload, lacksGB
 }
 
-// meets returns the most urgent need that rests on a held copy, or one past ample.
-func (r replica) meets(m *machine) urgency {
-	u := present
-	for u <= ample && r.needs[u].spares(&r.held, m) {
-		u++
-	}
-	return u
-}
-
-// makeRoom is for a version that fits nowhere, though the pool may have the memory in pieces. It has one machine's smaller copies
-// loaded elsewhere, which makes them spare for a later step. It reports whether room is on its way. Room is made for one copy at a time.
-func (p *pool) makeRoom(v *version, helps func(*machine) bool) bool {
-	// The machines that lack least are the likeliest, and a full pool must not cost a search of them all.
-	const tries = 8
-	if p.moving {
-		return true
-	}
-	var hosts []*machine
-	lacks := map[*machine]float64{}
-	for _, m := range p.staying {
-		if helps(m) && !v.on[m] && m.MemoryGB+rounding >= v.MemoryGB {
-			hosts, lacks[m] = append(hosts, m), v.MemoryGB-m.soonFreeGB()
+// unloadStrays unloads the copies that are outside their models' homes, once those can do without them.
+func (p *pool) unloadStrays() {
+	for _, c := range p.cells {
+		for _, m := range c.machines {
+			for _, r := range slices.Backward(m.copies) {
+				stray := !r.home && r.state == Held && r.spreads()
+				if stray && r.outlasts(m) && r.safeAtHome() {
+					m.remove(r)
+				}
+			}
 		}
 	}
-	slices.SortStableFunc(hosts, func(a, b *machine) int { return cmp.Compare(lacks[a], lacks[b]) })
-	p.moving = slices.ContainsFunc(hosts[:min(tries, len(hosts))], func(m *machine) bool { return p.moveOff(m, v.MemoryGB) })
-	return p.moving
+}
+
+func (v *version) safeAtHome() bool {
+	return !slices.ContainsFunc(v.groups, func(g *group) bool { return g.home && g.strain(g.held) > safeStrain })
+}
+
+// makeRoom is for a group that fits nowhere, though its cell may have the memory in pieces. It has some machines' smaller copies
+// loaded elsewhere, which makes them spare for a later step. It reports whether room is on its way.
+func (g *group) makeRoom() (coming bool) {
+	// The machines that lack least are the likeliest, and a full cell must not cost a search of them all.
+	const tries = 8
+	var hosts []*machine
+	free, freeInCell := map[*machine]float64{}, 0.0
+	for _, m := range g.cell.machines {
+		free[m] = m.soonFreeGB()
+		freeInCell += free[m]
+		if !m.has(g) && !m.reserved && m.MemoryGB+rounding >= g.MemoryGB {
+			hosts = append(hosts, m)
+		}
+	}
+	if freeInCell+rounding < g.MemoryGB {
+		return false
+	}
+	slices.SortStableFunc(hosts, func(a, b *machine) int { return cmp.Compare(free[b], free[a]) })
+	t := g.listed
+	for _, m := range hosts[:min(tries, len(hosts))] {
+		helps := t.copies < g.leastCopies || g.strain(g.with(t, m, 1)) < g.strain(t)
+		if g.strain(t) > safeStrain && helps && m.moveOff(g.MemoryGB, g.MemoryGB) {
+			t, coming = g.with(t, m, 1), true
+		}
+	}
+	return coming
+}
+
+// makeRoomForStaples is makeRoom for the machines that have no staple, and whose copies are all needed.
+func (c *cell) makeRoomForStaples() {
+	const tries = 4
+	tried := 0
+	for _, m := range c.machines {
+		if m.food() > 0 || m.reserved || tried == tries {
+			continue
+		}
+		if g := m.bestStaple(func(*group) bool { return true }); g != nil && !m.fits(g, right{strain: safeStrain}) {
+			tried++
+			m.moveOff(g.MemoryGB, m.MemoryGB)
+		}
+	}
+}
+
+// soonSpare reports whether a machine's copy can safely go once the loads under way have ended.
+func (r replica) soonSpare(m *machine) bool {
+	if !r.home {
+		return r.yields(m, right{strain: safeStrain})
+	}
+	return r.state != Failed && r.strain(r.with(r.listed, m, -1)) <= safeStrain && r.version.listed > SafeCopies
 }
 
 // soonFreeGB returns the memory that a machine could safely free once the loads under way have ended.
 func (m *machine) soonFreeGB() float64 {
 	free := m.freeGB
 	for _, r := range m.copies {
-		if r.state != Failed && r.needs[safe].spares(&r.listed, m) {
+		if r.soonSpare(m) && r.food == 0 {
 			free += r.MemoryGB
 		}
 	}
 	return free
 }
 
-// moveOff has enough of a machine's smaller copies loaded elsewhere to free some memory. If it can't, it changes nothing.
-func (p *pool) moveOff(from *machine, memoryGB float64) bool {
+// moveOff has enough of a machine's copies that are under a size loaded elsewhere to free some memory, and reserves that. If it can't,
+// it changes nothing.
+func (m *machine) moveOff(memoryGB, underGB float64) bool {
 	before := map[*machine][]replica{}
-	enough := func() bool { return from.soonFreeGB()+rounding >= memoryGB }
-	for _, r := range from.copies {
-		n := r.needs[safe]
-		if enough() || r.state != Held || !r.spreads() || r.MemoryGB >= memoryGB || n.spares(&r.listed, from) {
+	enough := func() bool { return m.soonFreeGB()+rounding >= memoryGB }
+	for _, r := range m.copies {
+		if enough() {
+			continue
+		}
+		movable := r.state == Held && r.home && r.spreads()
+		if !movable || r.MemoryGB >= underGB {
+			continue
+		}
+		if r.food > 0 || r.soonSpare(m) {
 			continue
 		}
 		standsIn := func(to *machine) bool {
-			r.listed.count(to, 1)
-			defer r.listed.count(to, -1)
 			_, taken := before[to]
-			return !taken && n.spares(&r.listed, from)
+			return !taken && r.strain(r.with(r.with(r.listed, to, 1), m, -1)) <= safeStrain
 		}
-		if to := p.best(r.version, safe, standsIn); to != nil {
+		if to := r.best(mildRight, standsIn); to != nil {
 			before[to] = slices.Clone(to.copies)
-			p.load(to, r.version, safe)
+			to.load(r.group, mildRight)
 		}
 	}
 	if enough() {
+		m.reserved = true
 		return true
 	}
-	for _, m := range p.staying {
-		if copies, changed := before[m]; changed {
-			p.reset(m, copies)
+	for _, other := range m.cell.machines {
+		if copies, changed := before[other]; changed {
+			other.reset(copies)
 		}
 	}
 	return false
 }
 
-func (p *pool) reset(m *machine, copies []replica) {
+// reset replaces the machine's list, and keeps the sums right.
+func (m *machine) reset(copies []replica) {
 	for len(m.copies) > 0 {
-		p.remove(m, m.copies[0])
+		m.remove(m.copies[0])
 	}
 	for _, r := range copies {
-		p.add(m, r)
+		m.add(r)
 	}
 }

@@ -33,7 +33,8 @@ func Afford(r Request, whole Pool) Pool {
 	for {
 		next := -1
 		for i := range types {
-			if has[i] < wanted[i] && price(i) <= left && (next < 0 || before(i, next)) {
+			mayAdd := has[i] < wanted[i] && price(i) <= left
+			if mayAdd && (next < 0 || before(i, next)) {
 				next = i
 			}
 		}

@@ -14,7 +14,7 @@ type Alternative struct {
 func Alternatives(r Request) []Alternative {
 	r.Pool = nil
 	published := r
-	published.Policy = "kairos"
+	published.Policy, published.Sharing = "kairos", Sharing{} // it has one model to a pool
 	single, kairos := Alternative{Name: "best single type"}, Alternative{Name: "KAIROS"}
 	var wg sync.WaitGroup
 	g := r.grouped()

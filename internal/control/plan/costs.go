@@ -11,9 +11,9 @@ import (
 //
 // To measure the bytes again, run tools/haproxy-compare --features 128 on byteCores cores, with and without --tls. A byte costs
 // more there than on one. Divide µs/query by 126 KB, and add a quarter, since a dispatcher that isn't kept busy has fewer bytes
-// in each read.
+// in each read. The Go client's bytes in the clear go by what `bench fast` holds: see journal/load-steps.md.
 var dispatcherCosts = [...]dispatcherCost{
-	catalog.Native:     {query: 7 * time.Microsecond, product: 36, cores: 1, plainByte: 1, tlsByte: 1.5, byteCores: 4},
+	catalog.Native:     {query: 7 * time.Microsecond, product: 36, cores: 1, plainByte: 0.75, tlsByte: 1.5, byteCores: 4},
 	catalog.GRPC:       {query: 11 * time.Microsecond, product: 36, cores: 6, plainByte: 1.05, tlsByte: 1.75, byteCores: 4},
 	catalog.GRPCStream: {query: 11 * time.Microsecond, product: 36, cores: 6, plainByte: 1.05, tlsByte: 2.2, byteCores: 4},
 	catalog.REST:       {query: 12 * time.Microsecond, product: 50, cores: 8, plainByte: 90, tlsByte: 95, byteCores: 4},

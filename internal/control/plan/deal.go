@@ -35,8 +35,8 @@ func (r *Request) deal(n counts) counts {
 	return d.dealt
 }
 
-// place is one kind of machine in one zone.
-type place struct {
+// placement is one kind of machine in one zone.
+type placement struct {
 	kind int
 	zone string
 }
@@ -47,8 +47,8 @@ type dealer struct {
 	dealt, least counts
 	offers       []offer
 	each         []float64 // products a second
-	places       []place
-	loads        map[place]float64
+	places       []placement
+	loads        map[placement]float64
 	inZone       map[string]int
 }
 
@@ -56,12 +56,12 @@ func (g *grouping) newDealer() *dealer {
 	r := g.source
 	d := &dealer{
 		grouping: g, dealt: make(counts, len(r.Catalog.Types)), least: r.AtLeast.counts(r.Catalog),
-		loads: map[place]float64{}, inZone: map[string]int{},
+		loads: map[placement]float64{}, inZone: map[string]int{},
 	}
 	for i, kind := range r.kinds(g.shares == nil) {
 		o := r.offer(i)
 		d.offers, d.each = append(d.offers, o), append(d.each, max(1, r.products(i)))
-		d.places = append(d.places, place{kind, r.Catalog.Types[i].Zone})
+		d.places = append(d.places, placement{kind, r.Catalog.Types[i].Zone})
 		d.add(i, min(max(o.held, d.least[i]), o.most()))
 	}
 	return d

@@ -15,7 +15,8 @@ func (r Request) solveForBoth() (Plan, error) {
 		return Solve(r)
 	}
 	r.Budget = r.affordable(&declared, base.Price)
-	if p, err := Solve(r); err == nil && ((r.MayShrink && !p.Short) || Rating(declared, p.Pool) >= declared.DemandQPS) {
+	suffices := func(p Plan) bool { return (r.MayShrink && !p.Short) || Rating(declared, p.Pool) >= declared.DemandQPS }
+	if p, err := Solve(r); err == nil && suffices(p) {
 		return p, nil
 	}
 	base.RatedQPS, base.LimitQPS = Rating(r, base.Pool), Limit(r.Catalog, r.Workload, base.Pool)
@@ -38,7 +39,8 @@ const burstRoom = 4.0 / 3
 func (r *Request) affordable(declared *Request, price catalog.Money) catalog.Money {
 	before, ok := Floor(r.Catalog, declared.Workload, declared.DemandQPS)
 	after, reachable := Floor(r.Catalog, r.Workload, r.DemandQPS)
-	if r.MaxMarkup == 0 || !ok || !reachable || before == 0 {
+	hasFloors := ok && reachable && before != 0
+	if r.MaxMarkup == 0 || !hasFloors {
 		return r.Budget
 	}
 	return catalog.FromUSD(min(r.Budget.USD(), price.USD()*max(r.MaxMarkup, burstRoom*after.USD()/before.USD())))

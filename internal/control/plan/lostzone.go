@@ -58,7 +58,8 @@ func (r *Request) cheapestIn(zone string) string {
 // insuresZone reports whether the plan must insure against a lost zone. Once one is lost, the insurance has done its job, and
 // isn't bought again until the zone returns.
 func (r *Request) insuresZone() bool {
-	return r.InsureZone && r.DemandQPS > 0 && len(r.Catalog.Zones()) > 1 && len(r.lostZones()) == 0
+	asked := r.InsureZone && r.DemandQPS > 0
+	return asked && len(r.Catalog.Zones()) > 1 && len(r.lostZones()) == 0
 }
 
 func (r *Request) lostZones() map[string]bool {

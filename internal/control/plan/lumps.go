@@ -47,7 +47,10 @@ func largest(w *catalog.Workload) (size float64, of catalog.Class) {
 // huge reports whether a pool is rated by its mean share of misses. Where large queries are common, a usual trial meets
 // enough bursts of them.
 func (r *Request) huge(n counts) bool {
-	return !r.isBaseline() && !r.byQueries && lumpy(r.Workload) && largestShare(r.Workload, r.profileLimit(n)) > hugeShare
+	if r.isBaseline() || r.byQueries {
+		return false
+	}
+	return lumpy(r.Workload) && largestShare(r.Workload, r.profileLimit(n)) > hugeShare
 }
 
 func lumpy(w *catalog.Workload) bool {

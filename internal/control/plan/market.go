@@ -19,6 +19,8 @@ type offer struct {
 	heldPrice, price catalog.Money // each
 }
 
+// offer lets a type keep the machines that it holds, even beyond its quota. Those that are leaving still use up the
+// quota.
 func (r *Request) offer(typeIndex int) offer {
 	t := &r.Catalog.Types[typeIndex]
 	s := r.Supply[t.Name]
@@ -147,6 +149,16 @@ type mix struct {
 // most returns up to n pools with the highest estimates, best first.
 func (r *Request) most(estimate model, n int) []mix {
 	m := r.market()
+	m.needMemory(0)
+	found := m.most(estimate, n)
+	if found == nil && r.Sharing.Models > 0 { // the budget can't pay for the models' memory, which is no reason to serve none
+		found = r.market().most(estimate, n)
+	}
+	return found
+}
+
+func (m *market) most(estimate model, n int) []mix {
+	r := m.request
 	qps := estimate(&m.Problem, m.favoured)
 	x := m.Relaxed(qps.Times(1))
 	if x == nil || x[qps] == 0 {
@@ -163,6 +175,7 @@ func (r *Request) cheapest(estimate model, target float64, losses []loss) []mix 
 	m := r.market()
 	qps := estimate(&m.Problem, m.favoured)
 	m.AtLeast(qps.Times(1), target)
+	m.needMemory(r.DemandQPS)
 	m.priceShortfalls(estimate, target)
 	for _, l := range losses {
 		m.insure(estimate, target, l)

@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// usualBatchShare is the part of a query's usable time that a batch takes in a busy pool.
+const usualBatchShare = 0.85
+
 // A method is one way to propose mixes: the best that any of its models finds.
 type method struct {
 	name   string
@@ -19,7 +22,7 @@ type method struct {
 // firstMethod is the one that suits the policy as a rule.
 func (r *Request) firstMethod() method {
 	if !r.isBaseline() {
-		return method{name: "the limit, less what the network and noise take from each deadline", models: []model{r.practical(0.85)}}
+		return method{name: "the limit, less what the network and noise take from each deadline", models: []model{r.practical(usualBatchShare)}}
 	}
 	k := r.kairos()
 	return method{name: "KAIROS's estimate", models: k.models(1), pick: k.pick}
@@ -52,9 +55,9 @@ func (r *Request) singleTypeMethods() []method {
 	}
 	var all []ranked
 	for t := range r.Catalog.Types {
-		m := method{name: "the limit of " + r.Catalog.Types[t].Name + " alone", models: []model{r.practical(0.85).only(t)}}
+		m := method{name: "the limit of " + r.Catalog.Types[t].Name + " alone", models: []model{r.practical(usualBatchShare).only(t)}}
 		if !r.isBaseline() {
-			m.replacing = r.practical(0.85) // replacements may be of any type
+			m.replacing = r.practical(usualBatchShare) // replacements may be of any type
 		}
 		if best, ok := m.most(r); ok && r.servesAll(t) {
 			all = append(all, ranked{m, best.estimate, r.cost(best.counts).USD()})

@@ -42,6 +42,11 @@ type stream struct {
 
 // flow shares each type's time among the workload's deadlines. rate gives one machine's products a second.
 func (r *Request) flow(rate func(typeIndex int, deadline time.Duration) float64) model {
+	return shareAmong(r.streams(rate))
+}
+
+// streams returns one for each of the workload's deadlines.
+func (r *Request) streams(rate func(typeIndex int, deadline time.Duration) float64) []stream {
 	var deadlines []time.Duration
 	var streams []stream
 	for i := range r.Workload.Classes {
@@ -55,7 +60,7 @@ func (r *Request) flow(rate func(typeIndex int, deadline time.Duration) float64)
 		}
 		streams[slices.Index(deadlines, c.Deadline)].products += c.Share * c.MeanSize()
 	}
-	return shareAmong(streams)
+	return streams
 }
 
 // shareAmong shares each type's time among streams.
@@ -107,11 +112,16 @@ func (r *Request) practical(share float64) model {
 	if r.Catalog.Whole() {
 		return r.wholeFlow(r.Reserve, longest)
 	}
-	return r.flow(func(i int, deadline time.Duration) float64 {
-		t := &r.Catalog.Types[i]
+	batch := func(i int, deadline time.Duration) time.Duration {
 		length, room := longest(i, deadline)
 		// A type whose quickest batch needs more than that is still of use.
-		return r.speed(i) * t.Limit(max(length, min(room, t.Curve.Quickest().Time))) / (1 + r.Reserve)
+		return max(length, min(room, r.Catalog.Types[i].Curve.Quickest().Time))
+	}
+	if r.Sharing.Models > 0 {
+		return r.mixed(batch)
+	}
+	return r.flow(func(i int, deadline time.Duration) float64 {
+		return r.speed(i) * r.Catalog.Types[i].Limit(batch(i, deadline)) / (1 + r.Reserve)
 	})
 }
 
@@ -127,6 +137,7 @@ func (m model) only(typeIndex int) model {
 	}
 }
 
+// speed is how fast the type's machines have been measured to run, as a multiple of its profile.
 func (r *Request) speed(typeIndex int) float64 {
 	if s := r.Supply[r.Catalog.Types[typeIndex].Name].Speed; s > 0 {
 		return s

@@ -20,6 +20,7 @@ const outageMemory = 5 * time.Minute
 type Outages struct {
 	up, died, neverUp map[string]time.Duration // the latest time of each, by the type's name
 	back              map[string]time.Duration // by zone: when its dispatchers ended an outage by reporting again
+	emptied           map[string]time.Duration // by zone that has no healthy machine: when one last died there
 	silent, dark      map[string]bool          // by zone; see SetSilent
 }
 
@@ -65,6 +66,28 @@ func (o *Outages) SetSilent(c *catalog.Catalog, silent map[string]bool, healthy 
 		}
 	}
 	o.silent, o.dark = silent, dark
+	o.noteEmptied(c, healthy)
+}
+
+func (o *Outages) noteEmptied(c *catalog.Catalog, healthy Pool) {
+	clear(o.emptied)
+	for _, t := range c.Types {
+		if at, died := o.died[t.Name]; died && t.Zone != "" {
+			mark(&o.emptied, t.Zone, max(at, o.emptied[t.Zone]))
+		}
+	}
+	for _, t := range c.Types {
+		if healthy[t.Name] > 0 {
+			delete(o.emptied, t.Zone)
+		}
+	}
+}
+
+// EmptiedSince reports whether a zone's last healthy machine has died since a launch there. Whatever killed it has most likely
+// killed the machine that was booting too.
+func (o *Outages) EmptiedSince(zone string, launched time.Duration) bool {
+	at, emptied := o.emptied[zone]
+	return emptied && launched < at
 }
 
 // LaunchedInTheDark reports whether a machine was launched before its zone came back. It won't come up, and a pool that waited
@@ -151,7 +174,8 @@ func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Dura
 			return lately(times, t.Name, now) && (!cameUp || up <= times[t.Name])
 		}
 		died := stands(o.died) || (o.silent[t.Zone] && present[i].Missing)
-		if t.Zone != "" && ((died && !answers[t.Zone]) || stands(o.neverUp)) {
+		zoneDied := died && !answers[t.Zone]
+		if t.Zone != "" && (zoneDied || stands(o.neverUp)) {
 			out[t.Zone] = true
 		}
 	}

@@ -1,15 +1,3 @@
-// Package plan chooses a pool of machines and rates it, from profiles alone.
-//
-// A linear model proposes mixes of machine types, and a rehearsal says what load each of them holds. A rehearsal is a
-// short simulation of the real policy on one cell. These words recur:
-//
-//   - A pool's limit is the most queries a second that any policy could serve on it, by arithmetic.
-//   - Its rating is the load that it promises to serve with 99% in time, in every window of 10 s. That is "the
-//     promise".
-//   - Its efficiency is the share of its limit that it holds in rehearsal.
-//   - A baseline is a policy that is kept for comparison, such as KAIROS.
-//
-// Every function is deterministic and safe for concurrent use.
 package plan
 
 import (
@@ -119,6 +107,11 @@ type Request struct {
 	// the time, to save about a minute of a third of the load. Turn it on if callers can't take short answers, and that minute
 	// costs more. See journal/renting-by-zone.md.
 	InsureZone bool
+	// Sharing describes the models, if several share the pool.
+	Sharing Sharing
+	// Minor says that the pool's model has a small part of its cluster's load. It is then promised 99% of every 2,000 queries, where
+	// that takes over 10 s. In a window of a few hundred, one miss is too many, and two machines would be rated for next to nothing.
+	Minor bool
 	// Grows says that the demand will follow the load. The planner then chooses dispatchers for the most that the budget buys.
 	Grows bool
 	// Protocol is how the queries arrive. It matters only if the planner chooses the dispatchers.
@@ -127,6 +120,7 @@ type Request struct {
 	Supply map[string]Supply
 
 	byQueries bool // rate as ByQueries does
+	cells     int  // of the pool that is being rated, or 0
 	unspread  bool // arrange only the dispatchers that the load needs, without spreadCells
 	// These are for a catalog with zones. See zones.go.
 	grouping  *grouping // set if the types are groups
@@ -170,6 +164,7 @@ type Plan struct {
 	// Traffic is what the queries and batches that cross between zones cost an hour. It is outside Price and the budget.
 	Traffic catalog.Money `json:"traffic,omitempty"`
 	Layout
+	// RatedQPS is the pool's rating, and LimitQPS its limit.
 	RatedQPS float64 `json:"rated_qps"`
 	LimitQPS float64 `json:"limit_qps"`
 	// MachinesQPS is what RatedQPS was before LimitTo lowered it, or 0.

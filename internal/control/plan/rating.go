@@ -44,6 +44,8 @@ func Rating(r Request, pool Pool) float64 {
 	return r.rating(pool.counts(r.Catalog))
 }
 
+// rating is the limit, times the share of it that a cell held in rehearsal, less allowances for what a rehearsal lacks.
+// Where those would leave a large pool under MinShare, it is lifted to that, as far as minRating vouches for it.
 func (r *Request) rating(n counts) float64 {
 	r, n = r.byFamily(n)
 	limit := r.ideal().estimate(n)
@@ -51,7 +53,8 @@ func (r *Request) rating(n counts) float64 {
 		return 0
 	}
 	found := r.rehearse(n)
-	held := limit * found.share
+	sharing := r.sharingShare(n)
+	held := limit * found.share * sharing
 	if r.byQueries {
 		return held
 	}
@@ -59,20 +62,26 @@ func (r *Request) rating(n counts) float64 {
 	if r.huge(n) {
 		allowance = 0 // its trials draw the machines' speeds, and allow for luck already
 	}
-	if r.isBaseline() || r.arrange(n).Cells > 1 {
+	if r.isBaseline() || r.Sharing.Models > 0 || r.arrange(n).Cells > 1 { // shared machines are uneven within a cell too
 		allowance += slack
 	}
 	rated := held * (1 - allowance) * r.usableShare(n)
 	// A large pool with huge queries is promised 90% of what it holds for 30 s, which leaves no room for this.
-	if !r.isBaseline() && r.sparse(held) && (n.machines() < minMachines || largestShare(r.Workload, limit) <= hugeShare) {
+	sparse := !r.isBaseline() && r.sparse(held)
+	if sparse && (n.machines() < minMachines || largestShare(r.Workload, limit) <= hugeShare) {
 		rated = min(rated, held*(1-allowance)*found.lasting())
 	}
 	floor := r.minRating(n, limit, found) // caution alone must not under-rate a pool
-	if floor == 0 && r.ClientZones != nil && n.machines() >= minMachines && found.share > 0 {
+	cutByZones := floor == 0 && r.ClientZones != nil && n.machines() >= minMachines
+	if cutByZones && found.share > 0 {
 		// Nor must cells that are small only so that each zone has one. They pass bursts to each other, which a rehearsal lacks.
 		uncut := *r
 		uncut.ClientZones = nil
 		floor = uncut.minRating(n, limit, uncut.rehearse(n))
+	}
+	if sharing < 1 {
+		const caution = 1.05 // of the arithmetic. The rehearsal that vouches for any more had one model.
+		floor = min(floor, caution*held)
 	}
 	return max(rated, floor*(1+rounding), min(held, floor*(1+speedError)))
 }
@@ -173,7 +182,7 @@ func (r *Request) efficiency(cell counts, effort int, sparesOne bool) finding {
 	if slices.ContainsFunc(profiles.Types, func(t catalog.Type) bool { return t.Network > 0 }) {
 		queryBytes = r.Catalog.QueryBytes(workload.MeanSize())
 	}
-	text, err := json.Marshal([]any{r.policy(), profiles, workload, cell, effort, r.byQueries, sparesOne, queryBytes})
+	text, err := json.Marshal([]any{r.policy(), profiles, workload, cell, effort, r.byQueries, sparesOne, queryBytes, r.Minor})
 	if err != nil {
 		return holdsNothing // a profile with a number that isn't finite
 	}
@@ -188,7 +197,7 @@ func (r *Request) efficiency(cell counts, effort int, sparesOne bool) finding {
 		}
 		rehearse = sync.OnceValue(func() finding {
 			limit, qps := r.profileLimit(cell), 0.0
-			c := rehearsal.Cell{Catalog: &profiles, Workload: &workload, Policy: factory, Counts: cell, ByQueries: r.byQueries, SparesOne: sparesOne}
+			c := rehearsal.Cell{Catalog: &profiles, Workload: &workload, Policy: factory, Counts: cell, ByQueries: r.byQueries, SparesOne: sparesOne, Minor: r.Minor}
 			switch {
 			case limit == 0:
 			case effort == meanMisses:

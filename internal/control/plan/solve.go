@@ -79,7 +79,7 @@ func (r *Request) roughLayout() Layout {
 		r = r.groupedFor(cmp.Or(len(r.Zones), len(r.Catalog.Zones())))
 	}
 	found, ok := r.firstMethod().cheapest(r, r.DemandQPS/likelyShare, nil)
-	if !ok {
+	if !ok || r.DemandQPS == 0 {
 		found, ok = r.firstMethod().most(r)
 	}
 	if !ok {
@@ -97,6 +97,8 @@ func (r Request) choosePool() (Plan, error) {
 	return r.inEveryZone(r.keepingSpot(p)), nil
 }
 
+// solve returns the cheapest pool for the demand, spread over types and insured as far as the budget goes. A pool that
+// falls short of the demand gets neither.
 func (r *Request) solve() (Plan, error) {
 	cheapest := r.choose()
 	if r.DemandQPS == 0 || cheapest.rated < r.DemandQPS || r.Uninsured {
@@ -123,6 +125,8 @@ func (r *Request) solve() (Plan, error) {
 	return p, err
 }
 
+// choose returns the best pool that any method finds, before insurance. Rehearsals are costly, so it tries other
+// methods only where they may win.
 func (r *Request) choose() candidate {
 	if r.isBaseline() && r.DemandQPS == 0 && !r.byQueries {
 		// A baseline's 1% of misses falls on the large queries. Choosing by its rating would therefore favour base
@@ -191,6 +195,8 @@ func (r *Request) bestOf(methods []method, best candidate) candidate {
 	return best
 }
 
+// better reports whether a beats b. Of two that meet the demand, the cheaper wins, and otherwise the stronger. With no
+// demand, ratings within tieShare count as equal, and the one with more queries for a dollar wins.
 func (r *Request) better(a, b candidate) bool {
 	if r.DemandQPS > 0 && min(a.rated, b.rated) >= r.DemandQPS {
 		return r.cost(a.counts) < r.cost(b.counts)
@@ -218,7 +224,8 @@ func (r *Request) fit(m method, rival candidate) candidate {
 		if !ok && best.rated == 0 {
 			found, ok = m.most(r)
 		}
-		if !ok || slices.Equal(found.counts, last.counts) || (best.rated > 0 && found.estimate >= best.estimate) {
+		nothingNew := !ok || slices.Equal(found.counts, last.counts)
+		if nothingNew || (best.rated > 0 && found.estimate >= best.estimate) {
 			break
 		}
 		last = candidate{mix: found, method: m, rated: r.rating(found.counts)}
@@ -257,6 +264,7 @@ func (r *Request) fit(m method, rival candidate) candidate {
 	return candidate{mix: found, method: m, rated: r.rating(found.counts)}
 }
 
+// describe turns the winner into a Plan. For a candidate that serves nothing, it returns ErrNoPool with the reason.
 func (r *Request) describe(c candidate) (Plan, error) {
 	if c.rated == 0 {
 		return Plan{}, fmt.Errorf("%w: %s", ErrNoPool, r.whyNone(c))

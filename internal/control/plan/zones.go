@@ -108,8 +108,11 @@ func (r *Request) groupedFor(cells int) *Request {
 	var merged *Request
 	merged, g.members = r.merge(func(a, b int) bool {
 		x, y := &r.Catalog.Types[a], &r.Catalog.Types[b]
-		return x.Price == y.Price && math.Abs(r.speed(a)/r.speed(b)-1) <= x.SpeedSpread && r.Supply[x.Name].Late == r.Supply[y.Name].Late &&
-			(x.Zone == "") == (y.Zone == "") && (!oneZone || g.cells[x.Zone] == g.cells[y.Zone])
+		alike := x.Price == y.Price && math.Abs(r.speed(a)/r.speed(b)-1) <= x.SpeedSpread && r.Supply[x.Name].Late == r.Supply[y.Name].Late
+		if !alike {
+			return false
+		}
+		return (x.Zone == "") == (y.Zone == "") && (!oneZone || g.cells[x.Zone] == g.cells[y.Zone])
 	})
 	merged.grouping = g
 	for i, set := range g.members {

@@ -66,10 +66,12 @@ func choose(s *Situation, previous *Moves) *Moves {
 	leaving := m.Any(func(k Stock) bool { return k.Leaving > 0 }) // so room is about to come free
 	leaving = m.probe(paid, blocked) || leaving
 	leaving = m.dropUnwell(paid, blocked, leaving) || leaving
-	if blocked > 0 && !leaving && !m.Any(func(k Stock) bool { return k.OnTrial && k.Serving > 0 }) {
+	servesOnTrial := func(k Stock) bool { return k.OnTrial && k.Serving > 0 }
+	if blocked > 0 && !leaving && !m.Any(servesOnTrial) {
 		m.makeRoom(paid, blocked)
 	}
-	if m.Growing && slices.Max(m.DropServing) > 0 && m.held().Price <= m.Settings.Budget && m.ratingLeft() < m.CarriesQPS {
+	dropsWhileGrowing := m.Growing && slices.Max(m.DropServing) > 0
+	if dropsWhileGrowing && m.held().Price <= m.Settings.Budget && m.ratingLeft() < m.CarriesQPS {
 		clear(m.DropServing)
 	}
 	if slices.Max(m.DropServing)+slices.Max(m.DropIdle) > 0 {
@@ -97,10 +99,13 @@ func (m *Moves) probe(paid, blocked catalog.Money) (dropped bool) {
 
 // stalled reports whether a pool that is short of a fixed demand waits for a swap which won't be made, and for nothing else.
 func (m *Moves) stalled() bool {
-	return m.keepsAll() && m.None() && m.Free > 0 && !m.Shifting && !m.Unsure && len(m.Settings.Retiring) == 0 &&
-		!m.Any(func(k Stock) bool {
-			return k.Coming+k.Missing+k.Warned+k.Leaving+k.Unwell > 0 || k.Scarce || k.Refused || k.OnTrial
-		})
+	leavesMoneyIdle := m.keepsAll() && m.None() && m.Free > 0
+	changing := m.Shifting || m.Unsure || len(m.Settings.Retiring) > 0
+	unsettled := func(k Stock) bool {
+		hardToGet := k.Scarce || k.Refused || k.OnTrial
+		return k.Coming+k.Missing+k.Warned+k.Leaving+k.Unwell > 0 || hardToGet
+	}
+	return leavesMoneyIdle && !changing && !m.Any(unsettled)
 }
 
 // fillUp spends what is left on the best pool that keeps every machine, if that is any larger.
@@ -115,8 +120,17 @@ func (m *Moves) fillUp() {
 
 // settles reports whether the target of the moves, which may be nil, still holds in a later situation.
 func (m *Moves) settles(s *Situation) bool {
+	if !m.suffices(s) {
+		return false
+	}
+	nextWaveDue := m.Target.Rationed && s.Ration != nil && s.Ration.NextWave
+	return !nextWaveDue
+}
+
+// suffices is like settles, but it also passes a rationed target that the next wave of launches may make cheaper.
+func (m *Moves) suffices(s *Situation) bool {
 	// A target from before an eviction priced the machines that stay at the mean of all, and the dearest have gone.
-	if m == nil || (m.Free < 0 && s.Free >= 0) || (m.Target.Rationed && s.Ration != nil && s.Ration.NextWave) {
+	if m == nil || (m.Free < 0 && s.Free >= 0) {
 		return false
 	}
 	return (m.backlogged() || !s.backlogged()) && reflect.DeepEqual(s.question(), m.question())
@@ -192,7 +206,8 @@ func (m *Moves) dropUnwell(paid, blocked catalog.Money, leaving bool) bool {
 		return false
 	}
 	// A target that the quotas hold down has no replacements in it, so the unwell machines stay beside it.
-	heldDown := blocked == 0 && len(m.Settings.Pool) == 0 && (m.Target.Short || m.Settings.DemandQPS == 0)
+	wantsMore := m.Target.Short || m.Settings.DemandQPS == 0
+	heldDown := blocked == 0 && len(m.Settings.Pool) == 0 && wantsMore
 	waiting := paid > 0 || m.Any(func(k Stock) bool { return k.Coming > 0 })
 	if (!waiting || blocked > 0) && !heldDown { // if their money is needed, don't wait for a slower type to boot
 		needed := m.Limit(m.Target.Pool)
@@ -280,8 +295,8 @@ func (m *Moves) makeRoom(paid, blocked catalog.Money) {
 			dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
 		}
 	case m.Shifting: // the next wave of the rollout brings money without a dip
-	case m.Waves > 0 || paid+freed > 0 || ((!m.MostWell || m.MeetsDemand) && m.Settings.KeepsDeclared()):
-	case len(m.Settings.Retiring) > 0 || (m.fallsShort(m.ratingLeft(), goal) && (!m.keepsAll() || m.farFrom(goal)) && !m.wantsRefused()):
+	case m.Waves > 0 || paid+freed > 0 || m.forbidsDip():
+	case len(m.Settings.Retiring) > 0 || (m.needsDip(goal) && !m.wantsRefused()):
 		spare = slices.DeleteFunc(spare, func(l lot) bool { return l.scarce })
 		if !m.wouldBuy(spare, paid) {
 			break
@@ -292,6 +307,16 @@ func (m *Moves) makeRoom(paid, blocked catalog.Money) {
 			clear(m.DropServing) // no swap is worth an outage
 		}
 	}
+}
+
+// forbidsDip reports whether a pool that keeps a declared demand meets it, or is mostly unwell.
+func (m *Moves) forbidsDip() bool {
+	return (!m.MostWell || m.MeetsDemand) && m.Settings.KeepsDeclared()
+}
+
+// needsDip reports whether the machines that stay are so far under the goal that some should make room for better ones.
+func (m *Moves) needsDip(goal float64) bool {
+	return m.fallsShort(m.ratingLeft(), goal) && (!m.keepsAll() || m.farFrom(goal))
 }
 
 // farFrom reports whether the pool is so far under a goal that a swap is worth its dip, even if the demand stays out of reach.
@@ -328,7 +353,10 @@ func (m *Moves) wantsRefused() bool {
 // fallsShort reports whether a rating is far enough under the goal to give machines up for. Under a fixed demand that
 // can be met, any shortfall is.
 func (m *Moves) fallsShort(rating, goal float64) bool {
-	return goal > MinDipGain*rating || (goal > rating && m.Settings.KeepsDeclared() && !m.Target.Short)
+	if goal > MinDipGain*rating {
+		return true
+	}
+	return goal > rating && m.Settings.KeepsDeclared() && !m.Target.Short
 }
 
 // cancelBoots frees up to an amount by giving up machines that are still booting, and that the target has no place for.

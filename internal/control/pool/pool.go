@@ -29,9 +29,11 @@ type Settings struct {
 	Speeds map[string]float64
 	// Retiring names the types of which no more are rented.
 	Retiring []string
-	// ClientZones and InsureZone are as in plan.Request.
+	// These are as in plan.Request.
 	ClientZones catalog.ZoneShares
 	InsureZone  bool
+	Sharing     plan.Sharing
+	Minor       bool
 }
 
 func count(is bool) int {
@@ -55,6 +57,11 @@ func (s *Settings) ReserveState() reserve.State {
 	switch {
 	case plan.FirstReserve(s.Policy) == 0:
 		return reserve.State{Phase: reserve.Holding}
+	case s.Reserve != nil && s.Reserve.Phase != "" && s.Sharing.Models > 0:
+		// The reserve of a shared pool also covers rollouts, and a quiet model's misses hardly show in the whole pool's.
+		state := *s.Reserve
+		state.Share = max(state.Share, plan.StartingReserve)
+		return state
 	case s.Reserve != nil:
 		return *s.Reserve
 	case s.PlannedWorkload().Delay.Jitter > 0:

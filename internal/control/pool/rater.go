@@ -27,7 +27,8 @@ const maxOverdue = 2
 // Learn takes the pool's saved rating, and the workload that it is for.
 func (r *rater) Learn(saved Rating, w catalog.Workload) {
 	r.ratedFor = &w
-	if saved.LimitQPS > 0 && (!saved.Provisional || r.efficiency == 0) {
+	final := !saved.Provisional && saved.Unready == 0
+	if saved.LimitQPS > 0 && (final || r.efficiency == 0) {
 		r.efficiency = saved.QPS / saved.LimitQPS
 	}
 }
@@ -38,9 +39,10 @@ func (r *rater) Efficiency() float64 { return r.efficiency }
 // Review is what a pool is rated from, beside its situation.
 type Review struct {
 	Saved Rating
-	// Healthy and Degraded are those of the new rating.
+	// These three are those of the new rating.
 	Healthy  plan.Pool
 	Degraded map[string]float64
+	Unready  float64
 	// NewSettings and NewCells say that the pool's differ from those that the saved rating was for.
 	NewSettings, NewCells bool
 }
@@ -56,13 +58,13 @@ func (r *Reconciler) Rate(p *Planner, situation *Situation, in Review) func() *R
 		r.rehearsed = nil
 		r.basis++
 	}
-	same := maps.Equal(in.Healthy, old.Healthy) && !rebased
+	same := maps.Equal(in.Healthy, old.Healthy) && in.Unready == old.Unready && !rebased
 	if same && !old.Provisional {
 		return stands
 	}
 
 	s, basis := situation.atSpeeds(in.Degraded), r.basis
-	blank := Rating{Healthy: in.Healthy, Degraded: in.Degraded}
+	blank := Rating{Healthy: in.Healthy, Degraded: in.Degraded, Unready: in.Unready}
 	rating := new(blank) // which a rehearsal writes to on another goroutine
 	j := &job{
 		work: func() { s.rehearse(rating) }, patient: unlike || r.efficiency == 0, passedOver: &r.unstarted,
@@ -75,7 +77,7 @@ func (r *Reconciler) Rate(p *Planner, situation *Situation, in Review) func() *R
 		},
 	}
 	switch {
-	case r.rehearsed != nil && maps.Equal(in.Healthy, r.rehearsed.Healthy):
+	case r.rehearsed != nil && maps.Equal(in.Healthy, r.rehearsed.Healthy) && in.Unready == r.rehearsed.Unready:
 		rating, j.done = r.rehearsed, true
 	case same && r.overdue > 0:
 		return stands

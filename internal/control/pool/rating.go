@@ -24,6 +24,8 @@ type Rating struct {
 	// Degraded has the mean speed of each type that has degraded machines at work. Settings.Speeds leaves those machines out,
 	// because it is what the planner expects of new ones.
 	Degraded map[string]float64 `json:"degraded,omitempty"`
+	// Unready is the share of shared machines' capacity that the rating leaves out, because they are still loading their models.
+	Unready float64 `json:"unready,omitempty"`
 	// Provisional marks a rating that had to be saved before the planner had rehearsed its pool. A final one follows.
 	Provisional bool `json:"provisional,omitempty"`
 }
@@ -39,7 +41,7 @@ func (r *Rating) Add(other Rating) {
 	maps.Copy(r.Healthy, other.Healthy)
 	maps.Copy(r.Degraded, other.Degraded)
 	r.QPS, r.LimitQPS, r.UnreservedQPS = r.QPS+other.QPS, r.LimitQPS+other.LimitQPS, r.UnreservedQPS+other.UnreservedQPS
-	r.Provisional = r.Provisional || other.Provisional
+	r.Provisional, r.Unready = r.Provisional || other.Provisional, max(r.Unready, other.Unready)
 }
 
 // includes reports whether a rating has all of another's machines, at the same speeds.
@@ -60,9 +62,12 @@ func (m *Moves) vouchesFor(s *Situation, r *Rating) float64 {
 	}
 	was, is := &m.Settings, &s.Settings
 	target := Rating{Healthy: m.Count(func(i int, k Stock) int { return m.wanted(i) + k.Own })}
-	if r.includes(&target) && maps.Equal(was.Speeds, is.Speeds) && was.ReserveState().Share >= is.ReserveState().Share &&
-		was.Workload.Delay.AtLeast(is.Workload.Delay) == was.Workload.Delay && m.Dispatchers == s.Dispatchers &&
-		reflect.DeepEqual(was.Workload.Classes, is.Workload.Classes) && reflect.DeepEqual(was.Catalog, is.Catalog) {
+	if !r.includes(&target) {
+		return 0
+	}
+	noSlower := maps.Equal(was.Speeds, is.Speeds) && was.ReserveState().Share >= is.ReserveState().Share
+	noHarder := noSlower && was.Workload.Delay.AtLeast(is.Workload.Delay) == was.Workload.Delay && m.Dispatchers == s.Dispatchers
+	if noHarder && reflect.DeepEqual(was.Workload.Classes, is.Workload.Classes) && reflect.DeepEqual(was.Catalog, is.Catalog) {
 		return m.Target.RatedQPS
 	}
 	return 0
@@ -84,6 +89,25 @@ func (s *Situation) rehearse(r *Rating) {
 	if all := s.Healthy(); !maps.Equal(all, r.Healthy) {
 		r.QPS = min(r.UnreservedQPS, s.rating(all))
 	}
+	r.leaveOutUnready()
+}
+
+// leaveOutUnready lowers the rating, though not so far that the pool would be under-rated.
+func (r *Rating) leaveOutUnready() {
+	const speedError = 1.01
+	r.QPS = max(r.QPS*(1-r.Unready), min(r.QPS, speedError*plan.MinShare*r.LimitQPS))
+}
+
+// WithoutLoads returns what a shared pool would be rated for if none of its machines ever loaded a model. The reserve pays for the
+// usual loads. The rest of a large reserve is for stalls, and stays.
+func (r *Rating) WithoutLoads() Rating {
+	const usualLoads = 0.03
+	bare, qps := *r, r.OfMachines()
+	most := max(qps, cmp.Or(r.UnreservedQPS, provisionalShare*r.LimitQPS))
+	if qps > 0 {
+		bare.QPS, bare.MachinesQPS = min(most, (1+usualLoads)*qps/(1-r.Unready)), 0
+	}
+	return bare
 }
 
 // provisionalShare is the share of the last rehearsed efficiency that a provisional rating counts on.
@@ -93,6 +117,7 @@ const provisionalShare = 0.97
 func provisional(s *Situation, r, old Rating, efficiency float64) *Rating {
 	r.Provisional, r.LimitQPS = true, s.Limit(r.Healthy)
 	r.QPS = provisionalShare * efficiency * r.LimitQPS
+	r.leaveOutUnready()
 	if r.LimitQPS >= old.LimitQPS {
 		r.QPS = max(r.QPS, old.QPS)
 	}

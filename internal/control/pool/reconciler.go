@@ -18,13 +18,13 @@ type Reconciler struct {
 	passedOver int        // as in a job
 
 	rater
-	limits                   typeLimits
-	qpsPerGB, qpsForMachines float64 // see DemandForMemory
+	trimmer trimmer
+	limits  typeLimits
 }
 
 // Copy returns a reconciler for a dry run, which starts from the same target.
 func (r *Reconciler) Copy() *Reconciler {
-	return &Reconciler{previous: r.previous, idle: r.idle, limits: r.limits, qpsPerGB: r.qpsPerGB, rater: rater{efficiency: r.efficiency}}
+	return &Reconciler{previous: r.previous, idle: r.idle, limits: r.limits, rater: rater{efficiency: r.efficiency}}
 }
 
 // Latest returns the latest choice, or nil. The caller must not change it.
@@ -36,7 +36,7 @@ func (r *Reconciler) Sleep() { r.previous, r.idle = nil, nil }
 // Choice is what one round is to do for a pool.
 type Choice struct {
 	Situation *Situation // as it was planned for
-	// Moves is nil if the pool is idle. If the planner was Late, they are a stopgap.
+	// Moves is nil if the pool is idle. If the planner was Late, they are a stopgap or a trim.
 	Moves  *Moves
 	Late   bool
 	Target plan.Plan
@@ -47,10 +47,16 @@ type Choice struct {
 func (r *Reconciler) Choose(p *Planner, rated *Situation, edited bool) func() Choice {
 	s, m, previous := rated.forPlanning(), r.chosen, r.previous
 	r.chosen = nil
+	trims, trimmed := r.trimmer.made, func() *Moves { return nil }
 	j := &job{
 		work: func() { m = choose(s, previous) }, patient: edited, passedOver: &r.passedOver,
-		late:    func() { r.choosing++ },
-		finally: func() { r.choosing, r.chosen, r.previous = r.choosing-1, m, m },
+		late: func() { r.choosing++ },
+		finally: func() {
+			r.choosing--
+			if r.trimmer.made == trims {
+				r.chosen, r.previous = m, m
+			}
+		},
 	}
 	switch {
 	case m != nil && reflect.DeepEqual(s, m.Situation):
@@ -60,11 +66,16 @@ func (r *Reconciler) Choose(p *Planner, rated *Situation, edited bool) func() Ch
 		return func() Choice { return Choice{Situation: s, Target: previous.Target} }
 	case r.choosing == 0 || edited:
 		p.ask(j)
+	case !previous.settles(s):
+		trimmed = r.trimmer.ask(p, s)
 	}
 	r.idle = nil
 	return func() Choice {
 		if j.done {
 			return Choice{Situation: s, Moves: m, Target: m.Target}
+		}
+		if moves := trimmed(); moves != nil {
+			return Choice{Situation: s, Late: true, Moves: moves}
 		}
 		return Choice{Situation: s, Late: true, Moves: stopgap(s, r.plannedEfficiency(s, rated)).within(previous)}
 	}
@@ -108,7 +119,9 @@ func (t *Taken) Take(m *Moves, spare catalog.Money) bool {
 		price += money(n) * machineType.Price
 	}
 	overRation := m.Ration != nil && machines <= m.Ration.Launches && machines+t.Machines > m.Ration.Launches
-	if contested := machines > 0 && t.Machines > 0; contested && (price > spare || overQuota || overRation) {
+	contested := machines > 0 && t.Machines > 0
+	overLimit := price > spare || overQuota || overRation
+	if contested && overLimit {
 		return false
 	}
 	for i, n := range m.Rent {
@@ -170,7 +183,7 @@ type typeLimits struct {
 func (r *Reconciler) Limits(s *Settings) []float64 {
 	l := typeLimits{new(s.Catalog), new(*s.PlannedWorkload()), r.limits.qps}
 	if !reflect.DeepEqual(l.catalog, r.limits.catalog) || !reflect.DeepEqual(l.workload, r.limits.workload) {
-		l.qps, r.qpsPerGB = nil, 0
+		l.qps = nil
 		for _, t := range s.Catalog.Types {
 			l.qps = append(l.qps, plan.Limit(l.catalog, l.workload, plan.Pool{t.Name: 1}))
 		}
@@ -189,6 +202,10 @@ func (r *Reconciler) Cells(m *Moves, was int, saved *Rating) int {
 		if cells > was && r.cellsMayDip(m, was, saved) {
 			return was
 		}
+	}
+	// A shared pool's copies are gathered by cell, so it keeps its cells until they are far off.
+	if nearly := 3*cells >= 2*was && 3*cells <= 4*was; nearly && m.Settings.Sharing.Models > 1 {
+		return was
 	}
 	if cells > was || (cells > 0 && settled) {
 		return cells

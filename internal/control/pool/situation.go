@@ -130,7 +130,8 @@ func (s *Situation) Fit(notice time.Duration) {
 	for i, t := range s.Settings.Catalog.Types {
 		k := &s.Stock[i]
 		k.Slow = t.Boot > allowed
-		if t.Boot+BootMargin <= notice && !k.SoldOut && (t.MaxCount == 0 || k.Held() < t.MaxCount) {
+		available := !k.SoldOut && (t.MaxCount == 0 || k.Held() < t.MaxCount)
+		if t.Boot+BootMargin <= notice && available {
 			slowest = max(slowest, t.Boot+BootMargin)
 		}
 	}
@@ -199,7 +200,7 @@ func (s *Situation) Request() plan.Request {
 		Catalog: &s.Settings.Catalog, Workload: &s.Settings.Workload, Policy: s.Settings.Policy,
 		Budget: s.Settings.Budget, DemandQPS: s.Settings.DemandQPS, Dispatchers: s.Dispatchers, Zones: s.Zones,
 		Reserve: s.Settings.ReserveState().Share, Supply: map[string]plan.Supply{}, Uninsured: s.Shifting,
-		ClientZones: s.Settings.ClientZones, InsureZone: s.Settings.InsureZone,
+		ClientZones: s.Settings.ClientZones, InsureZone: s.Settings.InsureZone, Sharing: s.Settings.Sharing, Minor: s.Settings.Minor,
 	}
 	for i, t := range s.Settings.Catalog.Types {
 		r.Supply[t.Name] = plan.Supply{Speed: s.Settings.Speeds[t.Name], ZoneLost: i < len(s.Stock) && s.Stock[i].ZoneLost}

@@ -21,10 +21,10 @@ func stopgap(s *Situation, efficiency float64) *Moves {
 	return stopgapFrom(s, efficiency, order)
 }
 
-// within cuts a stopgap down to the target of the previous moves, if the next choice will keep that. Otherwise a machine
+// within cuts a stopgap down to the target of the previous moves, if the next choice will need no more. Otherwise a machine
 // that the target has no place for would be rented, released and rented again for as long as the planner is slow.
 func (m *Moves) within(previous *Moves) *Moves {
-	if previous.settles(m.Situation) {
+	if previous.suffices(m.Situation) {
 		for i, k := range m.Stock {
 			m.Rent[i] = min(m.Rent[i], max(0, previous.wanted(i)-k.Held()))
 		}
@@ -46,7 +46,8 @@ func stopgapFrom(s *Situation, efficiency float64, order []int) *Moves {
 		for _, i := range slices.Backward(order) {
 			t, k := &s.Settings.Catalog.Types[i], s.Stock[i]
 			lack, each := needed-limit(), s.Limit(plan.Pool{t.Name: 1})
-			if lack > minSwapGain*needed && each > 0 && k.Slow == slow && !k.SoldOut {
+			helps := lack > minSwapGain*needed && each > 0
+			if helps && k.Slow == slow && !k.SoldOut {
 				m.Rent[i] = int(min(math.Ceil(lack/each), float64(k.Room(t, free))))
 				free -= t.Price * money(m.Rent[i])
 			}

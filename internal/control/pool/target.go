@@ -46,7 +46,7 @@ func (s *Situation) target() plan.Plan {
 	if s.Waves > 0 && s.Settings.DemandQPS > 0 {
 		for _, lim := range []obstacles{{inTime: true, quota: true}, {inTime: s.Brief, quota: true}} {
 			if p, err := s.solve(lim); err == nil && (!p.Short || !s.withoutReserve().describe(p.Pool).Short) {
-				return p
+				return s.outlastingNotice(p)
 			}
 		}
 	}
@@ -56,6 +56,21 @@ func (s *Situation) target() plan.Plan {
 			return held // nothing that can be rented now would serve, which is no reason to give up what we have
 		}
 		return s.describe(plan.Pool{})
+	}
+	return p
+}
+
+// outlastingNotice returns a plan that was made for a notice, or the pool that is held if that plan only gives up machines
+// which will be wanted again afterwards. Once it is too late to rent all of its insurance, the planner finds no use for a part of
+// it: with 14 of 16 machines up and no money for the rest, it kept 11.
+func (s *Situation) outlastingNotice(p plan.Plan) plan.Plan {
+	added, dropped, _ := s.swap(p.Pool)
+	onlyDrops := added == 0 && dropped > 0
+	if !onlyDrops || !slices.ContainsFunc(s.Stock, func(k Stock) bool { return k.Slow }) {
+		return p
+	}
+	if later, err := s.solve(obstacles{}); err == nil && s.onlyAdds(later.Pool) {
+		return s.held()
 	}
 	return p
 }
@@ -84,20 +99,31 @@ const minSwapGain = 0.01
 func (s *Situation) steady(p plan.Plan) plan.Plan {
 	held := s.held()
 	switch demand := s.Settings.DemandQPS; {
-	case held.Price > s.Settings.Budget || s.starvesDeclared():
+	case held.Price > s.Settings.Budget || s.starvesDeclared(), s.lacksMemory(held) && !s.lacksMemory(p):
 		return p
 	case p.Short && s.Settings.Auto && s.Settings.Declared != nil:
 		return p // odd queries may leave both rated at 0, and the pool must follow the others' load all the same
 	case demand > 0 && !p.Short:
 		cheaper := (p.Price + p.Traffic).USD() < (1-minSwapGain)*(held.Price+s.traffic(held)).USD()
-		if held.Short || cheaper || p.Insurance.Cost > 0 || s.insuresBetter(p, held) || s.zonesOf(p) > s.zonesOf(held) {
+		plainlyBetter := held.Short || cheaper || p.Insurance.Cost > 0
+		if plainlyBetter || s.insuresBetter(p, held) || s.zonesOf(p) > s.zonesOf(held) {
 			return p
 		}
-	case (p.RatedQPS > (1+minSwapGain)*held.RatedQPS && s.repaysItsDip(p, held)) || (p.RatedQPS > held.RatedQPS && s.onlyAdds(p.Pool)):
+	case s.gainsEnough(p, held):
 		return p
 	}
 	held.Insurance = p.Insurance
 	return held
+}
+
+// gainsEnough reports whether p's higher rating is worth a move from the held pool.
+func (s *Situation) gainsEnough(p, held plan.Plan) bool {
+	worthASwap := p.RatedQPS > (1+minSwapGain)*held.RatedQPS && s.repaysItsDip(p, held)
+	return worthASwap || (p.RatedQPS > held.RatedQPS && s.onlyAdds(p.Pool))
+}
+
+func (s *Situation) lacksMemory(p plan.Plan) bool {
+	return plan.LacksMemory(s.Request(), s.withOwn(p.Pool))
 }
 
 // withOwn returns rented machines together with the operator's.
@@ -221,7 +247,8 @@ func (s *Situation) solve(lim obstacles) (plan.Plan, error) {
 	if err != nil {
 		return p, err
 	}
-	if (s.mayPass() || s.Shifting) && r.DemandQPS > 0 && !p.Short {
+	temporary := s.mayPass() || s.Shifting
+	if temporary && r.DemandQPS > 0 && !p.Short {
 		p = s.withoutSwap(r, p)
 	} else if held := s.held(); p.Short && r.Reserve > plan.StartingReserve && !s.repaysItsDip(p, held) {
 		// The swap won't be made, which is no reason to leave unspent what the reserve could use.
@@ -265,7 +292,8 @@ func (s *Situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
 	}
 	kept, err := plan.Solve(r)
 	saving := kept.Price + kept.Traffic - p.Price - p.Traffic
-	worse := err != nil || kept.Short || (p.Insurance.ZoneCovered && !kept.Insurance.ZoneCovered)
+	losesZoneCover := p.Insurance.ZoneCovered && !kept.Insurance.ZoneCovered
+	worse := err != nil || kept.Short || losesZoneCover
 	if worse || (!s.Shifting && saving.USD()*payback.Seconds() > dropped.USD()*boot.Seconds()) {
 		return p
 	}
@@ -315,8 +343,9 @@ func (s *Situation) successor() plan.Plan {
 		}
 	}
 	p := without.target()
-	if (p.Short || s.Settings.DemandQPS == 0) && slices.ContainsFunc(s.Stock, func(k Stock) bool { return k.Scarce }) ||
-		p.Short && s.Settings.KeepsDeclared() && s.MeetsDemand {
+	lacksSupply := (p.Short || s.Settings.DemandQPS == 0) && slices.ContainsFunc(s.Stock, func(k Stock) bool { return k.Scarce })
+	losesDemand := p.Short && s.Settings.KeepsDeclared() && s.MeetsDemand
+	if lacksSupply || losesDemand {
 		return s.target()
 	}
 	return p

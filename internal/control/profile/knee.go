@@ -102,7 +102,8 @@ func (p *profiler) repeat(ctx context.Context, t *catalog.Type, size int, first 
 		if err != nil {
 			return err
 		}
-		if first.busy == 0 || again.busy == 0 || again.speed == 0 || math.Abs(again.busy-first.busy) > repeatShare*first.busy+float64(repeatSlack) {
+		unmeasured := first.busy == 0 || again.busy == 0 || again.speed == 0
+		if unmeasured || math.Abs(again.busy-first.busy) > repeatShare*first.busy+float64(repeatSlack) {
 			return errSpell
 		}
 	}

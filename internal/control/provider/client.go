@@ -18,6 +18,7 @@ const (
 	KindPing                      // controller: Call
 	KindReply                     // cloud: Reply, at most one for each call
 	KindNotices                   // cloud: []Notice
+	KindMark                      // controller: Call
 )
 
 // Call is the body of a controller's frame.

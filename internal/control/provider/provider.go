@@ -43,8 +43,8 @@ type Provider interface {
 	Watch(notice func(Notice))
 }
 
-// Doubter is a Provider that takes an instance for ended once its cloud has denied knowing it for long enough.
-type Doubter interface {
+// DenialTimer is a Provider that takes an instance for ended once its cloud has denied knowing it for long enough.
+type DenialTimer interface {
 	// Denied says for how long each instance has been denied, by ID.
 	Denied() map[string]time.Duration
 	// ResumeDenied replaces those times with another controller's.
@@ -84,6 +84,14 @@ type Runs struct {
 	Profile *catalog.Type `json:"profile,omitempty"`
 }
 
+// On returns a type as it performs with this version.
+func (r *Runs) On(t catalog.Type) catalog.Type {
+	if p := r.Profile; p != nil {
+		t.Slots, t.Curve, t.NoiseCV, t.Burst = p.Slots, p.Curve, p.NoiseCV, p.Burst
+	}
+	return t
+}
+
 // Machine is the name and the seat that one worker starts with.
 type Machine struct {
 	Name string `json:"name"`
@@ -110,7 +118,7 @@ type Instance struct {
 	// Machine and Runs are what its worker starts with, as far as a listing can tell. Runs is as in the Request.
 	Machine Machine         `json:"machine,omitzero"`
 	Runs    catalog.ModelID `json:"runs,omitzero"`
-	// Mark is that of the release that ended it, if any.
+	// Mark is that of the release that ended it, or else the latest from a Marker, if any.
 	Mark string `json:"mark,omitempty"`
 	// Age is the time since its bill began. Too low a figure is safe, and too high a one isn't.
 	Age time.Duration `json:"age,omitempty"`
@@ -150,6 +158,8 @@ type Terms struct {
 	SoldOut []string `json:"sold_out,omitempty"`
 	// MinimumBill is how long after its bill began an instance is billed even if it has ended.
 	MinimumBill time.Duration `json:"minimum_bill,omitempty"`
+	// Hold is how long after its end an instance still counts. A new leader counts that from when it learns of the end.
+	Hold time.Duration `json:"hold,omitempty"`
 	// Launches is the account's rate limit, if it is known. It is a hint for choosing types: others may share the account.
 	Launches Limit `json:"launches,omitzero"`
 }
@@ -157,13 +167,14 @@ type Terms struct {
 // Sells reports whether the cloud can launch a type of the cluster's catalog.
 func (t *Terms) Sells(machineType *catalog.Type) bool {
 	if t.ByInstanceType {
-		return len(machineType.InstanceTypes) > 0 && (machineType.Zone == "" || t.Zones == nil || slices.Contains(t.Zones, machineType.Zone))
+		inZone := machineType.Zone == "" || t.Zones == nil || slices.Contains(t.Zones, machineType.Zone)
+		return len(machineType.InstanceTypes) > 0 && inZone
 	}
 	plain, _ := catalog.Untagged(machineType.Name)
 	return slices.Contains(t.Types, plain)
 }
 
-// Notice says that the cloud will reclaim an instance after Left. Notices may be lost, late or repeated.
+// Notice says that the cloud will reclaim an instance after Left. Notices may be lost, late or repeated, and the earliest end counts.
 type Notice struct {
 	ID   string        `json:"id"`
 	Left time.Duration `json:"left,omitempty"`

@@ -3,7 +3,6 @@ package rollout
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"larkspur/internal/base/config"
@@ -24,9 +23,6 @@ const (
 	maxAbsence = 10
 	// routesSettle is how long routers may still go by the previous weights.
 	routesSettle = time.Second
-	// maxLosses is how often it may lose machines without a warning, if that comes to as many as it has. Those that it
-	// loses within lossSpan count as one occasion.
-	maxLosses, lossSpan = 3, 5 * time.Second
 	// retrialFor is the most time that it bakes again for, after too many of its shoppers went unanswered.
 	retrialFor = time.Minute
 	// The time baked is saved in bakeSteps steps, of at least minBakeStep.
@@ -47,10 +43,7 @@ type baking struct {
 	// absence counts the seconds in which other versions stood in for it. The last of them ends at absentUntil.
 	absence     int
 	absentUntil time.Duration
-	// It has lost that many machines, on that many occasions, of which the last began at lostAt.
-	lost, losses int
-	lostAt       time.Duration
-	missing      map[string]bool // those that are counted, and aren't back
+	lost        toll
 	// waitsFor says why it hasn't passed, once its time is up.
 	waitsFor string
 }
@@ -102,29 +95,6 @@ func (r *Driver) Hear(m *Model, u config.VersionUsage, now time.Duration) {
 	}
 }
 
-// Losses are what has become of a canary's machines.
-type Losses struct {
-	// Missing names those that are at no dispatcher, though they may be back. Excused says that other versions' machines are
-	// unwell too, as in a fault of the network's.
-	Missing map[string]bool
-	Excused bool
-	// Ended counts those that this round gives up, because they ended unwarned or never came up.
-	Ended int
-}
-
-// countLosses adds the machines that have ended, or have just gone missing.
-func (b *baking) countLosses(l *Losses, now time.Duration) {
-	n := l.Ended
-	for name := range l.Missing {
-		n += count(!b.missing[name] && !l.Excused)
-	}
-	b.missing = l.Missing
-	b.lost += n
-	if n > 0 && (b.losses == 0 || now-b.lostAt > lossSpan) {
-		b.losses, b.lostAt = b.losses+1, now
-	}
-}
-
 // failure says how a canary with that many machines has failed, or returns "".
 func (b *baking) failure(machines int) string {
 	if bad, share, usual := b.all.worse(failedQueries); bad >= minCanaryQueries {
@@ -133,8 +103,8 @@ func (b *baking) failure(machines int) string {
 	if bad, share, _ := b.all.worse(divertedQueries); bad >= minCanaryQueries && b.absence > maxAbsence {
 		return fmt.Sprintf("%.1f%% of the canary's queries were left to other versions, because it was down or doesn't take their inputs", 100*share)
 	}
-	if b.losses >= maxLosses && b.lost >= machines {
-		return fmt.Sprintf("%d of the canary's machines died or never came up", b.lost)
+	if b.lost.condemns(machines) {
+		return fmt.Sprintf("%d of the canary's machines died or never came up", b.lost.machines)
 	}
 	return ""
 }
@@ -144,12 +114,10 @@ func (b *baking) failure(machines int) string {
 func (s *step) judgeCanary(b *baking) {
 	m, now := s.Model, s.Now
 	v := m.Version(m.Rollout.Version)
-	machines := s.Capacities[slices.IndexFunc(m.Versions, func(other Version) bool { return other.Version == v.Version })]
-	b.countLosses(&s.Losses, now)
+	machines := s.capacityOfRolled()
+	b.lost.add(&s.Losses, now)
 	if cause := b.failure(machines.Rented); cause != "" {
-		m.aimBack()
-		m.Rollout.Cause, m.Rollout.Now = cause, true // its rating is worth nothing, so its shoppers don't wait for the others' to rise
-		s.note("%s is being rolled back: %s", m.ID(v), cause)
+		s.giveUp(cause)
 		return
 	}
 	if v.Weight != b.weight {
@@ -159,7 +127,9 @@ func (s *step) judgeCanary(b *baking) {
 		b.baked += s.Watched(b.asOf)
 	}
 	weighted := v.Weight > v.Before || v.Weight >= v.Goal
-	b.running, b.counting = weighted && (b.running || v.Weight >= v.Goal || !machines.Growing), b.counting || weighted
+	grown := v.Weight >= v.Goal || !machines.Growing
+	b.running = weighted && (b.running || grown)
+	b.counting = b.counting || weighted
 	b.asOf = max(b.asOf, s.Heard)
 
 	unanswered, share, usual := b.trial.worse(unansweredQueries)

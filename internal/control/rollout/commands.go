@@ -63,16 +63,13 @@ func (m *Model) Start(c Command) {
 
 // RollBack aims for the weights from before the latest rollout. With now, it moves them at once, whatever that does to the rating.
 func (m *Model) RollBack(now bool, hasMachines func(*Version) bool) error {
-	r, whole := &m.Rollout, 0
-	for _, v := range m.Versions {
-		whole += v.Before * count(!v.Retired)
-	}
+	r := &m.Rollout
 	switch rolled := m.Version(r.Version); {
 	case r.Phase == "" || rolled == nil || rolled.Before == config.WholeWeight:
 		return errors.New("there is no rollout to roll back")
 	case r.Phase == RolledBack || (r.Phase == RollingBack && !now):
 		return fmt.Errorf("%s/%s is %s already", m.Name, r.Version, r.Phase)
-	case whole != config.WholeWeight:
+	case !m.hasWayBack():
 		return fmt.Errorf("a version that %s would return to has been retired: roll it out again", m.Name)
 	}
 	m.aimBack()
@@ -84,6 +81,15 @@ func (m *Model) RollBack(now bool, hasMachines func(*Version) bool) error {
 	return nil
 }
 
+// hasWayBack reports whether every version that had a weight before the rollout is still there to take it.
+func (m *Model) hasWayBack() bool {
+	whole := 0
+	for _, v := range m.Versions {
+		whole += v.Before * count(!v.Retired)
+	}
+	return whole == config.WholeWeight
+}
+
 func (m *Model) aimBack() {
 	m.Rollout.Phase = RollingBack
 	for i := range m.Versions {
@@ -93,7 +99,8 @@ func (m *Model) aimBack() {
 
 // Retire marks a version as retired, or with nil, every version.
 func (m *Model) Retire(v *Version) error {
-	if v != nil && (m.Weighted(v) || (m.Rollout.Active() && v.Before > 0)) {
+	needed := func() bool { return m.Weighted(v) || (m.Rollout.Active() && v.Before > 0) }
+	if v != nil && needed() {
 		return fmt.Errorf("%s has a share of the queries, or may get one back: roll another version out first, or this one back", m.ID(v))
 	}
 	waived := 0

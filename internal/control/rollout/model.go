@@ -39,6 +39,10 @@ type Model struct {
 	Rollout  Rollout       `json:"rollout,omitzero"` // the latest
 	// Share is its declared part of a demand that several models have in common. It is 0 if its demand is its own.
 	Share float64 `json:"share,omitempty"`
+	// GivenShare is its Share as a file gave it, before the shares were scaled to sum to 1.
+	GivenShare float64 `json:"given_share,omitempty"`
+	// HeldFeatures takes the place of Features once shared machines hold the model, and have said how many it takes.
+	HeldFeatures *int `json:"held_features,omitempty"`
 	// MinZones is as in a Footprint.
 	MinZones int `json:"min_zones,omitempty"`
 	// HoldQPS is the rating to keep while versions share the model's queries, if it has no demand or isn't rated for it.
@@ -72,6 +76,8 @@ type Version struct {
 	DemandQPS float64 `json:"demand_qps,omitempty"`
 	// MemoryGB is as in a Footprint.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
+	// Cost is how many times as long as the catalog says its queries take on shared machines. 0 stands for 1.
+	Cost float64 `json:"cost,omitempty"`
 	// Profiled says that its profiles came with a rollout, so a cloud's own catalog doesn't describe it.
 	Profiled bool `json:"profiled,omitempty"`
 	// Retired says that it leaves the list once its rented machines have gone.

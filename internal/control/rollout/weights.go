@@ -73,7 +73,8 @@ func (s *step) moveWeights() {
 	}
 	ahead, holds := make([]int, len(next)), w.holds(next)
 	for i := range next {
-		if next[i] > earned[i] && holds[i] < w.hold && m.Rollout.Phase != Canary && !m.Rollout.Now {
+		outrunsMachines := next[i] > earned[i] && holds[i] < w.hold
+		if outrunsMachines && m.Rollout.Phase != Canary && !m.Rollout.Now {
 			for j := range next {
 				ahead[j] = next[j] - earned[j]
 			}
@@ -173,7 +174,8 @@ func (s *step) followMachines() {
 	}
 	has, demand := w.carries(m.weights()), s.traffic.DemandQPS
 	enough := cmp.Or(demand, math.Inf(1))
-	if total == 0 || has >= enough || (has > 0 && !s.Adopted) {
+	carried := has >= enough || (has > 0 && !s.Adopted)
+	if total == 0 || carried {
 		return
 	}
 	weights, given := make([]int, len(upTo)), 0

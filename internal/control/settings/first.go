@@ -1,18 +1,21 @@
 package settings
 
 import (
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/reserve"
+	"larkspur/internal/control/store"
 )
 
 // FirstVersion returns what the settings put in a cluster's first version.
-func (s *Cluster) FirstVersion(policy string, registrars []string) controller.Settings {
-	first := controller.Settings{
+func (s *Cluster) FirstVersion(policy string, registrars []string) store.Settings {
+	first := store.Settings{
 		Budget: s.Budget, Catalog: s.Catalog, Policy: policy, Protocol: s.Protocol,
-		Pool: s.Pool, Registrars: registrars,
+		Pool: s.Pool, Registrars: registrars, Revision: s.Revision,
 		Tenants: s.Tenants, InTime: s.InTime, ClientZones: s.ClientZones, InsureZone: s.InsureZone,
-		Traffic: controller.Traffic{Workload: s.Workload, DemandQPS: s.DemandQPS, Auto: s.AutoDemand, Floors: s.Floors, Reserve: new(reserve.Initial())},
+		Traffic: store.Traffic{Workload: s.Workload, DemandQPS: s.DemandQPS, Auto: s.AutoDemand, Floors: s.Floors, Reserve: new(reserve.Initial())},
 	}
 	first.ListModels(s.FirstModels)
+	w := &s.Workload
+	first.Refine(&manifest.Cluster{Catalog: s.Catalog, Classes: w.Classes, GapCV: w.GapCV, Delay: w.Delay, Models: s.OwnModels})
 	return first
 }

@@ -3,16 +3,18 @@ package settings
 import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/input"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/store"
 )
 
 // readModels reads the list of models that a cluster starts with.
 func (s *Cluster) readModels(v input.Value) {
 	const minShare, maxShare = 1e-9, 1e9
-	listed, asksToShare := map[string]bool{}, false
-	for i, item := range v.List(1, controller.MaxModels, "{name, version, share} models") {
-		item.Keys("name", "version", "share", "memory_gb", "min_zones")
-		id := catalog.ModelID{Model: item.Get("name").Text(), Version: item.Get("version").Or(catalog.FirstModel.Version).Text()}
+	listed, asksToShare, sharesDemand := map[string]bool{}, false, false
+	for i, item := range v.List(1, store.MaxModels, "{name, version, share} models") {
+		item.Keys("name", "version", "share", "memory_gb", "min_zones",
+			"demand_qps", "first_demand_qps", "floors", "classes", "gap_cv", "expected_delay", "catalog", "versions", "canary", "bake")
+		weights := readWeights(item.Get("version"))
+		id := catalog.ModelID{Model: item.Get("name").Text(), Version: weights.Heaviest()}
 		switch err := id.Check(); {
 		case err != nil:
 			item.Failf("%w", err)
@@ -22,7 +24,7 @@ func (s *Cluster) readModels(v input.Value) {
 			item.Failf("%s is another name for the default model, so only the first may have it", id.Model)
 		}
 		listed[id.Model] = true
-		first := controller.ModelShare{ModelID: id, Share: item.Get("share").Or("1").Float(minShare, maxShare)}
+		first := store.ModelShare{ModelID: id, Share: item.Get("share").Or("1").Float(minShare, maxShare)}
 		if size := item.Get("memory_gb"); size.Given() {
 			first.MemoryGB = catalog.ReadMemory(size)
 			if !s.Catalog.Holds(first.MemoryGB) {
@@ -35,13 +37,28 @@ func (s *Cluster) readModels(v input.Value) {
 		if zones := item.Get("min_zones"); zones.Given() {
 			first.MinZones = zones.Int(1, max(1, len(s.Catalog.Zones())))
 		}
-		asksToShare = asksToShare || first.Footprint != controller.Footprint{}
+		if own := s.readOwn(item, weights); own != nil {
+			s.OwnModels = append(s.OwnModels, *own)
+		}
+		if item.Get("demand_qps").Given() {
+			first.Share = 0
+		}
+		sharesDemand = sharesDemand || first.Share > 0
+		asksToShare = asksToShare || first.Footprint != store.Footprint{}
 		s.FirstModels = append(s.FirstModels, first)
 	}
-	if asksToShare && !controller.CanShare(&s.Catalog, s.FirstModels) {
-		v.Failf("can share machines only if those are simulated, and every model, and every type of the catalog, has memory_gb")
+	if asksToShare && !store.CanShare(&s.Catalog, s.FirstModels) {
+		v.Failf("can share machines only if every model, and every type of the catalog, has memory_gb")
 	}
-	if s.DemandQPS == 0 {
+	if asksToShare {
+		s.checkSharing(v)
+	}
+	needsRate := sharesDemand && (len(s.FirstModels) > 1 || asksToShare)
+	scalesSharedPool := asksToShare && s.AutoDemand
+	switch {
+	case s.Pool != nil, needsRate && s.DemandQPS == 0:
 		v.Failf("share the demand, so they need demand_qps as a rate or auto, and no fixed pool")
+	case !sharesDemand && s.DemandQPS > 0 && !scalesSharedPool:
+		v.Failf("each have their own demand_qps, so leave the file's out")
 	}
 }

@@ -27,7 +27,7 @@ func TestAFoundingNamesItsModels(t *testing.T) {
 		t.Errorf("the models are %+v", first.Models)
 	}
 	for want, text := range map[string]string{
-		"need demand_qps":     "models: [{name: ads}]",
+		"need demand_qps":     "models: [{name: ads}, {name: search}]",
 		"listed twice":        demand + "models: [{name: ads}, {name: ads, version: 2}]",
 		"is not NAME/VERSION": demand + "models: [{name: ../ads}]",
 		"only the first":      demand + "models: [{name: ads}, {name: ranker}]",

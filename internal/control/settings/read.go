@@ -15,7 +15,9 @@ const (
 	MaxBudget      = 1e9 // dollars an hour
 	MaxQPS         = 1e9
 	MaxItems       = 100_000 // in one list
+	maxGapCV       = 100
 	maxControllers = 9
+	maxRevision    = 1e14 // room for a date and a time, such as 20301129090000
 	maxDispatchers = 1000
 )
 
@@ -34,10 +36,11 @@ func Read(path string) (*Cluster, error) {
 
 // ReadValue reads the settings from the top of a file. It lets the keys that a scenario adds pass unchecked.
 func (s *Cluster) ReadValue(v input.Value) {
-	v.Keys("name", "catalog", "budget_usd_per_hour", "demand_qps", "first_demand_qps", "floors", "in_time_target", "pool",
+	v.Keys("name", "revision", "catalog", "budget_usd_per_hour", "demand_qps", "first_demand_qps", "floors", "in_time_target", "pool",
 		"controllers", "dispatchers", "protocol", "classes", "gap_cv", "expected_delay", "tenants", "request_bytes", "client_zones", "insure_zone",
 		"actual_catalog", "cloud", "seed", "clients", "shoppers", "models", "load", "events")
 	s.Name = v.Get("name").Name()
+	s.Revision = uint64(v.Get("revision").Or("0").Int(0, maxRevision))
 	s.Catalog = ReadCatalog(v.Get("catalog"))
 	if target := v.Get("in_time_target"); target.Given() {
 		s.InTime = target.Float(reserve.MinInTime, reserve.MaxInTime)
@@ -46,7 +49,7 @@ func (s *Cluster) ReadValue(v input.Value) {
 	if n := v.Get("dispatchers"); n.Given() {
 		s.Dispatchers = n.Int(1, maxDispatchers)
 	}
-	s.Workload = catalog.Workload{Classes: s.ReadClasses(v.Get("classes")), GapCV: v.Get("gap_cv").Or("1").Float(0, 100)}
+	s.Workload = catalog.Workload{Classes: s.ReadClasses(v.Get("classes")), GapCV: v.Get("gap_cv").Or("1").Float(0, maxGapCV)}
 	if v.Failed() {
 		return
 	}
@@ -59,7 +62,7 @@ func (s *Cluster) ReadValue(v input.Value) {
 	s.readFloors(v.Get("floors"))
 	s.readPool(v.Get("pool"))
 	s.readZones(v.Get("client_zones"), v.Get("insure_zone"))
-	if models := v.Get("models"); models.IsList() { // or else it is a scenario's
+	if models := v.Get("models"); models.IsList() || (s.running && models.Given()) { // or else it is a scenario's
 		s.readModels(models)
 	}
 	for _, key := range []string{"demand_qps", "pool"} {
@@ -69,8 +72,11 @@ func (s *Cluster) ReadValue(v input.Value) {
 	}
 }
 
-// ReadCatalog reads the catalog that v names.
+// ReadCatalog reads the catalog that v holds, or names.
 func ReadCatalog(v input.Value) catalog.Catalog {
+	if v.IsMapping() {
+		return catalog.ReadValue(v)
+	}
 	c, err := catalog.ReadNear(v.File(), v.Text())
 	if err != nil {
 		v.Failf("%w", err)
@@ -143,7 +149,7 @@ func (s *Cluster) readProtocol(v input.Value) {
 
 func (s *Cluster) readBudget(v input.Value) {
 	s.Budget, s.Origin = catalog.FromUSD(v.Float(0, MaxBudget)), v.Place()
-	if err := plan.CheckBudget(&s.Catalog, &s.Workload, s.Budget); err != nil {
+	if err := plan.CheckBudget(&s.Catalog, &s.Workload, s.Budget); err != nil && !s.running {
 		v.Failf("%w", err)
 	}
 }
@@ -162,7 +168,7 @@ func (s *Cluster) readPool(v input.Value) {
 			s.Pool[name] = n
 		}
 	}
-	if err := plan.CheckPool(&s.Catalog, &s.Workload, s.Budget, s.Pool); err != nil {
+	if err := plan.CheckPool(&s.Catalog, &s.Workload, s.Budget, s.Pool); err != nil && !s.running {
 		v.Failf("%w", err)
 	}
 }
@@ -172,7 +178,7 @@ func (s *Cluster) readZones(shares, insure input.Value) {
 		s.ClientZones = s.Catalog.ReadZoneShares(shares)
 	}
 	s.InsureZone = insure.Or("false").Bool()
-	if err := plan.CheckZoneInsurance(&s.Catalog, s.DemandQPS); s.InsureZone && err != nil {
+	if err := plan.CheckZoneInsurance(&s.Catalog, s.DemandQPS); s.InsureZone && err != nil && !s.running {
 		insure.Failf("%w", err)
 	}
 }

@@ -1,4 +1,5 @@
-// Package settings reads what an operator says of a new cluster: its catalog, budget, demand and classes of queries.
+// Package settings reads what an operator says of a cluster, to found it or to apply to it: its catalog, budget, demand, classes of
+// queries, models and tenants.
 package settings
 
 import (
@@ -12,8 +13,9 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/schedule"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/store"
 )
 
 // Cluster is a checked file with every default filled in and every path resolved. It survives a trip through JSON.
@@ -40,7 +42,12 @@ type Cluster struct {
 	// InsureZone is as in plan.Request.
 	InsureZone bool `json:"insure_zone,omitempty"`
 	// FirstModels share the demand. Without any, the cluster serves whichever one model its machines run.
-	FirstModels []controller.ModelShare `json:"first_models,omitempty"`
+	FirstModels []store.ModelShare `json:"first_models,omitempty"`
+	// OwnModels has again those of them that have more of their own than a share and a footprint.
+	OwnModels []manifest.Model `json:"own_models,omitempty"`
+	Revision  uint64           `json:"revision,omitempty"`
+	// running says that the file is for a running cluster. Its leader then judges the budget, since only it knows the machines.
+	running bool
 	// Origin is the place in the file that decides the pool, for messages.
 	Origin string `json:"origin,omitempty"`
 }
@@ -51,7 +58,7 @@ func (s *Cluster) Request(policy string) plan.Request {
 		Reserve: plan.FirstReserve(policy),
 		Catalog: &s.Catalog, Workload: &s.Workload, Policy: policy, Dispatchers: s.Dispatchers, Protocol: s.Protocol,
 		Budget: s.Budget, DemandQPS: s.DemandQPS, Pool: s.Pool, Grows: s.AutoDemand,
-		ClientZones: s.ClientZones, InsureZone: s.InsureZone,
+		ClientZones: s.ClientZones, InsureZone: s.InsureZone, Sharing: s.sharing(),
 	}
 }
 
@@ -93,6 +100,7 @@ func (s *Cluster) Scale(f float64) *Cluster {
 	for i := range out.Floors {
 		out.Floors[i].QPS *= f
 	}
+	out.OwnModels = scaleModels(s.OwnModels, f)
 	out.Pool = maps.Clone(s.Pool)
 	for name, n := range s.Pool {
 		out.Pool[name] = scaleCount(n, f)

@@ -28,6 +28,9 @@ func (w *Watcher) followLoad(v *View) {
 		demand = w.scaler.Observe(scale.Sample{
 			At: v.TimeOfDay, Load: sample.Products, Demand: s.DemandQPS * size, Floor: floor * size, Lead: v.Lead, Partial: v.Blind,
 		}) / size
+		if f := w.scaler.Forecast(); s.Sharing.Models > 0 && f.Basis == scale.Trend {
+			demand = min(demand, max(floor, paced(s.DemandQPS, (1+f.Headroom)*sample.Products/size)))
+		}
 	}
 	if update, ok := w.scaler.Unsaved(); ok {
 		v.Unsaved = &update
@@ -41,6 +44,14 @@ func (w *Watcher) followLoad(v *View) {
 		v.note("%s calls for %.0f queries a second", describeBasis(w.scaler.Forecast(), demand, floor), demand)
 	}
 }
+
+// sharedPace is the share by which a trend may raise a shared pool's demand in one sample, beyond what the load needs already.
+const sharedPace = 0.01
+
+// paced returns the most that a trend may take a shared pool's demand to. A rating must count a machine 10 s after its boot, when a
+// shared one has loaded only enough to be about half used. If a steep trend doubled the pool at once, the rating would pass the load
+// some seconds before the machines could carry it. What the load needs already is never held back. See journal/catching-up.md.
+func paced(demandQPS, neededQPS float64) float64 { return (1 + sharedPace) * max(demandQPS, neededQPS) }
 
 func describeBasis(f scale.Forecast, demand, floor float64) string {
 	switch {

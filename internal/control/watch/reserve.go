@@ -84,21 +84,27 @@ func (w *Watcher) followMisses(v *View) {
 	// To release machines that a demand doesn't need is no fault, and must not hide the hosts' turning bad meanwhile.
 	enough := settings.DemandQPS > 0 && len(settings.Pool) == 0 && r.efficiency*limit*size >= (1+settings.ReserveState().Share-loadTolerance)*meant
 	lost := !enough && limit < (1-faultShare)*s.Limit(r.serving)
+	overDispatchers := rating.MachinesQPS > 0 && load > rating.QPS*size
+	overloaded := load > (1+tolerance)*meant || spare < -maxShortfall || overDispatchers
+	unsure := v.Blind || !sample.Heard || lost
 	next := reserve.Sample{
 		Queries: misses.Queries, Missed: max(0, min(misses.Missed, curable)),
 		Target: target, Spare: spare, Jitter: settings.Workload.Delay.Jitter,
-		Overloaded: load > (1+tolerance)*meant || spare < -maxShortfall || rating.MachinesQPS > 0 && load > rating.QPS*size,
+		Overloaded: overloaded,
 		Loaded:     settings.Auto || load > (1-tolerance)*meant,
-		Fault:      fault || v.Blind || !sample.Heard || lost || r.workChanged(settings),
+		Fault:      fault || unsure || r.workChanged(settings),
 	}
 	// An overload's refusals say nothing of the hosts. But if too many of the admitted queries are late, the rating is too high
 	// to leave the cells any margin. Those queries then stand for a load at the rating. That is unless the overload itself
 	// has the hosts short of CPU, which no reserve cures.
 	admitted, late := misses.All-refused, min(late, curable-refused-misses.OtherMissed)
-	if next.Overloaded && rating.MachinesQPS == 0 && sample.Dispatchers.MaxBusy < shortOfCPU && late > overloadLate*admitted && admitted > 0 {
+	overloadsMachines := next.Overloaded && rating.MachinesQPS == 0 && sample.Dispatchers.MaxBusy < shortOfCPU
+	if overloadsMachines && late > overloadLate*admitted && admitted > 0 {
 		next.Queries, next.Missed, next.Spare = admitted, late, r.efficiency*limit/rating.QPS-1
 		next.Overloaded, next.Loaded = false, false
 	}
+	// The misses of machines that are still loading end by themselves, long before more could boot.
+	next.Overloaded = next.Overloaded || rating.Unready > 0
 	for _, k := range s.Stock {
 		next.Booting = next.Booting || k.Coming > 0
 	}

@@ -51,23 +51,41 @@ func exceeds(loadQPS, demandQPS float64) bool {
 	return loadQPS > demandQPS+shareSigmas*math.Sqrt(demandQPS)
 }
 
-// FollowLate is Follow for the previous sample, if the samples on both sides of it were within the demand too. A flood that fills only
-// a part of its first or last sample would pass for a rise. On shared machines it would then take the others' time at once.
-func (s *Shares) FollowLate(demandQPS float64, parts []Part) (changed []Part) {
+// FollowLate is Follow for the previous sample, if the samples on both sides of it were within what the pool carries. A flood
+// that fills only a part of its first or last sample would pass for a rise. On shared machines it would then take the others' time at
+// once. Otherwise the shares stay, and the parts only grow with the demand.
+func (s *Shares) FollowLate(demandQPS, carriedQPS float64, parts []Part) (changed []Part) {
 	late, previous := slices.Clone(parts), s.previous
 	s.previous = make(map[string]float64, len(parts))
 	for i, p := range parts {
 		late[i].LoadQPS, s.previous[p.Model] = previous[p.Model], p.LoadQPS
 	}
 	s.calm++
-	if exceeds(Load(parts), demandQPS) {
+	if exceeds(Load(parts), carriedQPS) {
 		s.calm = 0
 	}
 	if s.calm < 3 {
 		s.Rising = nil
-		return nil
+		return grown(parts, demandQPS)
 	}
 	return s.Follow(demandQPS, late)
+}
+
+// grown returns the parts scaled up to a demand, or nil if they nearly make that already.
+func grown(parts []Part, demandQPS float64) []Part {
+	const nearly = 0.9
+	had := 0.0
+	for _, p := range parts {
+		had += p.DemandQPS
+	}
+	if had == 0 || had > nearly*demandQPS {
+		return nil
+	}
+	parts = slices.Clone(parts)
+	for i := range parts {
+		parts[i].DemandQPS *= demandQPS / had
+	}
+	return parts
 }
 
 // Follow takes one sample of every model, and returns the parts whose demand should change.

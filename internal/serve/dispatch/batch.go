@@ -17,27 +17,30 @@ const maxBatchBytes = node.MaxFrame - 1<<20
 
 // batch is one run of the model that has been sent to a worker, and whose result hasn't come.
 type batch struct {
-	id        uint64
-	machine   *match.Machine
-	holding   *holding // the version that scores it
+	id      uint64
+	machine *match.Machine
+	holding *holding // the version that scores it
+	// ticket names its booking on the machine.
 	ticket    match.Ticket
 	sent      time.Duration
 	products  int
 	takes     time.Duration // as predicted
 	predicted time.Duration // its end
 	parts     []match.Part  // none in a probe
-	hedgeAt   time.Duration
-	hedged    bool
-	uncopied  []*query // that its hedge left out
-	spans     []batchSpan
-	alone     bool      // as in wire.Batch
-	copy      bool      // it is a probe with a caller's rows. See sick.go.
-	share     slotShare // that it counts for, if its tenant is confined
+	// hedgeAt is when it is hedged if it is still open, or node.Never.
+	hedgeAt  time.Duration
+	hedged   bool
+	uncopied []*query // that its hedge left out
+	spans    []batchSpan
+	alone    bool      // as in wire.Batch
+	copy     bool      // it is a probe with a caller's rows. See sick.go.
+	share    slotShare // that it counts for, if its tenant is confined
 }
 
 type batchPool struct {
-	free   []*batch
-	open   int // probes don't count, since an idle cell sends them too
+	free []*batch
+	open int // probes don't count, since an idle cell sends them too
+	// last is the latest batch's ID. None is used twice, so a stray result can't pass for a newer batch's.
 	last   uint64
 	frame  wire.Batch // scratch
 	unsent node.Conn  // the connection of the latest batch, which hasn't been flushed yet
@@ -76,6 +79,7 @@ const merged, alone company = false, true
 
 func (s *sink) Send(m *match.Machine, parts []match.Part) { s.send(m, parts, merged) }
 
+// send writes one batch of queries. It halves one that is too large for a frame.
 func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	w, _ := m.Owner.(*worker)
 	prefetch.Value(w)
@@ -88,6 +92,7 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	now, b, frame := s.env.Now(), s.batches.get(), &s.batches.frame
 	b.products, b.parts = 0, append(b.parts, parts...)
 	b.holding = w.servingAs(owner(parts[0]).version)
+	w.noteDebut(b.holding.version)
 	s.batches.open++
 	*frame = wire.Batch{StartBy: parts[0].Query.Deadline, Parts: frame.Parts[:0]}
 	size := 0
@@ -144,7 +149,9 @@ func (w *worker) sendProbe(now time.Duration, h *holding, products int, frame *w
 // send books a batch on the machine, and writes it.
 func (w *worker) send(now time.Duration, b *batch, frame *wire.Batch) {
 	m := w.machine
-	b.machine, b.sent, b.hedged, b.takes, b.ticket = m, now, false, m.Predict(b.products), m.Book(now, b.products)
+	b.machine, b.sent, b.hedged = m, now, false
+	b.takes = w.predict(b.holding, b.products)
+	b.ticket = m.BookAs(w.profileOf(b.holding), now, b.products)
 	frame.ID, frame.Sent, frame.FlushDelay, frame.Notes = b.id, now, m.FlushDelay, m.Notes(now)
 	frame.Version = b.holding.key
 	frame.Send(w.conn)
@@ -196,6 +203,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 			return err
 		}
 		b.machine.Finish(b.ticket, started, finished)
+		w.survived(now, b)
 	}
 	if r.End == wire.Scored {
 		w.batches = slices.Delete(w.batches, i, i+1)
@@ -205,6 +213,9 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		d.env.Log().Warn("a worker's model keeps failing", "worker", w.config.Name, "model", b.holding.model, "error", string(r.Body))
 	}
 	w.probeBesideOthers(now)
+	if r.End == wire.Scored && b.holding.serving && w.machine.MayBeCold() {
+		w.probe(now, b.holding)
+	}
 	if w.serving && b.machine == w.machine {
 		w.freed(now)
 	}

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"math/bits"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node/prefetch"
 )
 
@@ -47,7 +48,7 @@ func (p *buffers) get(size int) []byte {
 func (p *buffers) put(b *[]byte) {
 	size := len(*b)
 	p.bytes -= size
-	if size > 0 && size <= 1<<largestShift && p.idle < maxSpareBytes {
+	if size > 0 && size <= 1<<largestShift && p.idle < memory.Bound(maxSpareBytes) {
 		class := sizeClass(size)
 		p.spare[class], p.idle = append(p.spare[class], *b), p.idle+cap(*b)
 	}

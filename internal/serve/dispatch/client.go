@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/bulletin"
@@ -30,34 +31,39 @@ const (
 
 // client is one connection that brings queries: from the client library, or from a dispatcher's gateway.
 type client struct {
-	d            *Dispatcher
-	conn         node.Conn
-	gateway      bool             // it is another dispatcher's router, or this one's own
-	relay        bool             // it is the router of a relay, so its queries have been passed on
-	zone         string           // that it is in, if it has said
-	foreign      bool             // that is another zone than this dispatcher's
-	tokenHash    string           // of its tenant's token, if it showed one
-	edition      bulletin.Edition // of the shares that it has been told
-	party        *share.Party
-	skew         node.Skew
-	skewHop      node.Skew     // the network time that skew includes. Like skew, it falls at once, and rises only as fast as clocks drift
-	hop          time.Duration // one way
-	pings        delay.Path    // how much later than the quickest they came
+	d         *Dispatcher
+	conn      node.Conn
+	gateway   bool             // it is another dispatcher's router, or this one's own
+	relay     bool             // it is the router of a relay, so its queries have been passed on
+	zone      string           // that it is in, if it has said
+	foreign   bool             // that is another zone than this dispatcher's
+	tokenHash string           // of its tenant's token, if it showed one
+	edition   bulletin.Edition // of the shares that it has been told
+	// party is whose share its own queries count against.
+	party *share.Party
+	// skew maps the client's clock onto this one. See local.
+	skew    node.Skew
+	skewHop node.Skew     // the network time that skew includes. Like skew, it falls at once, and rises only as fast as clocks drift
+	hop     time.Duration // one way
+	pings   delay.Path    // how much later than the quickest they came
+	// pinged is when its latest ping came, opened when it connected, and heard when its latest frame, or part of one, came.
 	pinged       time.Duration
 	opened       time.Duration
 	heard        time.Duration
 	assured      time.Duration // when it was last sent a sign of life, for a ping or for part of a frame
 	echoed, read time.Duration // on its clock: the latest Echo that it has been sent, and that it has read
 	uptimesAt    time.Duration // when it is next told the registrars'
-	lastReply    time.Duration
-	gap          time.Duration // the mean time between replies
-	open         int           // queries without a reply
-	replies      []*query      // held until replyBy, to share one write
-	replyBy      time.Duration
-	closed       bool
-	hungUp       bool // the connection has ended at its end too, so nothing more can reach it
+	// lastReply is when the latest reply to it was ready.
+	lastReply time.Duration
+	gap       time.Duration // the mean time between replies
+	open      int           // queries without a reply
+	replies   []*query      // held until replyBy, to share one write
+	replyBy   time.Duration
+	closed    bool
+	hungUp    bool // the connection has ended at its end too, so nothing more can reach it
 
 	proxy          bool              // it passes its answers on to stock clients
+	lastReserved   time.Duration     // when it last had an ID reserved or renewed
 	toRegistrar    *registrar.Tunnel // nil unless the connection is one
 	won            wire.Won          // its queries whose IDs are won, and which it hasn't been told of
 	seesRegistrars bool              // as its last ping said
@@ -83,6 +89,7 @@ func (c *client) Closed(_ node.Conn, err error) {
 	if c.toRegistrar != nil {
 		c.toRegistrar.Close()
 	}
+	c.noteSilence(c.d.env.Now())
 	c.closed, c.hungUp = true, c.hungUp || err != nil
 	c.d.clients = remove(c.d.clients, c)
 }
@@ -101,6 +108,7 @@ func (c *client) Pieces(_ node.Conn, kind byte, pieces [][]byte) {
 // handle takes a frame. Only a query's may have later pieces.
 func (c *client) handle(kind byte, body []byte, later [][]byte) {
 	now := c.d.env.Now()
+	c.noteSilence(now)
 	c.heard = now
 	if c.fromBeforeSleep() {
 		c.close()
@@ -115,7 +123,7 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 			err = c.d.shares.intake.Parse(body)
 		}
 	case wire.KindToken:
-		err = c.claim(body)
+		err = c.takeToken(body)
 	case wire.KindZone:
 		err = c.hearZone(body)
 	case wire.KindProxy:
@@ -142,6 +150,10 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 		if err == nil {
 			c.reserve(m)
 		}
+	case wire.KindAskConfig:
+		err = c.tellConfig(body)
+	case wire.KindDebuts:
+		err = c.hearDebuts(now, body)
 	case wire.KindCrashes:
 		err = c.hearCrashes(now, body)
 	case kindRelaying:
@@ -179,7 +191,7 @@ func (c *client) drop(err error) {
 
 // dropStuckClients bounds the replies that wait for clients which have stopped reading. Those that hold the most go first.
 func (d *Dispatcher) dropStuckClients() {
-	for d.sumOverClients((*client).unread) > maxUnread {
+	for d.sumOverClients((*client).unread) > memory.Bound(maxUnread) {
 		c := slices.MaxFunc(d.clients, func(a, b *client) int { return cmp.Compare(a.unread(), b.unread()) })
 		c.drop(errors.New("it doesn't read its replies"))
 	}
@@ -208,12 +220,14 @@ func (c *client) hasRoomFor(size int) bool {
 		return true
 	}
 	all := c.d.sumOverClients((*client).unsent) + size
-	return all <= maxUnsent || (c.unsent() == 0 && all <= maxUnsent+maxUnsent/2)
+	most := memory.Bound(maxUnsent)
+	return all <= most || (c.unsent() == 0 && all <= most+most/2)
 }
 
 // local turns a time on the client's clock into one on ours.
 func (c *client) local(t time.Duration) time.Duration { return c.skew.Local(t) - c.skewHop.Local(0) }
 
+// query admits a query, or turns it away with no reservation of its ID.
 func (c *client) query(now time.Duration, body []byte, later [][]byte) {
 	var q wire.Query
 	var a assignment
@@ -229,7 +243,7 @@ func (c *client) query(now time.Duration, body []byte, later [][]byte) {
 		c.turnAway(q.Tag, wire.Invalid, auth.ErrNoTenant.Error())
 	case d.snapshot == nil:
 		c.turnAway(q.Tag, notNow(&q), "this dispatcher has no configuration yet")
-	case !d.hasMemory(party) && (q.Reserved || q.Generated || d.queries.open >= maxOpenQueries+maxRefusing):
+	case !d.hasMemory(party) && d.refusesAtOnce(&q):
 		party.Count(now, false, true)
 		c.turnAway(q.Tag, notNow(&q), "this dispatcher holds as many queries as it can")
 	default:
@@ -241,6 +255,11 @@ func (c *client) query(now time.Duration, body []byte, later [][]byte) {
 		// The client's clock tells how long the query has been on its way, in a buffer or behind a pause.
 		d.admit(now, c, party, &q, a, min(now, c.local(q.Due)))
 	}
+}
+
+// refusesAtOnce reports whether a query for which there is no memory is turned away before it is opened.
+func (d *Dispatcher) refusesAtOnce(q *wire.Query) bool {
+	return q.Reserved || q.Generated || d.queries.open >= memory.Bound(maxOpenQueries+maxRefusing)
 }
 
 // check returns the version that should score a query, or why the query is invalid.

@@ -17,7 +17,8 @@ import (
 // confined reports whether the query's tenant is confined.
 func (q *query) confined(now time.Duration) bool {
 	v, p := q.version, q.party
-	if !v.model.Real || !q.d.tenants.declared() || p.Share >= 1 || p.Failures.Proven() || len(v.machines) == 0 {
+	harmsNoOther := !v.model.Real || !q.d.tenants.declared() || p.Share >= 1
+	if harmsNoOther || p.Failures.Proven() || len(v.machines) == 0 {
 		return false
 	}
 	waste := p.Failures.Waste(now)

@@ -59,39 +59,48 @@ func (w *worker) noteScored(now time.Duration, q *query) {
 	}
 	if !crashes.Empty() {
 		crashes.Scored(q.content(q.rows()))
-		w.d.tellCrashesSoon(now)
+		w.d.tellPeersSoon(now)
 	}
 	if len(q.version.machines) <= fewServers {
 		crashes.Sample(now, q.content(q.rows()))
 	}
 }
 
-func (d *Dispatcher) tellCrashesSoon(now time.Duration) {
+func (d *Dispatcher) tellPeersSoon(now time.Duration) {
 	l := &d.policy.lane
-	if l.crashes.HasUntold() && !l.telling {
+	if hasNews := l.crashes.HasUntold() || len(l.untoldDebuts) > 0; hasNews && !l.telling {
 		l.telling = true
-		d.env.NewTimer(d.tellCrashes).Set(max(now, l.toldAt+tellEvery))
+		d.env.NewTimer(d.tellPeers).Set(max(now, l.toldAt+tellEvery))
 	}
 }
 
-func (d *Dispatcher) tellCrashes() {
+func (d *Dispatcher) tellPeers() {
 	l, now := &d.policy.lane, d.env.Now()
 	l.telling, l.toldAt = false, now
-	untold := l.crashes.Untold()
+	untold := teller{l.crashes.Untold(), l.untoldDebuts}
+	l.untoldDebuts = nil
 	for _, peer := range d.snapshot.Membership.Dispatchers {
 		if peer.Name != d.env.Self().Name {
-			d.env.NewTimer(d.env.Dial(peer.Addr, node.Dispatcher, teller(untold)).Close).Set(now + tellWait)
+			d.env.NewTimer(d.env.Dial(peer.Addr, node.Dispatcher, untold).Close).Set(now + tellWait)
 		}
 	}
 }
 
-// teller is the handler of a connection that carries one frame.
-type teller wire.Crashes
+// teller is the handler of a connection that carries only this news.
+type teller struct {
+	crashes wire.Crashes
+	debuts  wire.Debuts // see debut.go
+}
 
 func (teller) Frame(node.Conn, byte, []byte) {}
 func (teller) Closed(node.Conn, error)       {}
 
-func (t teller) Opened(c node.Conn) { wire.Crashes(t).Send(c) }
+func (t teller) Opened(c node.Conn) {
+	t.crashes.Send(c)
+	if len(t.debuts) > 0 {
+		node.SendJSON(c, wire.KindDebuts, t.debuts)
+	}
+}
 
 // hearCrashes takes what another dispatcher tells.
 func (c *client) hearCrashes(now time.Duration, body []byte) error {

@@ -1,18 +1,3 @@
-// Package dispatch is the dispatcher role: it admits queries, has a policy match them to the machines of its cell, joins
-// the results, and answers once. It keeps nothing on disk.
-//
-// These words recur:
-//
-//   - A cell is one dispatcher and the machines attached to it. A worker is the process that runs one machine.
-//   - A batch is one run of the model. It holds parts of one or more queries.
-//   - A holding is one model version on one machine. A shared machine has several.
-//   - A trip is the time that a batch and its result spend on the network, without the time at the worker.
-//   - A turn is one pass of the event loop. A review is the adjustment of every protection, ten times a second.
-//   - The weight is the load that the cell asks clients for: its capacity, in products a second.
-//   - A query's ID is won when a majority of registrars has reserved it for this attempt. No response leaves before
-//     that.
-//
-// A query's life runs through client.go, query.go, reservation.go, batch.go and reply.go.
 package dispatch
 
 import (
@@ -28,6 +13,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/delay"
 	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/modelconfig"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/tracing"
@@ -71,8 +57,10 @@ type Dispatcher struct {
 	membershipJSON    []byte
 	clientsMembership config.Membership // as they were last told
 
-	types             map[string]*catalog.Type
-	cutProfiles       map[cutProfile]*catalog.Type
+	// types has the catalog's profiles, by name. See adoptTypes.
+	types       map[string]*catalog.Type
+	cutProfiles map[cutProfile]*catalog.Type
+	// draining names the machines that the version in use gives no more batches.
 	draining          map[string]bool
 	shortest, longest time.Duration // of the workload's deadlines
 
@@ -86,10 +74,12 @@ type Dispatcher struct {
 	alarms  alarms
 	outbox  outbox
 	relay   relay
+	configs *modelconfig.Fetcher // nil until one is asked for
 	// unplaced has the queries that wait for a machine, and until the next review, those that have stopped waiting.
 	unplaced []*query
 
-	rematch  bool // something has happened that the policy should see
+	rematch bool // something has happened that the policy should see
+	// matchAt is when the policy has asked to be called again, and what matchDue is set for.
 	matchAt  time.Duration
 	matchDue node.Timer
 
@@ -97,10 +87,12 @@ type Dispatcher struct {
 	recent    recent
 	// These measure delay, and protect the cell from it. See path.go, pace.go, limit.go, outliers.go, eject.go, host.go
 	// and hedge.go.
-	usualLink   match.Link // for a new machine to start from
-	usualLong   float64    // the share of long trips that is usual in the pool, which outliers are judged against
-	jitter      delay.Tail
-	stalls      delay.Tail // the same for typical machines alone, since ejection deals with the others
+	usualLink match.Link // for a new machine to start from
+	usualLong float64    // the share of long trips that is usual in the pool, which outliers are judged against
+	// jitter follows the delay that stalls add to all machines' trips.
+	jitter delay.Tail
+	stalls delay.Tail // the same for typical machines alone, since ejection deals with the others
+	// lastTurn is when turn last ran. A result that is read now may have waited in its socket ever since.
 	lastTurn    time.Duration
 	turnGap     time.Duration
 	congestion  congestion
@@ -213,6 +205,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		d.policy = &versions{d: d, factory: factory}
 		d.reserver = registrar.NewReserver(d.env, v.Registrars, d.verdict)
 		d.reserver.Peers, d.reserver.Config, d.reserver.WritesAtOnce = d.peerAddrs, d.ConfigSnapshot, true
+		d.reserver.Expect = d.expectVerdict
 		if at, first := d.uplink.UnusedAt(); first {
 			d.reserver.UnusedAt(at)
 		}
@@ -228,6 +221,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 	newDefaults := d.snapshot == nil || d.snapshot.Defaults() != v.Defaults()
 	d.snapshot = v
 	d.shortest, d.longest = v.Deadlines()
+	d.untagWorkers(&v.Catalog)
 	d.adoptTypes(&v.Catalog)
 	d.adoptModels(skipped)
 	d.dropStrangers()
@@ -268,6 +262,7 @@ func (d *Dispatcher) adoptTypes(c *catalog.Catalog) {
 	}
 }
 
+// sendMembership tells a connection all that it needs to route queries: the dispatchers, the models and the defaults.
 func (d *Dispatcher) sendMembership(c node.Conn) {
 	if d.snapshot != nil {
 		copy(c.Reserve(wire.KindMembership, len(d.membershipJSON), 0), d.membershipJSON)

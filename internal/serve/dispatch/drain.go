@@ -56,7 +56,9 @@ func (d *Dispatcher) waiting() (queries []*query) {
 		}
 	}
 	for _, q := range d.queries.all {
-		if !q.Ended && !q.passedOn && !q.suspectedElsewhere() && (!q.awaitsID || !q.reserving) && q.unscored > inBatches[q] {
+		openHere := !q.Ended && !q.passedOn && !q.suspectedElsewhere()
+		heldForID := q.awaitsID && q.reserving
+		if openHere && !heldForID && q.unscored > inBatches[q] {
 			queries = append(queries, q)
 		}
 	}

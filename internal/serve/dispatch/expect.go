@@ -38,7 +38,7 @@ func (b *batch) expect(step int) {
 
 func prefetchQueries(parts []match.Part) {
 	for _, p := range parts {
-		prefetch.Value(owner(p))
+		prefetch.Outer[query](p.Query)
 	}
 }
 
@@ -50,4 +50,13 @@ func prefetchReplies(replies []*query) {
 	for _, q := range replies {
 		prefetch.Slice(q.scores)
 	}
+}
+
+// expectVerdict prefetches the parts of a query that its verdict will touch.
+func (d *Dispatcher) expectVerdict(handle uint64) {
+	q := d.queries.all[handle]
+	prefetch.Value(&q.client)
+	prefetch.Value(&q.limit)
+	prefetch.Value(&q.reserving)
+	prefetch.Value(&q.cause)
 }

@@ -108,7 +108,9 @@ func (w *worker) retryElsewhere(now time.Duration, parts []match.Part, reason []
 		q := owner(p)
 		s := q.troubled()
 		s.reason = bytes.Clone(reason)
-		if q.Ended || q.inLane() || superseded(p) || (s.failedOn != nil && s.failedOn != w) {
+		beyondRetry := q.Ended || q.inLane() || superseded(p)
+		failedElsewhere := s.failedOn != nil && s.failedOn != w
+		if beyondRetry || failedElsewhere {
 			w.retryOnce(now, p, modelFailed)
 		} else {
 			again = append(again, p)

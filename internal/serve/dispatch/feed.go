@@ -13,3 +13,12 @@ func (w *worker) gaugeLink(now time.Duration, bytes, products int) {
 		p.link.Rate = p.feed.Limit()
 	}
 }
+
+// widenIfFast gives a machine more sockets before its load comes, if it can score more bytes than one carries. Under that load
+// the offer would wait behind the batches, and the first 100 ms of queries would be late.
+func (w *worker) widenIfFast() {
+	const socketBytesPerSecond = 1e9
+	if w.profiled()*float64(w.d.snapshot.Catalog.RowBytes()) > socketBytesPerSecond {
+		node.Widen(w.conn)
+	}
+}

@@ -202,6 +202,13 @@ func TestAQueryThatAnotherVersionIsGivenCountsAgainstItsOwn(t *testing.T) {
 	if old, canary := usage["1"], usage["2"]; old.Diverted > 0 || canary.Queries > 0 || canary.Diverted < old.Queries/8 || canary.Diverted > old.Queries/2 {
 		t.Errorf("version 1 has %+v, and version 2 %+v", old, canary)
 	}
+	var timed uint64
+	for _, n := range usage["1"].Latency.Counts {
+		timed += n
+	}
+	if timed < usage["1"].InTime || timed > usage["1"].Queries || usage["2"].Latency.Counts != nil {
+		t.Errorf("the latencies aren't those of the version that scored: %+v", usage)
+	}
 }
 
 func TestAClientThatReachesOnlyAStandbyLearnsWhatTheModelTakes(t *testing.T) {

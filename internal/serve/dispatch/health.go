@@ -57,7 +57,19 @@ func (w *worker) state(now time.Duration, retired bool) config.MachineState {
 // A type whose profile barely fits the assumed deadlines is never too slow, since it may still fit the real ones.
 func (w *worker) tooSlow() bool {
 	m, longest := w.machine, w.deadlines().longest
-	return m.Quickest()+2*w.path.link.Hop > longest && 2*m.Type.Curve.Quickest().Time < longest
+	return m.Quickest()+2*w.path.link.Hop > longest && 2*m.Type.Curve.Quickest().Time < longest && !w.holdsOneWithin(longest)
+}
+
+// holdsOneWithin reports whether some version's shortest batch would be back in time. On a shared machine a version may take a
+// hundredth of what the type's curve says, so that one slow batch of it would otherwise have the machine ejected.
+func (w *worker) holdsOneWithin(deadline time.Duration) bool {
+	slowness := float64(w.machine.Quickest()) / float64(w.machine.Type.Curve.Quickest().Time)
+	for _, h := range w.held {
+		if match.Scale(w.profileOf(h).Curve.Quickest().Time, slowness)+2*w.path.link.Hop < deadline {
+			return true
+		}
+	}
+	return false
 }
 
 // report notes the machine's state for the controllers, if it has changed.
@@ -72,7 +84,9 @@ func (w *worker) report(state config.MachineState) {
 	}
 	tooSlow, outlier := !w.serving && w.tooSlow(), w.path.long.Outlier()
 	degraded := tooSlow || (strength < config.DegradedSpeed && w.healthyBatches == minHealthyBatches)
-	if state != c.State || (state == config.Serving && (slow != c.Slow || degraded != c.Degraded || tooSlow != c.TooSlow || outlier != c.Outlier)) {
+	speedChanged := slow != c.Slow || degraded != c.Degraded || tooSlow != c.TooSlow
+	healthChanged := speedChanged || outlier != c.Outlier
+	if state != c.State || (state == config.Serving && healthChanged) {
 		c.State, c.Slow, c.Degraded, c.TooSlow, c.Outlier = state, slow, degraded, tooSlow, outlier
 		w.d.tally.note(*c)
 	}
@@ -142,7 +156,8 @@ func (w *worker) ring(now time.Duration) {
 	// A batch may take far longer than its profile says. While the worker answers, and a query waits for it, it is left to run.
 	// A real model's worker gives a batch up by itself, and only it can tell whether its server has gone down under that.
 	awaited := func(q *query) bool { return !q.Ended || (w.config.Model.Real && now-silentAt < 2*wire.MaxDeadline) }
-	if (now-dropAfter > silentAt && !w.runs(awaited)) || (w.unanswered && now-dropAfter > w.heartbeatAt) {
+	longSilent := now-dropAfter > silentAt && !w.runs(awaited)
+	if longSilent || (w.unanswered && now-dropAfter > w.heartbeatAt) {
 		w.drop(errors.New("it has stopped answering"))
 		return
 	}

@@ -49,7 +49,7 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 			continue
 		}
 		b.hedgeAt = node.Never
-		if !silent && (!w.mayHedge(b) || d.congestion.busy > hedgeBusy || d.hedgeBudget.spent > d.share(hedgeWithin).Seconds()*d.readiness.capacity) {
+		if !silent && (!w.mayHedge(b) || d.lacksRoomToHedge()) {
 			continue
 		}
 		b.hedged, b.uncopied = true, b.uncopied[:0]
@@ -74,6 +74,10 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 			d.policy.Retry(now, p)
 		}
 	}
+}
+
+func (d *Dispatcher) lacksRoomToHedge() bool {
+	return d.congestion.busy > hedgeBusy || d.hedgeBudget.spent > d.share(hedgeWithin).Seconds()*d.readiness.capacity
 }
 
 // copied reports whether the batch's part of the query has been hedged.

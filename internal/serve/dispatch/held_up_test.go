@@ -30,18 +30,21 @@ func episodeSeeds(usual int) uint64 {
 func TestNoCopyThatIsHeldUpGetsASecondResponse(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for seed := range episodeSeeds(40) {
-		t.Run(fmt.Sprint("rolling ", seed), func(t *testing.T) {
-			t.Parallel()
-			e := newEpisode(t, seed)
-			e.missOneRegistrarAtATime()
-			e.world.At(e.world.Now()+e.span(3*time.Second, 20*time.Second), func() { e.roll(e.random.Perm(3), oneOf(e.random, 1, 2)) })
-			e.holdUpCopies(undatedCover, episodeNodes[:4])
-		})
-		t.Run(fmt.Sprint("any fault ", seed), func(t *testing.T) {
-			t.Parallel()
-			newEpisode(t, seed).holdUpCopies(registrar.LeastCover, episodeNodes)
-		})
+	// One outlasts the age at which a query is too old, and the other the registrars' memory.
+	for _, fault := range []time.Duration{70 * time.Second, registrar.Keep + 5*time.Second} {
+		for seed := range episodeSeeds(40) {
+			t.Run(fmt.Sprint("rolling ", seed, " ", fault), func(t *testing.T) {
+				t.Parallel()
+				e := newEpisode(t, seed)
+				e.missOneRegistrarAtATime()
+				e.world.At(e.world.Now()+e.span(3*time.Second, 20*time.Second), func() { e.roll(e.random.Perm(3), oneOf(e.random, 1, 2)) })
+				e.holdUpCopies(undatedCover, fault, episodeNodes[:4])
+			})
+			t.Run(fmt.Sprint("any fault ", seed, " ", fault), func(t *testing.T) {
+				t.Parallel()
+				newEpisode(t, seed).holdUpCopies(registrar.LeastCover, fault, episodeNodes)
+			})
+		}
 	}
 }
 
@@ -94,12 +97,12 @@ func (e *episode) arrive(id int, sent time.Duration, dated bool) {
 }
 
 // upset pauses, suspends, cuts off or restarts a node, or with the registrars among them a majority of those.
-func (e *episode) upset(id int, victims []string) {
+func (e *episode) upset(id int, victims []string, longest time.Duration) {
 	names := []string{oneOf(e.random, victims...)}
 	if slices.Contains(episodeRegistrars, names[0]) {
 		names = oneOf(e.random, names, episodeRegistrars, episodeRegistrars[1:])
 	}
-	how, length := oneOf(e.random, "pause", "suspend", "cut", "restart", "restart"), oneOf(e.random, 200*ms, 2*time.Second, 9*time.Second, registrar.Keep+5*time.Second)
+	how, length := oneOf(e.random, "pause", "suspend", "cut", "restart", "restart"), oneOf(e.random, 200*ms, 2*time.Second, 9*time.Second, longest)
 	e.story = append(e.story, fmt.Sprint(e.world.Now(), " ", how, names, " for ", length))
 	for _, name := range names {
 		switch n := e.nodes[name]; {
@@ -118,7 +121,7 @@ func (e *episode) upset(id int, victims []string) {
 	}
 }
 
-func (e *episode) holdUpCopies(undatedFor time.Duration, victims []string) {
+func (e *episode) holdUpCopies(undatedFor, longestFault time.Duration, victims []string) {
 	const ids, longest = 400, 4 * time.Minute
 	start := e.world.Now()
 	for id := range ids {
@@ -133,7 +136,7 @@ func (e *episode) holdUpCopies(undatedFor time.Duration, victims []string) {
 		}
 	}
 	for i := range 1 + e.random.IntN(4) {
-		e.world.At(start+e.span(0, time.Minute), func() { e.upset(i, victims) })
+		e.world.At(start+e.span(0, time.Minute), func() { e.upset(i, victims, longestFault) })
 	}
 	e.world.RunFor(longest + 100*time.Second)
 	responses := map[int]*try{}

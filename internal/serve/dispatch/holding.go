@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/outlier"
 )
 
@@ -29,6 +30,11 @@ type holding struct {
 	serving  bool     // the version's policy has the machine
 	profiled float64  // what it adds to the version's capacity
 	weight   float64  // and to its weight
+	owed     float64  // and to what it is owed
+	costing
+
+	debut        *debut // nil unless the machine's versions share a server
+	orderedDebut wire.Debut
 
 	ejection outlier.State // for failed batches
 	sickness
@@ -47,6 +53,7 @@ type holdings struct {
 	untold   bool       // the controllers haven't had reported
 
 	usualStrength float64 // before its latest load
+	downfall      downfall
 }
 
 func (h *holdings) holdOnly(m wire.Model) {
@@ -102,9 +109,24 @@ func (d *Dispatcher) passOrders(orders []config.Order) {
 			w.ordered = o
 			w.sortHoldings()
 			w.reconsider()
+			if w.reported.OneServer && w.reported.Order.Number == 0 {
+				o.Others = d.versionsBeside(o)
+			}
 			node.SendJSON(w.conn, wire.KindOrder, o)
 		}
 	}
+}
+
+// versionsBeside lists the cluster's versions that an order doesn't.
+func (d *Dispatcher) versionsBeside(o wire.Order) (ids []string) {
+	for _, m := range d.snapshot.Models {
+		for _, v := range m.Versions {
+			if o.Find(wire.Target(m.Name, v.Version)) == nil {
+				ids = append(ids, m.Name+"/"+v.Version)
+			}
+		}
+	}
+	return ids
 }
 
 func (w *worker) readHoldings(body []byte) error {
@@ -154,14 +176,20 @@ func (w *worker) sortHoldings() {
 	for _, m := range w.reported.Held {
 		wanted := w.ordered.Find(m.Key())
 		repeated := slices.ContainsFunc(held, func(h *holding) bool { return h.model == m })
-		if wanted == nil || repeated || m.Check() != nil || m.Real != w.config.Model.Real || w.d.listing.trackOf(m) == nil {
+		invalid := wanted == nil || repeated || m.Check() != nil
+		if invalid || m.Real != w.config.Model.Real || w.d.listing.trackOf(m) == nil {
 			continue
 		}
 		h := cmp.Or(w.holdingOf(m), &holding{model: m, key: m.Key()})
+		if cost := (cost{wanted.Cost, wanted.Tilt}); cost != h.cost {
+			w.serveAs(h, false) // it joins its version again with the new profile
+			h.cost = cost
+		}
 		h.share = min(1, wanted.Share)
 		if h.share <= 0 {
 			h.share = 1 / float64(len(w.ordered.Versions))
 		}
+		w.followDebut(h, wanted.Debut)
 		held = append(held, h)
 	}
 	for _, h := range w.held {
@@ -182,39 +210,41 @@ func (w *worker) serveAs(h *holding, on bool) (changed bool) {
 	h.serving, d.rematch, d.readiness.reweigh = on, true, true
 	if on {
 		d.policy.add(w, h)
+		h.version.debut = cmp.Or(h.debut, h.version.debut)
 		d.readiness.regrouped = d.readiness.regrouped || len(d.unplaced) > 0
 	} else {
 		d.policy.remove(w, h)
-		h.weigh(0)
+		h.weigh(0, 0)
 	}
 	return true
 }
 
-// weigh brings the version's weight up to date with the machine's.
-func (h *holding) weigh(machine float64) {
-	weight := machine * h.share
+// weigh brings the version up to date with the machine's weight, and with what that would be if it loaded nothing.
+func (h *holding) weigh(machine, unslowed float64) {
+	weight, owed := machine*h.share*h.speed, unslowed*h.share*h.speed
 	h.version.weight += weight - h.weight
-	h.weight = weight
+	h.version.owed += owed - h.owed
+	h.weight, h.owed = weight, owed
 }
 
 // summarizeHoldings lists the reports that the controllers haven't had, or if full, all of them.
 func (d *Dispatcher) summarizeHoldings(full bool) (list []config.Holdings) {
 	for _, w := range d.workers {
-		if w.config.Shared && (w.untold || full) && w.machine != nil && !w.left {
-			list, w.untold = append(list, config.Holdings{Machine: w.config.Name, Holdings: w.reported}), false
+		due := w.config.Shared && (w.untold || full)
+		if due && w.machine != nil && !w.left {
+			list, w.untold = append(list, config.Holdings{Machine: w.config.Name, Holdings: w.reported, Proven: w.proofs()}), false
 		}
 	}
 	return list
 }
 
 // spareFor returns the products a second that a track's parties may share beyond its rated ones. Shared machines give a version
-// whatever time their others leave. That may be all of it while the version's queue is empty, and is none once the queue is full.
-func (vs *versions) spareFor(t *track, rated float64) float64 {
-	whole := 0.0
+// whatever time their others leave.
+func (*versions) spareFor(t *track, rated float64) (spare float64) {
 	for _, v := range t.versions {
-		if v.shared {
-			whole += v.capacity
+		if sharer, shares := v.Policy.(match.Sharer); shares {
+			spare += max(0, v.capacity-rated) * sharer.Spare()
 		}
 	}
-	return max(0, whole-rated) * (1 - vs.pressure(t))
+	return spare
 }

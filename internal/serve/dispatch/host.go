@@ -97,9 +97,13 @@ func (d *Dispatcher) reviewHost(now time.Duration, cellsUsual float64) {
 		bar = usual + outlierShare/2 // or a host that is just over the bar would keep coming back
 	}
 	h.worse = othersWell && h.share > bar
+	othersCantCarry := inService == 0 || usual == 1
+	stallsFollowed := !othersWell && now < h.ejectedAt+hostBackoff.Base/2
 	switch sure, all := h.Note(h.worse), len(membership.Dispatchers); {
 	case !h.Ejected(): // the average lags, so a review without a long ping may be the end of the trouble
-		if sure && latest > 0 && now >= h.notBefore && d.readiness.serving > 0 && all-inService < max(1, int(outlier.MaxShare*float64(all))) {
+		stalls := sure && latest > 0
+		mayLeave := now >= h.notBefore && d.readiness.serving > 0 && all-inService < max(1, int(outlier.MaxShare*float64(all)))
+		if stalls && mayLeave {
 			h.Eject(now, hostBackoff, d.env.Rand())
 			h.ejectedAt = now
 			d.env.Log().Warn("this host stalls more than the other dispatchers' do, so it leaves its machines to them",
@@ -107,7 +111,7 @@ func (d *Dispatcher) reviewHost(now time.Duration, cellsUsual float64) {
 		}
 	case h.worse:
 		h.Restart(now)
-	case now >= h.ProbeAt() || inService == 0 || usual == 1 || (!othersWell && now < h.ejectedAt+hostBackoff.Base/2):
+	case now >= h.ProbeAt() || othersCantCarry || stallsFollowed:
 		h.notBefore = h.ProbeAt()
 		h.Readmit(now)
 	}

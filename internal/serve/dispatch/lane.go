@@ -30,6 +30,8 @@ type lane struct {
 	confined     map[slotShare]int // open batches
 	awaitingCopy []patient         // see sick.go
 	sightings    sightings         // see lone.go
+	debuts       map[uint64]*debut // by version; see debut.go
+	untoldDebuts wire.Debuts
 }
 
 func (q *query) inLane() bool {
@@ -135,7 +137,8 @@ func (d *Dispatcher) mayHaveAnother(now time.Duration, v *version) bool {
 	silent := func(w *worker) bool {
 		h := w.holdingOf(v.model)
 		hasServed := h != nil && h.version == v && !h.ejection.Ejected()
-		return hasServed && !w.serving && !w.left && now >= w.silentAt()
+		outOfService := hasServed && !w.serving && !w.left
+		return outOfService && now >= w.silentAt()
 	}
 	return d.relay.connecting(now) || slices.ContainsFunc(d.workers, silent)
 }
@@ -170,10 +173,10 @@ func earliest(now time.Duration, parts []match.Part, candidates []*worker) (best
 	for _, c := range candidates {
 		m := c.machine
 		fits := whole || products <= m.Type.Curve.Max()
-		if !c.serves(q.version) || !fits || slices.ContainsFunc(parts, func(p match.Part) bool { return c.isLastSpared(now, owner(p)) }) {
+		if !c.serves(q.version) || !fits || slices.ContainsFunc(parts, func(p match.Part) bool { return c.isSpared(now, owner(p)) }) {
 			continue
 		}
-		if end := max(m.FreeAt(now), m.CooldownUntil()) + m.Predict(products); best == nil || end < bestEnd {
+		if end := max(m.FreeAt(now), m.CooldownUntil()) + c.predict(c.servingAs(q.version), products); best == nil || end < bestEnd {
 			best, bestEnd = c, end
 		}
 	}

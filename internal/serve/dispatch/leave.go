@@ -56,7 +56,8 @@ func (w *worker) leavesOneOfManyCells() bool {
 	d := w.d
 	m := &d.snapshot.Membership
 	self := func(o config.Dispatcher) bool { return o.Name == d.env.Self().Name }
-	return m.Subsetted() && w.asked == 0 && d.readiness.serving > 1 && slices.ContainsFunc(m.Dispatchers[:m.CellCount()], self)
+	leavesOthersBehind := m.Subsetted() && w.asked == 0 && d.readiness.serving > 1
+	return leavesOthersBehind && slices.ContainsFunc(m.Dispatchers[:m.CellCount()], self)
 }
 
 // releaseLast lets go of the machines that wait to leave, and are no longer needed.
@@ -72,7 +73,8 @@ func (w *worker) releaseIfDue(now time.Duration) {
 	d := w.d
 	needed := func(h *holding) bool { return h.serving && !d.relayServes(h.version.track) }
 	handingOver := d.readiness.handingOver(now) && !d.readiness.leaving
-	if !w.serving || now >= w.releaseAt || (handingOver && !slices.ContainsFunc(w.held, needed)) {
+	due := !w.serving || now >= w.releaseAt
+	if due || (handingOver && !slices.ContainsFunc(w.held, needed)) {
 		w.release()
 	}
 }
@@ -117,5 +119,6 @@ func (s *readiness) handingOver(now time.Duration) bool {
 // that was passed here does so only from a cell that is stopping, so that it can't go back and forth.
 func (q *query) followsMachines(now time.Duration, passedHere bool) bool {
 	s := &q.d.readiness
-	return s.handingOver(now) && (!passedHere || s.stopping) && q.d.relayServes(q.track)
+	mayPassOn := s.handingOver(now) && (!passedHere || s.stopping)
+	return mayPassOn && q.d.relayServes(q.track)
 }

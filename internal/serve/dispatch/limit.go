@@ -144,6 +144,7 @@ func (d *Dispatcher) reviewCongestion() {
 	}
 }
 
+// applyConcurrencyLimit keeps the limit's share of the machines at work, the strongest first, and parks the rest.
 func (d *Dispatcher) applyConcurrencyLimit() {
 	cell := slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool { return w.machine == nil || w.left })
 	slices.SortStableFunc(cell, func(a, b *worker) int { return cmp.Compare(b.profiled(), a.profiled()) })

@@ -37,6 +37,8 @@ type offered struct {
 	queries int     // since the last review
 	wanted  float64 // the products that those stand for
 	demand  float64 // as in wire.Share
+
+	averagedOver time.Duration // the memory of the latest review
 }
 
 func (o *offered) add(q *wire.Query) {
@@ -61,7 +63,7 @@ func (o *offered) review(span time.Duration, hasMachines bool) {
 		o.wanted, o.products, memory = 0, 0, wire.DemandMemory
 	}
 	o.demand = (o.demand*memory.Seconds() + o.wanted) / (memory + span).Seconds()
-	o.queries, o.wanted = 0, 0
+	o.queries, o.wanted, o.averagedOver = 0, 0, memory
 }
 
 // memory returns the time over which to average the demand, after a review that spans that long.
@@ -108,8 +110,9 @@ func (d *Dispatcher) reviewSpill(now time.Duration) {
 	s, adaptive := &d.readiness, false
 	d.policy.adapt(func(match.Adaptive) { adaptive = true }) // the baselines are left as they were published
 	s.excess += fastGain * (float64(d.recent.excess)/float64(max(d.recent.queries, 1)) - s.excess)
-	mayNeedTo := s.excess > spillShare || d.amongZones()
-	s.spills = adaptive && mayNeedTo && !d.congestion.strained() && d.peers() > 0
+	mayNeedTo := s.excess > spillShare || d.amongZones() || d.policy.shared != nil
+	wantsTo := adaptive && mayNeedTo
+	s.spills = wantsTo && !d.congestion.strained() && d.peers() > 0
 	if s.spills {
 		d.relayReady(now)
 	}
@@ -126,23 +129,33 @@ func (c *congestion) strained() bool { return c.hosts.Load >= 1 }
 
 // spill passes a query that this cell has no room for to one that has, or else refuses it.
 func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
-	if !q.passToRoom(now, rows, why) {
+	if !q.passToRoom(now, rows, why, refusal) {
 		q.end(now, why)
 	}
 }
 
+// fallback is what a query gets if it stays in a cell that has no room for it.
+type fallback bool
+
+const refusal, shortAnswer fallback = false, true
+
 // passToRoom counts a query that this cell has no room for, and reports whether it has passed it to a cell that has. One that
 // has come from another zone stays in this one if it can.
-func (q *query) passToRoom(now time.Duration, rows *wire.Rows, why cause) bool {
+func (q *query) passToRoom(now time.Duration, rows *wire.Rows, why cause, fallback fallback) bool {
 	d, target := q.d, uint64(0)
 	d.recent.excess++
-	if !d.readiness.spills || now >= q.placeBy() || q.suspected() || q.client.relay {
+	maySpill := d.readiness.spills && now < q.placeBy()
+	if !maySpill || q.suspected() || q.client.relay {
 		return false
 	}
 	if d.listing.split && q.track != nil {
 		target = q.track.target
 	}
-	to := d.relay.router.CellWithRoom(target, q.wanted, q.client.foreign)
+	excess := route.Excess{Version: target, Wanted: q.wanted, Crossed: q.client.foreign, HasShortAnswer: fallback == shortAnswer}
+	if target != 0 && q.track.sharesMachines() {
+		excess.Weight, excess.GoesFirst = d.weightOf(q.track), why == backlog && !q.OverRating
+	}
+	to := d.relay.router.CellWithRoom(excess)
 	if to == "" && why == overShare && d.relay.abroad.mayTry(q.party) {
 		to = d.relay.router.CellAbroad(target, q.wanted)
 	}

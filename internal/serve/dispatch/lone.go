@@ -54,7 +54,8 @@ func (w *worker) knownAlone(now time.Duration, model wire.Model) bool {
 	attached := func(o *worker) bool {
 		h := o.holdingOf(model)
 		hasServed := h != nil && h.version != nil
-		return hasServed && o.config.Name != w.config.Name && !o.left && h.credible(now)
+		anotherHasServed := hasServed && o.config.Name != w.config.Name
+		return anotherHasServed && !o.left && h.credible(now)
 	}
 	if slices.ContainsFunc(d.workers, attached) {
 		return false

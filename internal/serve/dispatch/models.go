@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/route"
 )
 
 // A cell takes only workers of the listed versions, and gives each query to the version that config.Table finds.
@@ -20,10 +22,11 @@ import (
 
 // listing is the dispatcher's state for the listed models.
 type listing struct {
-	routes config.Routes
-	split  bool
-	table  *config.Table[*track]
-	tracks []*track
+	routes     config.Routes
+	routesJSON circular
+	split      bool
+	table      *config.Table[*track]
+	tracks     []*track
 }
 
 // listedModel is one model.
@@ -44,8 +47,9 @@ type track struct {
 	usage    config.VersionUsage
 	versions []*version // that the cell has for it
 	division
-	offered offered
-	leveled bool // it has more cells than a client's subset, so clients level them
+	offered    offered
+	toldDemand float64 // see chance.go
+	leveled    bool    // it has more cells than a client's subset, so clients level them
 
 	queries, refused int           // since the last review
 	openedAt         time.Duration // when the cell got its first machine for it
@@ -62,7 +66,7 @@ func (d *Dispatcher) adoptModels(skipped bool) {
 	changed := skipped || !reflect.DeepEqual(routes, unchanged)
 	l.table, l.tracks = nil, nil
 	if changed {
-		l.routes, l.split = routes, routes.Split()
+		l.routes, l.routesJSON, l.split = routes, nil, routes.Split()
 	}
 	l.table = config.NewTable(&config.Routes{Models: d.snapshot.Models}, func(m *config.Model, v *config.ModelVersion) *track {
 		t := old.of(catalog.ModelID{Model: m.Name, Version: v.Version})
@@ -137,11 +141,14 @@ func (l *listing) trackOf(m wire.Model) (t *track) {
 	return t
 }
 
-// typeOf returns the name of the type that describes a machine, or why the cell can't take it.
+// typeOf returns the name of the type that describes a machine, or why the cell can't take it. A cell whose models share
+// machines also takes a machine of one version. Otherwise a cluster that begins to share would lose all its machines at once.
 func (d *Dispatcher) typeOf(plain string, m wire.Model, shared bool) (string, error) {
-	t, name := d.listing.trackOf(m), plain
+	var name string
+	t := d.listing.trackOf(m)
 	switch {
 	case shared && d.snapshot != nil:
+		name = d.sharedType(plain)
 	case t == nil && d.listing.open():
 		return "", fmt.Errorf("model %v is not one that the cluster serves, which is only %q: 'larkspur rollout %[1]v --demand QPS' adds it", m, d.snapshot.Models[0].Name)
 	case t == nil:
@@ -155,13 +162,34 @@ func (d *Dispatcher) typeOf(plain string, m wire.Model, shared bool) (string, er
 	return name, nil
 }
 
+// checkSharing returns why a shared machine would never get an order, or nil. One that has had an order is taken all the same: after
+// a restore from before the models shared machines, such machines are all that can serve.
+func (d *Dispatcher) checkSharing() error {
+	if d.snapshot == nil || d.snapshot.SharesMachines {
+		return nil
+	}
+	return errors.New("this cluster's models don't share machines, since they have no memory_gb: apply a file that has it, or give the worker one model")
+}
+
+// sharedType returns the name of a shared machine's type. After such a restore, the catalog may have it only under some version's tag.
+func (d *Dispatcher) sharedType(plain string) string {
+	if c := &d.snapshot.Catalog; c.Find(plain) == nil {
+		for _, t := range c.Types {
+			if untagged, _ := catalog.Untagged(t.Name); untagged == plain {
+				return t.Name
+			}
+		}
+	}
+	return plain
+}
+
 // awaitsName reports whether the machine must wait for the controllers to save which model the cluster serves, so that
 // no two cells take different ones for it.
 func (w *worker) awaitsName() bool { return w.config.Model.Real && w.d.snapshot.Models[0].Unnamed }
 
 func (d *Dispatcher) sendRoutes(c node.Conn) {
 	if c.Peer().Role != node.Worker {
-		node.SendJSON(c, wire.KindRoutes, &d.listing.routes)
+		d.listing.routesJSON.send(c, wire.KindRoutes, &d.listing.routes)
 	}
 }
 
@@ -203,7 +231,11 @@ func (q *query) hasStandIn() bool {
 		return false
 	}
 	d, given := q.d, q.version.track
-	return given != q.track || (q.owed != nil && given != q.owed && d.policy.machinesOf(q.owed) == 0 && !d.relayServes(q.owed))
+	if given != q.track {
+		return true
+	}
+	owedAnother := q.owed != nil && given != q.owed
+	return owedAnother && d.policy.machinesOf(q.owed) == 0 && !d.relayServes(q.owed)
 }
 
 // elsewhere reports whether another cell should score a query, because this one has no machine for its version. Another
@@ -216,7 +248,8 @@ func (q *query) elsewhere(now time.Duration) bool {
 		}
 		// Cells judge themselves as they judge each other, so the one that it goes to won't send it back.
 		fits := func(m wire.Model) bool { return d.listing.routes.Answers(q.wanted, m) }
-		if !d.listing.open() || d.policy.canScore(q) || slices.ContainsFunc(d.policy.served, fits) || !d.relayReady(now) {
+		belongsHere := !d.listing.open() || d.policy.canScore(q) || slices.ContainsFunc(d.policy.served, fits)
+		if belongsHere || !d.relayReady(now) {
 			return false
 		}
 		_, ok := d.relay.router.CellFor(q.wanted, q.trace.key)
@@ -236,11 +269,15 @@ func (q *query) elsewhere(now time.Duration) bool {
 
 // weightOf is the load that the cell asks for one version, as weight is for all of them.
 func (d *Dispatcher) weightOf(t *track) float64 {
-	return d.weigh(t.target, d.policy.machinesOf(t), d.policy.capacityOf(t), t.openedAt, t.closingUntil)
+	weight := d.weigh(t.target, d.policy.machinesOf(t), d.policy.capacityOf(t), t.openedAt, t.closingUntil)
+	if t.standsBy() {
+		return min(weight, route.LastResort)
+	}
+	return weight
 }
 
 // count notes a query that has ended, under the version that was given it.
-func (q *query) count(missed bool) {
+func (q *query) count(missed bool, took time.Duration) {
 	u := &q.track.usage
 	if q.version != nil && q.version.track != nil {
 		u = &q.version.track.usage
@@ -249,6 +286,9 @@ func (q *query) count(missed bool) {
 		q.owed.usage.Diverted++
 	}
 	u.Queries, u.Products = u.Queries+1, u.Products+uint64(q.Listed())
+	if q.cause == scored {
+		u.Latency.Observe(took)
+	}
 	switch {
 	case q.cause == rejected:
 		u.Rejected++

@@ -36,7 +36,7 @@ func (d *Dispatcher) reviewOutliers() (usual float64) {
 	for _, w := range d.workers {
 		// An outlier that has fallen silent counts too, as a starved one often does. Otherwise the other outliers on its
 		// host would be let back meanwhile.
-		if w.ejectedOutlier || (w.path.long.Outlier() && !w.parked && !w.left && (w.serving || w.config.TooSlow || w.config.State == config.Silent)) {
+		if w.ejectedOutlier || w.countsAsOutlier() {
 			whole, spare = whole+w.capacity()-w.weight, spare+w.capacity()-w.weight
 			outliers, saved = append(outliers, w), saved+w.capacity()*w.path.long.Share()
 		}
@@ -70,4 +70,11 @@ func (d *Dispatcher) reviewOutliers() (usual float64) {
 	}
 	slices.Sort(shares)
 	return outlier.Usual(shares)
+}
+
+func (w *worker) countsAsOutlier() bool {
+	if !w.path.long.Outlier() || w.parked || w.left {
+		return false
+	}
+	return w.serving || w.config.TooSlow || w.config.State == config.Silent
 }

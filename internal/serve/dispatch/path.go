@@ -49,6 +49,7 @@ func allowance(spread, deadline time.Duration) time.Duration {
 	return max(wakeUp, min(spread, max(match.Scale(deadline, maxAllowance), min(shortAllowance, deadline/4))))
 }
 
+// observeTrip learns from one round trip to the machine, of a batch or a heartbeat.
 func (w *worker) observeTrip(now, trip time.Duration) {
 	d, p := w.d, &w.path
 	p.trips.Observe(trip)
@@ -82,6 +83,7 @@ func (w *worker) unpark() {
 	w.path.parkedFor = 0
 }
 
+// setLink tells the policy how much delay to allow for on the machine's path.
 func (w *worker) setLink() {
 	d, p := w.d, &w.path
 	// The spread is of both ways together. A late batch only idles the machine, so the result gets more of it.

@@ -35,7 +35,10 @@ func (q *query) placeBy() time.Duration { return q.Arrived + min(q.limit/2, maxP
 func (q *query) awaitsMachines(now time.Duration) bool {
 	d := q.d
 	rated := d.snapshot.RatedQPS > 0 && (d.readiness.serving == 0 || d.listing.split)
-	return now < q.placeBy() && (rated || (d.relay.router != nil && d.relay.connecting(now)))
+	if now >= q.placeBy() {
+		return false
+	}
+	return rated || (d.relay.router != nil && d.relay.connecting(now))
 }
 
 // machinesArrive reports whether the cell has just opened, and more machines are about to attach.

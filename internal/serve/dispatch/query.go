@@ -21,10 +21,13 @@ const (
 // query is an accepted query, from its arrival until nothing refers to it.
 type query struct {
 	match.Query
-	d       *Dispatcher
-	handle  uint64
-	client  *client
-	party   *share.Party
+	d *Dispatcher
+	// handle is its place in queryPool.all. The reserver and the relay give it back with their answers.
+	handle uint64
+	client *client
+	// party is the tenant, or else the sender, whose share it counts against.
+	party *share.Party
+	// tag is the client's, and goes back in the reply.
 	tag     uint64
 	limit   time.Duration // the deadline as the client gave it
 	wanted  uint64        // the wire.Target of the model and the version that it names
@@ -32,11 +35,12 @@ type query struct {
 	scores  []byte        // nil until the first arrive. If the model rejects the query, they give way to its reason.
 	model   *wire.Model   // that gave them
 	pieces  []payload.Ref // the rest of its answer, which is opaque here. See columns.go.
-	expiry  alarm
-	trace   trace
-	timing  timing
-	span    *tracing.Span // nil unless it is recorded
-	parent  wire.Trace    // for the cell that it may be passed on to
+	// expiry ends the query if nothing else has. See setExpiry.
+	expiry alarm
+	trace  trace
+	timing timing
+	span   *tracing.Span // nil unless it is recorded
+	parent wire.Trace    // for the cell that it may be passed on to
 	ownRows
 	assignment
 	idState
@@ -44,11 +48,13 @@ type query struct {
 	exposure
 	setback *setback // nil unless a batch of it has failed or been overdue
 
-	unscored  int // products without a score
-	held      int // products that the policy or a batch holds, and one more while its reply waits
-	cause     cause
-	refusal   cause  // why this cell had no room for it, if it was passed on for that
-	hasScore  []bool // for each product, from its first hedge on
+	unscored int // products without a score
+	held     int // products that the policy or a batch holds, and one more while its reply waits
+	// cause is why it has ended, or undecided.
+	cause    cause
+	refusal  cause  // why this cell had no room for it, if it was passed on for that
+	hasScore []bool // for each product, from its first hedge on
+	// hedged says that some of its products have been sent twice, so that scores may come twice too.
 	hedged    bool
 	guest     bool // another zone or cell has spilled it here
 	apart     bool // its tenant was confined when it was last to be sent. See confine.go.
@@ -65,6 +71,7 @@ type queryPool struct {
 	buffers
 }
 
+// get returns a query whose fields may still be its last use's. admit sets those that put doesn't clear.
 func (p *queryPool) get(d *Dispatcher) *query {
 	p.open++
 	if n := len(p.free); n > 0 {
@@ -147,6 +154,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	}
 }
 
+// setExpiry sets when the query is given up: just after its deadline, or sooner if it is still waiting for a machine.
 func (q *query) setExpiry() {
 	at := q.Deadline + q.limit/8 // a grace period lets a result that is barely late still be used
 	if q.unplaced {
@@ -170,7 +178,7 @@ func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) boo
 	size := q.fittingSize(now)
 	short := size < q.Size
 	if short {
-		if q.joinMovingMachines(now, rows, passedHere) || q.passToRoom(now, rows, backlog) {
+		if q.joinMovingMachines(now, rows, passedHere) || q.passToRoom(now, rows, backlog, shortAnswer) {
 			return q.unplaced
 		}
 		q.cutTo(size)
@@ -181,7 +189,7 @@ func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) boo
 		if q.joinMovingMachines(now, rows, passedHere) {
 			return q.unplaced
 		}
-		if q.passToRoom(now, rows, backlog) {
+		if q.passToRoom(now, rows, backlog, refusal) {
 			q.noteRefused()
 			return false
 		}
@@ -256,6 +264,7 @@ func (q *query) reject(now time.Duration, model *wire.Model, reason []byte) {
 	}
 }
 
+// ring is called when the query's expiry has come.
 func (q *query) ring(now time.Duration) {
 	if q.unplaced {
 		q.refuseUnplaced(now)
@@ -296,6 +305,7 @@ func (q *query) release(products int) {
 	}
 }
 
+// owner returns the query that a part is of.
 func owner(p match.Part) *query {
 	q, _ := p.Query.Owner.(*query)
 	return q

@@ -9,18 +9,18 @@ import (
 
 // Machines that stayed with a dispatcher which callers or registrars can't reach would be paid for and idle, while the
 // other cells took its load or refused it. A dispatcher learns that it is such a one from its clients, from the other
-// dispatchers, and from the claims that all dispatchers report to the registrars, which answer with the highest.
+// dispatchers, and from the bids that all dispatchers report to the registrars, which answer with the highest.
 //
-// A claim is a count of Go clients, or from wantsMachines on, says that the dispatcher is short of machines and misses
+// A bid is a count of Go clients, or from wantsMachines on, says that the dispatcher is short of machines and misses
 // another dispatcher, which may have them. It then holds the queries that it refuses in a second, and in
 // its lowest bits the Go clients that would follow machines to it.
 const (
 	wantsMachines = 1 << 30
 	followerBits  = 10
 	maxFollowers  = 1<<followerBits - 1
-	// claimAfter is how long that must last, which is longer than a restart or a handover takes.
-	claimAfter = time.Second
-	// An idle dispatcher that is cut off from most others gives its machines up to a claim after yieldAfter, or after
+	// bidAfter is how long that must last, which is longer than a restart or a handover takes.
+	bidAfter = time.Second
+	// An idle dispatcher that is cut off from most others gives its machines up to a bid after yieldAfter, or after
 	// yieldUnaskedAfter if nothing is being refused: a balancer sends no queries to a gateway that isn't ready.
 	yieldAfter, yieldUnaskedAfter = time.Second, 4 * time.Second
 	// A leader takes a dispatcher that it doesn't hear for lost, and replaces its machines. One that has had no leader for
@@ -45,10 +45,10 @@ type reach struct {
 	uselessSince time.Duration
 
 	queries, stock, turnedAway float64       // running averages, for each second
-	wanting, idle              time.Duration // for how long it has had a claim, and has been idle in the face of one
+	wanting, idle              time.Duration // for how long it has had a bid, and has been idle in the face of one
 	leaderless                 bool          // and it misses a peer
 	waryUntil                  time.Duration // it takes no machine that has a dispatcher
-	yielded                    bool          // it has given its machines up to a claim, and is still cut off
+	yielded                    bool          // it has given its machines up to a bid, and is still cut off
 }
 
 // reviewReach looks for network partitions that cut off this dispatcher, and then tells its machines to move.
@@ -59,14 +59,14 @@ func (d *Dispatcher) reviewReach(now time.Duration) {
 	}
 	d.dropStuckClients()
 	heard, span := d.countClients(now), now-s.reviewed
-	d.reserver.SetClients(max(d.clientsToReport(heard, span), d.claim(now, max(span, reviewEvery), heard)))
-	claim, why := d.reserver.MaxClients(), ""
+	d.reserver.SetClients(max(d.clientsToReport(heard, span), d.bid(now, max(span, reviewEvery), heard)))
+	bid, why := d.reserver.MaxClients(), ""
 	switch {
 	case !d.reserver.Reachable() && d.othersReachRegistrars(now):
 		why = "other dispatchers reach the registrars, and this one doesn't"
 	case !d.reserver.Reachable() && d.alone(now):
 		why = "this dispatcher reaches neither the registrars nor another dispatcher"
-	case heard == 0 && claim > 0 && (claim < wantsMachines || s.useless == noClients): // its own claim may hide their counts
+	case heard == 0 && bid > 0 && (bid < wantsMachines || s.useless == noClients): // its own bid may hide their counts
 		why = noClients
 	case d.uplink.Isolated():
 		why = "this dispatcher reaches neither a leader nor another dispatcher"
@@ -80,7 +80,7 @@ func (d *Dispatcher) reviewReach(now time.Duration) {
 		s.waryUntil = now + askFor // when an outage ends, the others may be a little later, and still have scouts out
 	}
 	switch {
-	case d.yields(now, claim, heard) || (why != "" && now-s.uselessSince >= cutOffAfter):
+	case d.yields(now, bid, heard) || (why != "" && now-s.uselessSince >= cutOffAfter):
 		for _, w := range d.workers {
 			w.askToMove(wire.Evict)
 		}
@@ -111,8 +111,8 @@ func (w *worker) askToStay(now time.Duration) {
 	}
 }
 
-// claim returns this dispatcher's claim on machines that it can't reach, or 0.
-func (d *Dispatcher) claim(now, span time.Duration, clients int) int {
+// bid returns this dispatcher's bid for machines that it can't reach, or 0.
+func (d *Dispatcher) bid(now, span time.Duration, clients int) int {
 	s, r := &d.readiness, &d.recent
 	s.queries += 2 * fastGain * (float64(r.queries)/span.Seconds() - s.queries)
 	s.stock += 2 * fastGain * (float64(r.stock)/span.Seconds() - s.stock)
@@ -125,32 +125,33 @@ func (d *Dispatcher) claim(now, span time.Duration, clients int) int {
 	if !short || s.leaving || d.peersHeard(now) >= d.peers() {
 		s.wanting = 0
 	}
-	if s.wanting < claimAfter {
+	if s.wanting < bidAfter {
 		return 0
 	}
 	d.relayReady(now) // so that the others hear from it, if they can
-	// Machines that serve Go clients are worth moving only to where there are none, and from where they won't be claimed back.
+	// Machines that serve Go clients are worth moving only to where there are none, and from where they won't be bid for again.
 	if s.serving > 0 || (s.turnedAway < 1 && d.cutOff(now)) {
 		clients = 0
 	}
 	return wantsMachines + min(int(s.turnedAway)<<followerBits, wantsMachines/2) + min(clients, maxFollowers)
 }
 
-// yields reports whether the dispatcher should now give its machines up to the highest claim.
-func (d *Dispatcher) yields(now time.Duration, claim, clients int) bool {
+// yields reports whether the dispatcher should now give its machines up to the highest bid.
+func (d *Dispatcher) yields(now time.Duration, bid, clients int) bool {
 	s := &d.readiness
-	if !s.yielded && claim < wantsMachines {
+	if !s.yielded && bid < wantsMachines {
 		s.idle = 0
 		return false
 	}
-	cutOff, refused := d.cutOff(now), float64((claim-wantsMachines)>>followerBits)
+	cutOff, refused := d.cutOff(now), float64((bid-wantsMachines)>>followerBits)
 	s.yielded = s.yielded && cutOff
 	queries, load := s.queries, s.load // that would lose the machines
-	if claim&maxFollowers >= min(clients, maxFollowers) && queries > 0 {
+	if bid&maxFollowers >= min(clients, maxFollowers) && queries > 0 {
 		queries, load = s.stock, load*s.stock/queries
 	}
 	s.idle += reviewEvery
-	if !cutOff || s.serving == 0 || load > idleCell*s.capacity || 2*queries > refused+unnoticedQPS {
+	inUse := load > idleCell*s.capacity || 2*queries > refused+unnoticedQPS
+	if !cutOff || s.serving == 0 || inUse {
 		s.idle = 0
 	}
 	if s.idle < yieldAfter || (refused == 0 && s.idle < yieldUnaskedAfter) {

@@ -79,7 +79,9 @@ func (d *Dispatcher) weight() float64 {
 // weigh returns the weight of some machines: the whole cell's, or with a wire.Target, those of one version.
 func (d *Dispatcher) weigh(target uint64, machines int, capacity float64, openedAt, closingUntil time.Duration) float64 {
 	switch {
-	case d.readiness.leaving || (machines == 0 && (d.readiness.removed || !d.relay.reaches(target))):
+	case d.readiness.leaving:
+		return 0
+	case machines == 0 && (d.readiness.removed || !d.relay.reaches(target)):
 		return 0
 	case machines == 0:
 		return route.Relaying

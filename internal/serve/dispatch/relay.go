@@ -13,8 +13,10 @@ import (
 // As in a gateway, the ID is reserved here, and a router does the rest.
 type relay struct {
 	router *route.Router // nil until it is needed, which is seldom with one zone and one model version
+	// opened is when the router was made, and used when it was last wanted.
 	opened time.Duration
 	used   time.Duration
+	// seen is how things stood at the last call of changed.
 	seen   relayState
 	abroad abroad
 }
@@ -89,6 +91,7 @@ func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.
 	})
 }
 
+// passedBack ends a query that was passed on. If the other cell had no room either, this cell's own cause stands.
 func (d *Dispatcher) passedBack(r *route.Result) {
 	q := d.queries.all[r.Handle]
 	if c := q.client; r.Crossed && !c.foreign && !c.relay {
@@ -123,7 +126,10 @@ func (d *Dispatcher) relayServes(t *track) bool {
 		target, own = t.target, d.policy.machinesOf(t)
 	}
 	best := r.router.Best(target)
-	return best >= route.LastResort || (best > 0 && own == 0 && r.missesSome())
+	if best >= route.LastResort {
+		return true
+	}
+	return best > 0 && own == 0 && r.missesSome()
 }
 
 // missesSome reports whether an open relay lacks the answers of some dispatcher.

@@ -23,8 +23,9 @@ const (
 // write them out to a client that has ended their queries itself.
 type outbox struct {
 	clients []*client // those with replies waiting
-	next    time.Duration
-	timer   node.Timer
+	// next is the earliest client.replyBy, or node.Never. timer only makes sure that there is a turn by then.
+	next  time.Duration
+	timer node.Timer
 	// refusals says that some are among them. Those are due at once, so they leave before the turn's batches.
 	refusals bool
 }
@@ -87,7 +88,8 @@ func (c *client) hold(now, spare time.Duration) time.Duration {
 	c.lastReply = now
 	// Replies that come far apart would share no write. A caller with nothing else open may be waiting on this one to send
 	// its next query. So may any caller behind a gateway, whose replies therefore wait only if that is likely to save a write.
-	if c.gap > maxHold || c.open == 0 || (c.gateway && c.gap > spare) {
+	savesNoWrite := c.gap > maxHold || (c.gateway && c.gap > spare)
+	if savesNoWrite || c.open == 0 {
 		return 0
 	}
 	return max(0, min(maxHold, spare))
@@ -137,6 +139,7 @@ func (q *query) tooLateToRespond(now time.Duration) bool {
 	return now+q.client.hop > q.Arrived+wire.RespondWithin(q.limit) && causes[q.cause].outcome.IsResponse()
 }
 
+// write counts a query's outcome, sends its reply unless the connection has closed, and lets go of its ID.
 func (q *query) write(now time.Duration) {
 	if q.cause == scored && !q.client.hasRoomFor(q.answerBytes()) {
 		q.cause = unread
@@ -144,12 +147,13 @@ func (q *query) write(now time.Duration) {
 	d, c, why := q.d, q.client, &causes[q.cause]
 	took := now + c.hop - q.Arrived
 	q.timing.inTime = q.cause == scored && took <= q.limit
-	missed := q.cause != seenBefore && q.cause != rejected && (!q.timing.inTime || q.isShort())
+	owedAnswer := q.cause != seenBefore && q.cause != rejected
+	missed := owedAnswer && (!q.timing.inTime || q.isShort())
 	if !q.passedOn {
 		if q.cause != seenBefore {
 			q.countOffered(now, missed)
 			if q.track != nil {
-				q.count(missed)
+				q.count(missed, took)
 			}
 		}
 		d.tally.answer(why.outcome, took, q.limit)

@@ -40,7 +40,8 @@ func (q *query) reserve(now time.Duration, in *wire.Query) {
 // request returns what to ask the registrars for one of the client's queries, given its salted hash, and the earliest that it may
 // have been sent on the client's clock.
 func (c *client) request(hash uint64, of *share.Party, attempt uint32, sent, by time.Duration) registrar.Request {
-	sentAfter := min(c.d.env.Now(), c.local(sent)) - wire.MaxFirstTrip
+	c.lastReserved = c.heard
+	sentAfter := min(c.heard, c.local(sent)) - wire.MaxFirstTrip
 	return registrar.Request{Key: registrar.KeyOf(hash, of.Tenant), Attempt: attempt, SentAfter: sentAfter, By: by, Stock: c.proxy}
 }
 
@@ -48,6 +49,14 @@ func (c *client) request(hash uint64, of *share.Party, attempt uint32, sent, by 
 // may arrive at any time, and its pings would make it look new.
 func (c *client) fromBeforeSleep() bool {
 	return !c.gateway && c.d.reserver != nil && c.d.reserver.Sleep().LongSince(c.opened)
+}
+
+// noteSilence tells the registrars of a proxy that went unheard for so long that its holds may have lapsed.
+func (c *client) noteSilence(now time.Duration) {
+	mayHoldIDs := c.proxy && c.lastReserved > 0 && c.heard-c.lastReserved < registrar.Window
+	if mayHoldIDs && now-c.heard > registrar.HarmlessSilence && c.d.reserver != nil {
+		c.d.reserver.ProxyLost()
+	}
 }
 
 // checkGrant keeps a response from leaving once the ID's grants have lapsed, since another attempt may have had one.
@@ -104,7 +113,10 @@ func (c *client) tellRenewed(tag uint64, until time.Duration, pinned bool) {
 // mayBeRepeat reports whether the query is so likely to be a duplicate that it should win its ID before it takes machine
 // time, here or in another cell.
 func (q *query) mayBeRepeat() bool {
-	return q.reserving && ((q.moved && q.d.readiness.serving > 0) || q.d.repeats.Common(q.d.reserver, q.limit))
+	if !q.reserving {
+		return false
+	}
+	return (q.moved && q.d.readiness.serving > 0) || q.d.repeats.Common(q.d.reserver, q.limit)
 }
 
 // reserveBy returns when to stop waiting for the registrars. "Unavailable" should reach the client before it reserves the
@@ -115,6 +127,8 @@ func (q *query) reserveBy(now time.Duration) time.Duration {
 	return min(max(usual, try), q.Arrived+q.limit+q.limit/2)
 }
 
+// verdict takes the registrars' word on a query's ID. Any but Won overrules the cause that the query has ended with,
+// even if it has its scores.
 func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 	q := d.queries.all[handle]
 	q.reserving = false

@@ -30,6 +30,8 @@ type sharedRig struct {
 	checked bool // queries have real rows, whose scores are checked
 	wrap    func(seat int, env node.Env, b *machine.Backend) worker.Loader
 	asked   []sharedAsk
+
+	oneServer bool // as in wire.Holdings
 }
 
 type sharedBox struct {
@@ -59,6 +61,7 @@ func newSharedRig(t *testing.T, seed uint64, models int, cells ...string) *share
 	must(t, err)
 	r := &sharedRig{rig: newCells(t, seed, cells...), cells: cells, loading: machine.Loading(s.Loading()), random: rand.New(rand.NewPCG(seed, 0))}
 	r.snapshot.Catalog, r.snapshot.Workload = s.Catalog, s.Workload
+	r.snapshot.SharesMachines = true
 	for model := range models {
 		versions := []config.ModelVersion{{Version: "1", Weight: config.WholeWeight}, {Version: "2"}}
 		r.snapshot.Models = append(r.snapshot.Models, config.Model{Name: modelName(model), Workload: &r.snapshot.Workload, Versions: versions})
@@ -94,7 +97,7 @@ func (r *sharedRig) rent(family string, count int) {
 		if r.wrap != nil {
 			loader = r.wrap(seat, env, backend)
 		}
-		o := worker.Options{Type: kind.Name, Seat: seat, Membership: r.snapshot.Membership, Backend: loader, Loader: loader, MemoryGB: kind.MemoryGB}
+		o := worker.Options{Type: kind.Name, Seat: seat, Membership: r.snapshot.Membership, Backend: loader, Loader: loader, MemoryGB: kind.MemoryGB, OneServer: r.oneServer}
 		r.boxes = append(r.boxes, &sharedBox{Worker: worker.New(env, o), name: name, kind: kind})
 	}
 	r.world.RunFor(2 * time.Second)

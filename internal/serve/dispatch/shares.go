@@ -56,7 +56,7 @@ func (d *Dispatcher) postShares() {
 		s.list = append(s.list, wire.Share{Target: wire.OtherVersions, Weight: s.others})
 	}
 	for _, t := range s.held {
-		s.list = append(s.list, wire.Share{Target: t.target, Weight: d.weightOf(t), Intake: s.intake.Of(t.target).Intake, Demand: t.offered.demand})
+		s.list = append(s.list, wire.Share{Target: t.target, Weight: d.weightOf(t), Intake: s.intake.Of(t.target).Intake, Demand: t.toldDemand})
 	}
 	for _, t := range s.unreachable {
 		s.list = append(s.list, wire.Share{Target: t.target})
@@ -70,6 +70,7 @@ func (d *Dispatcher) reviewDemand(span time.Duration) {
 	for _, t := range d.listing.tracks {
 		t.offered.review(span, slices.Contains(d.shares.held, t))
 	}
+	d.discountChance()
 	d.postShares()
 	d.shares.board.Refresh()
 }

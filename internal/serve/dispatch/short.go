@@ -29,16 +29,19 @@ func (q *query) fittingSize(now time.Duration) int {
 	if v == nil {
 		return q.Size
 	}
-	v.rating.SetRate(v.weight, q.d.ratedPartOf(v))
+	q.d.setRate(v)
 	var rating match.Rating
 	rating.Portion, rating.Exceeded = v.rating.Offer(now, float64(q.Size), now-q.Arrived)
+	rating.Excess = v.rating.Excess()
 	q.OverRating = v.shared && rating.Exceeded
+	q.Excess = float32(rating.Excess)
 	policy, shortens := v.Policy.(match.Shortener)
 	if !asks || !shortens || v.takesWhole(q) {
 		return q.Size
 	}
-	if q.d.tenants.declared() {
-		rating.Exceeded = false // their shares already hold them to the rating, each by itself
+	// Tenants' shares already hold them to the rating, each by itself. But crowded shared machines may refuse any that isn't favored.
+	if q.d.tenants.declared() && (!v.shared || q.Standing == match.Favored) {
+		rating.Exceeded = false
 	}
 	allowed := q.SizeAt(q.portion())
 	q.overdrawn = allowed < q.Size
@@ -62,7 +65,10 @@ func (q *query) admitByTrimming(now time.Duration) bool {
 // Trimmed implements match.TrimOwner.
 func (q *query) Trimmed(products int) {
 	q.unscored -= products
-	q.held -= products
+	if q.unscored == 0 {
+		q.end(q.d.env.Now(), scored)
+	}
+	q.release(products)
 }
 
 // body returns the start of the reply's body. The first scores may have come, and sized their buffer, before a trim.
@@ -71,6 +77,17 @@ func (q *query) body() []byte {
 		return q.scores
 	}
 	return q.scores[:q.Size*q.format.ScoreBytes(q.model.Scores)]
+}
+
+// setRate sets the load above which a version counts as over its rating in this cell. When some shared machines load, the leader moves
+// work from them to the others, so a version that is only on those has less weight for the same rating. It may use all of that weight
+// that the machines can carry. It would otherwise yield and be cut short, though the pool had room for everyone.
+func (d *Dispatcher) setRate(v *version) {
+	capacity, part := v.owed, d.ratedPartOf(v)
+	if v.shared && v.weight*d.snapshot.CarriedPart > capacity*part {
+		capacity, part = v.weight, d.snapshot.CarriedPart
+	}
+	v.rating.SetRate(capacity, part)
 }
 
 // ratedPartOf returns the version's rating as a part of its machines' capacity, or 0 if it has none.

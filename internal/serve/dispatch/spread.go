@@ -10,7 +10,7 @@ import (
 )
 
 // A query that is split could crash every server before it is suspected (suspect.go). So it never runs on all of them at
-// once: the part that would go to the last is held until another has been scored. And until its first part has been, it
+// once: the part that would go to the last follows its others, or is held until one has been scored. And until its first part has been, it
 // runs on at most half of its version's machines, or two of three. That second limit is waived whenever it could make the
 // query late. Simulated machines never crash like that, and have neither limit. See journal/fatal-queries.md.
 
@@ -58,8 +58,15 @@ func (q *query) silencesAllButOne() bool {
 	})
 }
 
-// isLastSpared reports whether the machine is the only one that would survive the query.
-func (w *worker) isLastSpared(now time.Duration, q *query) bool {
+// isSpared reports whether the machine must be kept from the query: it is the only one that would survive it, or the query's
+// version has its debut on another, or must be tried apart from a version that runs here.
+func (w *worker) isSpared(now time.Duration, q *query) bool {
+	if other := q.version.debutsOn(now); other != nil && other != w {
+		return true
+	}
+	if w.runsAnotherRelapse(q.version.debut) {
+		return true
+	}
 	return w.config.Model.Real && q.sparesOnlyOne(now) && !w.runsQuery(q)
 }
 
@@ -97,12 +104,14 @@ func (s *gate) Send(m *match.Machine, parts []match.Part) {
 	mayShrink := len(parts) == 1 || !m.PrefersSizes() // such a machine would stall on the size that is left
 	w, _ := m.Owner.(*worker)
 	now := w.d.env.Now()
+	defer s.sendFollowers(now, len(s.held))
 	for _, p := range parts {
 		q := owner(p)
 		q.apart = q.confined(now)
 		overShare := q.apart && (len(parts) > 1 || q.freeSlots() <= 0)
-		tooSpread := w.isLastSpared(now, q) || (q.exposedEnough(w) && !w.runsQuery(q))
-		if q.suspected() || overShare || tooSpread || (mayShrink && s.overLimit(m, p)) {
+		tooSpread := w.isSpared(now, q) || (q.exposedEnough(w) && !w.runsQuery(q))
+		restrained := q.suspected() || overShare || tooSpread
+		if restrained || (mayShrink && s.overLimit(m, p)) {
 			s.held = append(s.held, p)
 		} else {
 			s.passed = append(s.passed, p)
@@ -120,10 +129,31 @@ func (s *gate) Send(m *match.Machine, parts []match.Part) {
 	}
 }
 
+// sendFollowers queues the held parts, from an index on, behind the rest of their queries where they may be. A part that is held
+// waits for a result, and then behind a later query's batch, and admission doesn't count it. That is worth it only with over two
+// machines, where the policy may then split it among several.
+func (s *gate) sendFollowers(now time.Duration, from int) {
+	unsent := slices.DeleteFunc(s.held[from:], func(p match.Part) bool {
+		q := owner(p)
+		ordinary := q.setback == nil && !q.hedged && !q.apart
+		if !ordinary || len(q.version.machines) != 2 || !q.sparesOnlyOne(now) {
+			return false
+		}
+		parts := []match.Part{p}
+		w := earliest(now, parts, q.version.machines)
+		if w == nil || !w.machine.MayQueue(now, p, w.predict(w.servingAs(q.version), p.Count), w.deadlines().shortest) {
+			return false
+		}
+		return q.d.sendToEarliest(now, parts, []*worker{w}, merged)
+	})
+	s.held = s.held[:from+len(unsent)]
+}
+
 // overLimit reports whether a part must wait for one of its query's others to be scored, and if so notes until when.
 func (s *gate) overLimit(m *match.Machine, p match.Part) bool {
 	q, v := owner(p), owner(p).version
-	if q.unlimited || q.unscored < q.Size || q.latest == m || q.machines < q.mostExposed(m.Owner.(*worker), len(v.machines)) {
+	exempt := q.unlimited || q.unscored < q.Size || q.latest == m
+	if exempt || q.machines < q.mostExposed(m.Owner.(*worker), len(v.machines)) {
 		return false
 	}
 	needed := max(m.Predict(p.Count), match.Scale(time.Second, float64(q.Size)/v.capacity)) + m.Link.Transit()
@@ -144,7 +174,7 @@ func (q *query) mostExposed(w *worker, machines int) int {
 func (q *query) waitUntil(now time.Duration) time.Duration {
 	switch {
 	case q.Ended || q.suspected() || q.passedOn:
-	case q.confined(now) && q.freeSlots() <= 0:
+	case q.confined(now) && q.freeSlots() <= 0, q.version.debutsOn(now) != nil:
 		return q.Deadline
 	case q.sparesOnlyOne(now) && (q.d.servingLike(q.version) > 1 || q.silencesAllButOne()):
 		return q.Deadline
@@ -167,8 +197,9 @@ func (vs *versions) releaseHeld(now time.Duration) {
 	for _, p := range held {
 		q := owner(p)
 		over := q.Ended || q.passedOn
+		outOfSlots := func() bool { return q.confined(now) && released[q.slotShare()] >= max(1, q.freeSlots()) }
 		switch {
-		case now < q.waitUntil(now) || (!over && q.confined(now) && released[q.slotShare()] >= max(1, q.freeSlots())):
+		case now < q.waitUntil(now) || (!over && outOfSlots()):
 			vs.gate.held = append(vs.gate.held, p)
 		case over:
 			q.release(p.Count)

@@ -71,12 +71,16 @@ func (s *stop) step() {
 				w.askToMove(wire.Evict)
 			}
 		}
-	case ((len(d.workers) == 0 && d.queries.open == 0) || elapsed >= handover) && !s.owesAnswers(now) && !s.delivering(now):
+	case (d.isEmpty() || elapsed >= handover) && s.hasDelivered(now):
 		s.timer.Set(node.Never)
 		d.uplink.Close()
 		s.done()
 	}
 }
+
+func (d *Dispatcher) isEmpty() bool { return len(d.workers) == 0 && d.queries.open == 0 }
+
+func (s *stop) hasDelivered(now time.Duration) bool { return !s.owesAnswers(now) && !s.delivering(now) }
 
 // owesAnswers reports whether some open query may still be answered, by its own deadline. One that has ended stays open
 // while a machine has its rows, and a silent one would keep it until dropAfter.

@@ -36,6 +36,9 @@ func (w *worker) serverLost(now time.Duration, b *batch, r *wire.Result) {
 	} else {
 		w.left = true // even the cell's last machine, which would otherwise take batches for a moment longer
 	}
+	if r.End == wire.Crashed || r.End == wire.Stalled {
+		w.blameVersion(now, b)
+	}
 	w.reconsider()
 	// Only a query that was alone in its batch is told that the model failed on it. The others may be innocent.
 	verdict := lostTwice
@@ -69,7 +72,7 @@ func (q *query) suspect(now time.Duration, w *worker, how retry.Loss, verdict ca
 	}
 	crashes, content := &d.policy.lane.crashes, q.content(q.rows())
 	crashes.Note(now, retry.Crash{Content: content, Arrived: q.Arrived, On: lost, First: first, How: how, Silent: now - w.heard})
-	d.tellCrashesSoon(now)
+	d.tellPeersSoon(now)
 	if first == (retry.Machine{}) {
 		return
 	}

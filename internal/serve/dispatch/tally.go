@@ -166,7 +166,9 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		s.Machines = nil
 	}
 	for _, w := range d.workers {
-		if warned := w.retireAt != node.Never; (full || warned) && w.machine != nil && !w.left {
+		warned := w.retireAt != node.Never
+		attached := w.machine != nil && !w.left
+		if (full || warned) && attached {
 			m := w.config
 			if warned {
 				m.Notice = max(1, w.retireAt-now)
@@ -176,7 +178,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		if w.serving {
 			w.weigh()
 			w.count(now)
-		} else if w.config.State == config.Serving && (w.parked || w.ejectedOutlier && w.path.unspared) {
+		} else if w.config.State == config.Serving && w.countsAsParked() {
 			w.usage.Parked++
 		}
 	}
@@ -201,6 +203,8 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 	}
 	return s
 }
+
+func (w *worker) countsAsParked() bool { return w.parked || w.ejectedOutlier && w.path.unspared }
 
 func (w *worker) count(now time.Duration) {
 	w.usage.Machines++

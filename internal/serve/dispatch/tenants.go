@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/share"
@@ -127,8 +128,8 @@ func (c *client) identify(tokenHash string) error {
 	return nil
 }
 
-// claim takes the token that a client shows after its handshake.
-func (c *client) claim(token []byte) error {
+// takeToken takes the one that a client shows after its handshake.
+func (c *client) takeToken(token []byte) error {
 	if c.tokenHash != "" || c.skew.Known() {
 		return errors.New("a connection has one token, which comes before its first ping")
 	}
@@ -138,7 +139,8 @@ func (c *client) claim(token []byte) error {
 // checkConns refuses a tenant's connection at its first ping, while connections are short, if it has its share of them.
 func (c *client) checkConns() error {
 	limited, ok := c.d.env.(interface{ Conns() (open, limit int64) })
-	if !ok || c.skew.Known() || c.gateway || !c.d.tenants.declared() {
+	exempt := !ok || c.skew.Known() || c.gateway
+	if exempt || !c.d.tenants.declared() {
 		return nil
 	}
 	if open, limit := limited.Conns(); !share.Fits(c.party.Conns-1, open-1, limit, c.party.Share) {
@@ -173,7 +175,8 @@ func (d *Dispatcher) hasMemory(p *share.Party) bool {
 	if !d.tenants.declared() {
 		part = 1 / float64(len(d.clients))
 	}
-	return share.Fits(p.Open, int64(d.queries.open), maxOpenQueries, part) && share.Fits(p.Bytes, int64(d.queries.bytes), maxOpenBytes, part)
+	return share.Fits(p.Open, int64(d.queries.open), memory.Bound[int64](maxOpenQueries), part) &&
+		share.Fits(p.Bytes, int64(d.queries.bytes), memory.Bound[int64](maxOpenBytes), part)
 }
 
 // withinShare reports whether the query may go to the policy.
@@ -285,7 +288,9 @@ func (d *Dispatcher) reviewTenants(now time.Duration) {
 	t.whole.review(d, &d.snapshot.Workload, nil)
 	for _, track := range d.listing.tracks {
 		track.refusing += fastGain * (float64(track.refused)/float64(max(track.queries, 1)) - track.refusing)
-		track.sharing, track.queries, track.refused = d.listing.split && (t.declared() || adaptive && track.refusing > refusingShare), 0, 0
+		contended := adaptive && track.refusing > refusingShare
+		track.sharing = d.listing.split && (t.declared() || contended)
+		track.queries, track.refused = 0, 0
 		track.review(d, track.model.Workload, track)
 		if track.accounts == nil {
 			track.accounts = map[*share.Party]*share.Account{}

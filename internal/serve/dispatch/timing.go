@@ -75,8 +75,9 @@ func (w *worker) timeResult(now time.Duration, c *batch, r *wire.Result, excess 
 // after it was ready.
 func (q *query) missCause(held micros) (wire.Miss, *config.Machine) {
 	t := &q.timing
+	failedElsewhere := q.passedOn && q.cause != scored
 	switch miss := causes[q.cause].miss; {
-	case miss == wire.MissNoMachines || miss == wire.MissID || q.passedOn && q.cause != scored:
+	case miss == wire.MissNoMachines || miss == wire.MissID || failedElsewhere:
 		return miss, nil
 	case q.isShort() && t.inTime:
 		return wire.MissShort, nil
@@ -146,7 +147,8 @@ func (q *query) account(held micros, missed bool) {
 	}
 	// A refusal with no timing is known to be for the backlog, and a short answer says what it is, so an overload adds no frames.
 	evident := out.Miss == wire.MissBacklog || out.Miss == wire.MissShort
-	if d.opts.SendTimings && !c.gateway && !c.closed && (timed || !evident) {
+	takesTimings := d.opts.SendTimings && !c.gateway && !c.closed
+	if takesTimings && (timed || !evident) {
 		if machine != nil {
 			out.Machine = append(out.Machine, machine.Name...)
 		}

@@ -28,10 +28,12 @@ type version struct {
 	workload  *catalog.Workload // that its policy expects
 	deadlines deadlines         // in that
 	weight    float64           // what its machines add to the cell's capacity
+	owed      float64           // the same without what loading costs them, which lowers no rating
 	machines  []*worker         // those that serve
 	slots     int               // that those have
 	capacity  float64           // products a second, by their profiles
 	rating    share.Rating      // see short.go
+	debut     *debut
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
 	booked float64
@@ -47,14 +49,15 @@ type versions struct {
 	factory match.Factory
 	list    []*version
 	// awake has the versions that Match looks at. One on shared machines is there only while it has work that shared doesn't do.
-	awake              []*version
-	shared             *flow.Shared // nil until a shared machine serves
-	regrouped          bool         // see settle
-	served             []wire.Model // by this cell's machines
-	toPeers, toClients []wire.Model // as last told
-	lane               lane
-	gate               gate
-	askedUntil         time.Duration // see askedMemory
+	awake                  []*version
+	shared                 *flow.Shared // nil until a shared machine serves
+	regrouped              bool         // see settle
+	served                 []wire.Model // by this cell's machines
+	toPeers, toClients     []wire.Model // as last told
+	peersJSON, clientsJSON circular
+	lane                   lane
+	gate                   gate
+	askedUntil             time.Duration // see askedMemory
 }
 
 func (v *version) target() uint64 { return wire.Target(v.model.Name, v.model.Version) }
@@ -66,10 +69,17 @@ func (vs *versions) add(w *worker, h *holding) {
 		i, vs.list = len(vs.list), append(vs.list, vs.newVersion(h.model, w.config.Shared))
 	}
 	v, m := vs.list[i], w.machine
-	h.version, h.profiled = v, max(m.Type.Limit(v.deadlines.longest), 1)
+	h.version = v
+	h.stretchProfile(m.Type)
+	h.profiled = max(w.profileOf(h).Limit(v.deadlines.longest), 1)
+	h.speed = h.profiled / max(m.Type.Limit(v.deadlines.longest), 1)
 	v.machines, v.capacity = append(v.machines, w), v.capacity+h.profiled
 	v.slots += m.Type.Slots
-	v.Add(m)
+	if sharer, shares := v.Policy.(match.Sharer); shares {
+		sharer.AddAs(w.profileOf(h), m)
+	} else {
+		v.Add(m)
+	}
 	vs.wake(v)
 	if len(v.machines) == 1 {
 		if v.track != nil {
@@ -81,6 +91,7 @@ func (vs *versions) add(w *worker, h *holding) {
 
 func (vs *versions) newVersion(m wire.Model, shared bool) *version {
 	v := &version{model: m, shared: shared, track: vs.d.listing.trackOf(m)}
+	v.rating.Sticks = shared
 	v.workload = vs.workloadOf(v)
 	v.deadlines = deadlinesOf(v.workload)
 	v.Policy = vs.newPolicy(v)
@@ -91,7 +102,7 @@ func (vs *versions) newVersion(m wire.Model, shared bool) *version {
 func (vs *versions) newPolicy(v *version) match.Policy {
 	if v.shared {
 		if vs.shared == nil {
-			vs.shared = flow.NewShared(v.workload)
+			vs.shared = flow.NewShared()
 		}
 		return vs.shared.Version(v.workload, v.wholeTest())
 	}
@@ -162,7 +173,8 @@ func (vs *versions) mayScore(v *version, q *query) bool {
 	case v.track == q.track:
 		return true
 	}
-	return !q.named && v.track != nil && v.track.model == q.track.model && vs.machinesOf(q.track) == 0
+	mayStandIn := !q.named && v.track != nil && v.track.model == q.track.model
+	return mayStandIn && vs.machinesOf(q.track) == 0
 }
 
 // ofModel returns the versions that mayScore need be asked about.
@@ -226,6 +238,7 @@ func (vs *versions) tellServed() {
 	}
 	if !slices.Equal(toPeers, vs.toPeers) || !slices.Equal(toClients, vs.toClients) {
 		vs.toPeers, vs.toClients = toPeers, toClients
+		vs.peersJSON, vs.clientsJSON = nil, nil
 		for _, c := range d.clients {
 			vs.sendServed(c.conn)
 		}
@@ -237,9 +250,9 @@ func (vs *versions) sendServed(c node.Conn) {
 	switch c.Peer().Role {
 	case node.Worker:
 	case node.Dispatcher:
-		node.SendJSON(c, wire.KindModels, vs.toPeers)
+		vs.peersJSON.send(c, wire.KindModels, vs.toPeers)
 	default:
-		node.SendJSON(c, wire.KindModels, vs.toClients)
+		vs.clientsJSON.send(c, wire.KindModels, vs.toClients)
 	}
 }
 
@@ -288,7 +301,9 @@ func (v *version) take(q *query) {
 func (vs *versions) choose(now time.Duration, q *query, except []*version) (best *version) {
 	candidates := vs.ofModel(q)
 	if len(candidates) == 1 && except == nil { // the usual case, in which there is nothing to compare
-		if v := candidates[0]; v.track == q.track && q.track != nil && !q.named && len(v.machines) > 0 {
+		v := candidates[0]
+		onTrack := v.track == q.track && q.track != nil
+		if onTrack && !q.named && len(v.machines) > 0 {
 			return v
 		}
 	}
@@ -422,7 +437,7 @@ func (vs *versions) restart(now time.Duration, v *version) {
 			giveUp(now, p, unmatched)
 		case len(v.machines) > 0:
 			vs.Retry(now, p)
-		case products[q] == q.held && (vs.d.listing.split || vs.d.readiness.serving > 0) && !q.passedOn && q.elsewhere(now):
+		case products[q] == q.held && q.mayChangeCell() && q.elsewhere(now):
 			q.passOn(q.rows())
 			q.release(p.Count)
 		case other != nil && products[q] == q.held:
@@ -440,4 +455,8 @@ func (vs *versions) restart(now time.Duration, v *version) {
 			v.stranded = append(v.stranded, p)
 		}
 	}
+}
+
+func (q *query) mayChangeCell() bool {
+	return (q.d.listing.split || q.d.readiness.serving > 0) && !q.passedOn
 }

@@ -47,7 +47,8 @@ func (d *Dispatcher) reviewWariness(span time.Duration) {
 		surplus = w.served/(least*rated) - 1
 	}
 	step := max(-fastGain, min(surplus, fastGain/2))
-	w.alarmed = w.lasting > alarmingLate || (w.alarmed && (w.lasting > tolerableLate || w.level > 0))
+	unrecovered := w.lasting > tolerableLate || w.level > 0
+	w.alarmed = w.lasting > alarmingLate || (w.alarmed && unrecovered)
 	if !w.alarmed || w.late <= tolerableLate {
 		step = min(step, -slowGain/2)
 	}

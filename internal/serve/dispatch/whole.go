@@ -54,7 +54,8 @@ func (w *worker) appendRows(list []wire.Rows, p match.Part) []wire.Rows {
 	list = append(list, wire.Rows{})
 	q, rows := owner(p), &list[len(list)-1]
 	q.slice(rows, p.From, p.Count)
-	if q.format.IsColumnar() && q.undivided && w.config.Model.Real && p.Count == q.Size {
+	goesWhole := q.format.IsColumnar() && q.undivided && p.Count == q.Size
+	if goesWhole && w.config.Model.Real {
 		*rows = tensor.Undivided(*rows) // its count is now only a measure of its work
 	}
 	return list

@@ -20,14 +20,16 @@ const retireMargin = 250 * time.Millisecond
 
 // worker is one machine's connection.
 type worker struct {
-	d        *Dispatcher
-	conn     node.Conn
-	config   config.Machine // its state as last noted for the controllers
+	d      *Dispatcher
+	conn   node.Conn
+	config config.Machine // its state as last noted for the controllers
+	// usage counts the work of its type, for the summaries. It is nil until a hello has been welcomed.
 	usage    *config.Usage
 	snapshot *config.Snapshot // in which its profile was last looked up
 	machine  *match.Machine   // nil until it attaches
 	path     path
-	batches  []*batch
+	// batches are those without a result, in the order sent.
+	batches []*batch
 	health
 	holdings
 	opened time.Duration
@@ -41,9 +43,10 @@ type worker struct {
 	releaseAt      time.Duration // by when it may leave, if it has asked to and must wait
 	parked         bool          // by the concurrency limit
 	ejectedOutlier bool          // it is an outlier, and gets no batches because the cell can do without it
-	retireAt       time.Duration
-	reclaimAt      time.Duration     // if it has been warned
-	membership     config.Membership // as it was last told
+	// retireAt is when a warned machine stops getting batches, or node.Never.
+	retireAt   time.Duration
+	reclaimAt  time.Duration     // if it has been warned
+	membership config.Membership // as it was last told
 }
 
 func (w *worker) Opened(node.Conn) {
@@ -72,6 +75,7 @@ func (w *worker) Frame(_ node.Conn, kind byte, body []byte) {
 	w.watch()
 }
 
+// handle takes one frame. An error drops the worker.
 func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 	switch kind {
 	case wire.KindReceiving:
@@ -102,6 +106,8 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 		return err
 	case wire.KindHoldings:
 		return w.readHoldings(body)
+	case wire.KindConfig:
+		return w.hearConfig(body)
 	case wire.KindLeave:
 		w.leave(now, len(body) > 0)
 		return nil
@@ -110,6 +116,7 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 	}
 }
 
+// hello welcomes or rejects a worker. A welcome binds neither side, and the machine gets no batch until it attaches.
 func (w *worker) hello(now time.Duration, body []byte) error {
 	var h wire.Hello
 	if err := json.Unmarshal(body, &h); err != nil {
@@ -121,6 +128,8 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 	machineType, err := d.typeOf(h.Type, h.Model, h.Shared)
 	if !h.Shared {
 		err = cmp.Or(h.Model.Check(), err)
+	} else if !h.Ordered {
+		err = cmp.Or(d.checkSharing(), err)
 	}
 	if why == "" && err != nil {
 		why = err.Error()
@@ -139,6 +148,8 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 	return nil
 }
 
+// attach takes a machine over, with what its last dispatcher had learned of it and the batches that it is still
+// running.
 func (w *worker) attach(now time.Duration, body []byte) error {
 	var a wire.Attach
 	if err := json.Unmarshal(body, &a); err != nil {
@@ -161,9 +172,11 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 	return nil
 }
 
+// newMachine starts the machine's predictions again from its profile.
 func (w *worker) newMachine(now time.Duration) {
 	w.machine = match.NewMachine(w.profile(), &w.path.link, now)
 	w.machine.Owner, w.healthyBatches = w, 0
+	w.widenIfFast()
 }
 
 func (w *worker) warn(now, left time.Duration) {
@@ -171,6 +184,8 @@ func (w *worker) warn(now, left time.Duration) {
 	w.planRetirement()
 }
 
+// planRetirement stops a warned machine's batches so early that even its largest, at half speed, ends before the
+// reclaim.
 func (w *worker) planRetirement() {
 	curve := w.machine.Type.Curve
 	lastStart := func(products int) time.Duration {
@@ -219,26 +234,31 @@ func (w *worker) reconsider() {
 	}
 	// Simulated machines and real ones never serve together. The first real one waits for the controllers to save
 	// that the pool is real, so that every cell stops making scores up by the time that any gives true ones.
-	retired := now >= w.retireAt || w.config.Model.Real != d.snapshot.RealModel || w.awaitsName() || (len(d.draining) > 0 && d.draining[w.config.Name])
+	unwanted := now >= w.retireAt || w.config.Model.Real != d.snapshot.RealModel || w.awaitsName()
+	retired := unwanted || (len(d.draining) > 0 && d.draining[w.config.Name])
 	if !w.parked && w.path.parkedFor > 0 {
 		w.unpark()
 	}
 	state, served := w.state(now, retired), w.serving
-	sidelined := retired || ((w.parked || w.ejectedOutlier) && !w.hasOnlyCopy())
-	w.serve(state == config.Serving && len(w.held) > 0 && !sidelined && !w.tooSlow())
+	setAside := w.parked || w.ejectedOutlier
+	sidelined := retired || (setAside && !w.hasOnlyCopy())
+	able := state == config.Serving && len(w.held) > 0
+	w.serve(able && !sidelined && !w.tooSlow())
 	if served && d.readiness.serving == 0 {
 		d.readiness.lastRetired = retired
 	}
 	w.report(state)
 }
 
+// serve puts each of the machine's versions into its policy, or takes it out.
 func (w *worker) serve(on bool) {
 	changed := on != w.serving
 	if changed {
 		w.countServing(on)
 	}
 	for _, h := range w.held {
-		changed = w.serveAs(h, on && !h.ejection.Ejected()) || changed
+		serves := on && !h.ejection.Ejected() && !w.d.withholds(h)
+		changed = w.serveAs(h, serves) || changed
 	}
 	if changed {
 		w.weigh()
@@ -277,7 +297,7 @@ func (w *worker) weigh() {
 	w.weight = weight
 	for _, h := range w.held {
 		if h.serving {
-			h.weigh(weight)
+			h.weigh(weight, weight*(w.strength()/w.machine.Strength()))
 		}
 	}
 }
@@ -288,6 +308,8 @@ func (w *worker) drop(err error) {
 	w.Closed(w.conn, err)
 }
 
+// Closed gives the parts of the machine's open batches back to the policy, but for those that a hedge has copied
+// already.
 func (w *worker) Closed(node.Conn, error) {
 	d := w.d
 	w.left = true

@@ -7,6 +7,7 @@ import (
 )
 
 // resource is something that a gateway has a limit on, and shares out.
+// The three are open queries, the bytes of their bodies and answers, and the bytes of calls.
 type resource int
 
 const (
@@ -74,10 +75,22 @@ func (a account) fits(r resource, more, total, limit int64) bool {
 		return false
 	}
 	if t.Name != "" {
-		total, limit = t.holdings[r].Load(), limit*3/4
+		total, limit = t.holdings[r].Load(), unrationed(limit)
 	}
 	light := func(s *sender, limit int64) bool { return s.holdings[r].Load()+more <= (limit-total)/freeDivisor }
-	return total < limit*3/4 || light(cmp.Or(a.sender.host, a.sender), limit) || light(a.sender, limit*7/8)
+	return total < unrationed(limit) || light(cmp.Or(a.sender.host, a.sender), limit) || light(a.sender, limit*7/8)
+}
+
+// unrationed is the part of a limit that anyone may take.
+func unrationed(limit int64) int64 { return limit * 3 / 4 }
+
+// fitsAlone is fits for a request that holds some, if nothing else held any.
+func (a account) fitsAlone(more, held, limit int64) bool {
+	open := unrationed(limit)
+	if a.tenant.Name != "" {
+		open = unrationed(open)
+	}
+	return held < open && held+more <= limit
 }
 
 func (a account) add(r resource, more int64) {

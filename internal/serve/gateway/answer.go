@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
@@ -84,6 +85,7 @@ func (j *Job) refuseAfterAll(cause []byte) {
 // withdraw tells the dispatcher that a prediction, which a cell has counted, won't be given.
 func (j *Job) withdraw() { j.conn.front.g.refusals[wire.Predicted].Add(1) }
 
+// large reports whether the job's answer must be encoded off its front's loop.
 func (j *Job) large() bool { return len(j.result.Body) > largeAnswerBytes }
 
 // detach makes a response valid for as long as its job, and not only until its front's next one.
@@ -140,7 +142,8 @@ func (c *inferCall) sendLarge(j *Job, r *oip.Response, encode func([]byte) []byt
 func (e *encoders) findRoom(m *meter, bytes int) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !m.cover(bytes) && (bytes < MaxHeldBytes/2 || m.gateway.held.Load() > MaxHeldBytes/2) {
+	half := memory.Bound(MaxHeldBytes) / 2
+	if !m.cover(bytes) && (bytes < half || m.gateway.held.Load() > int64(half)) {
 		return false
 	}
 	m.force(bytes)

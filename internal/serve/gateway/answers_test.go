@@ -226,9 +226,10 @@ func askSlowly(t *testing.T, d tiny.Dispatcher, calls int) (pb.GRPCInferenceServ
 	}
 	t.Cleanup(func() { _ = conn.Close() })
 	service, ends := pb.NewGRPCInferenceServiceClient(conn), make(chan error, calls)
-	for i := range calls {
+	for range calls {
 		go func() {
-			_, err := service.ModelInfer(t.Context(), message(fmt.Sprint(i)))
+			// A padder holds no IDs, so a query with one would be refused if this burst kept its answer waiting for 0.4 s.
+			_, err := service.ModelInfer(t.Context(), message(""))
 			ends <- err
 		}()
 	}

@@ -63,6 +63,8 @@ type Job struct {
 	rows      wire.Kept   // owns the rows of Query, until they have been sent
 	buffer    payload.Ref // holds the body of its result
 
+	place streamPlace
+
 	backlog *backlog      // that it counts in, if any
 	work    time.Duration // that it counts for
 
@@ -111,6 +113,8 @@ func (j *Job) End(r *route.Result) {
 	j.forwarder.finish(j)
 }
 
+// keep copies a result into the job, since the result's body lasts only for the call that brought it. A prediction
+// becomes "overloaded" if there is no memory for it.
 func (j *Job) keep(r *route.Result) {
 	if j.misread(r) {
 		r = new(route.LocalResult(r.Handle, wire.Overloaded, causeUnknownModel))

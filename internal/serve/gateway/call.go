@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"larkspur/internal/base/httploop"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
 )
@@ -66,7 +67,13 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 	base := &call{exchange: x, conn: c, identity: *who}
 	base.sending.earliest = x.Earliest()
 	if !c.http1 { // which has one request at a time, so that MaxRESTConns bounds them
-		if (base.denied == nil && !base.chargeTo(base.tenant, bytes)) || (base.denied != nil && !c.front.lodge(base)) {
+		var hasRoom bool
+		if base.denied == nil {
+			hasRoom = base.chargeTo(base.tenant, bytes)
+		} else {
+			hasRoom = c.front.lodge(base)
+		}
+		if !hasRoom {
 			g.refusals[wire.Unavailable].Add(1)
 			x.Refuse()
 			return nil
@@ -89,7 +96,7 @@ func (c *call) authorize() *failure {
 
 // chargeTo counts that many bytes as the tenant's, if there is room.
 func (c *call) chargeTo(t *tenant, bytes int64) bool {
-	if !(account{t, c.conn.sender}).fits(callsBytes, bytes, c.conn.front.g.calls.Load(), MaxCallBytes) {
+	if !(account{t, c.conn.sender}).fits(callsBytes, bytes, c.conn.front.g.calls.Load(), memory.Bound[int64](MaxCallBytes)) {
 		t.refused.Add(1)
 		return false
 	}

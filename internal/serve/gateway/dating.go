@@ -9,7 +9,7 @@ import (
 )
 
 // Every query gets a time before which it can't have been sent, as its Query.Sent. The query is unavailable if that is
-// over registrar.MaxAge ago, or further back than the registrars remember. Whole ones remember registrar.Cover more, for a wait in a
+// further back than the registrars vouch for. Whole ones remember registrar.Cover more than that, for a wait in a
 // balancer. So however long a copy has waited since that time, it gets no second response.
 //
 // The time is the earliest of three: the one that its connection proves (httploop.Earliest), the date that its caller gives,
@@ -81,6 +81,7 @@ type pauses struct {
 	began, until time.Duration // of the latest pause, and the end of afterPause
 }
 
+// notice must be called more often than every longestStall. A longer gap between two calls is a pause.
 func (p *pauses) notice(now time.Duration) {
 	if now-p.looked > longestStall {
 		if p.looked >= p.until { // or else the queues have had no time to drain, and the two pauses are one

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/serve/xds"
 )
 
@@ -21,7 +22,7 @@ type discoveryCall struct {
 func newDiscoveryCall(call grpcCall) (*discoveryCall, error) {
 	front := call.conn.front
 	if !call.lodged {
-		if f := call.grow(xds.SessionBytes, maxStreamBytes); f != nil {
+		if f := call.grow(xds.SessionBytes, memory.Bound[int64](maxStreamBytes)); f != nil {
 			return nil, f.status()
 		}
 	}

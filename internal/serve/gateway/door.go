@@ -36,8 +36,9 @@ type door struct {
 	allowed  int           // for each group of hosts, until the next review
 	asked    [senderGroups]int
 
-	reviewed           time.Duration
-	shortest           time.Duration // of the waits since then, or 0 if there was none
+	reviewed time.Duration
+	shortest time.Duration // of the waits since then, or 0 if there was none
+	// Since the last review, so many connections have ended unanswered, and so many have been turned away.
 	givenUp, refused   int
 	accepted, promptly bool // any has been, and any without a wait to speak of
 	troubled, settled  int  // reviews in a row
@@ -49,7 +50,9 @@ func (d *door) admits(hosts uint64, waited time.Duration, ended bool) bool {
 	defer d.mu.Unlock()
 	d.accepted, d.promptly = true, d.promptly || waited <= d.patience/4
 	// After a pause too, the backlog is mostly clients that have given up, and new ones wait behind them.
-	if late := waited > 2*d.patience; (ended && waited > longestStall) || (late && d.rate > 0) {
+	late := waited > 2*d.patience
+	gaveUp := ended && waited > longestStall
+	if gaveUp || (late && d.rate > 0) {
 		d.noteWait(waited)
 		if ended {
 			d.givenUp++
@@ -124,7 +127,7 @@ func (d *door) review(now, deadline, lag time.Duration) {
 		d.rate = firstRate
 	case d.rate == 0, d.settled >= calmReviews:
 		d.rate = 0
-	case d.troubled > 0 || lagging || (d.accepted && !d.promptly):
+	case d.troubled > 0 || lagging || d.keptAllWaiting():
 		d.rate = max(d.rate/2, leastRate)
 	case d.refused > 0:
 		d.rate = min(d.rate*rateGain, math.MaxInt32)
@@ -133,6 +136,9 @@ func (d *door) review(now, deadline, lag time.Duration) {
 	d.reviewed, d.shortest, d.givenUp, d.refused, d.asked = now, 0, 0, 0, [senderGroups]int{}
 	d.accepted, d.promptly = false, false
 }
+
+// keptAllWaiting reports whether connections have been accepted since the last review, and none promptly.
+func (d *door) keptAllWaiting() bool { return d.accepted && !d.promptly }
 
 // shareOut returns the most that each may have, if they ask as they did: those that ask for more than an equal share divide
 // the total. It is at least 2.

@@ -33,9 +33,10 @@ type flow struct {
 	class  int // of size
 }
 
-// turn is one answer's claim on an encoder. One that has only granted goes ahead of all.
+// turn is one answer's place in the queue for an encoder. One that has only granted goes ahead of all.
 type turn struct {
 	flow
+	// start and end are on the encoders' clock. The turn that ends first goes first.
 	start, end float64
 	begun      bool
 	granted    chan struct{}
@@ -105,6 +106,7 @@ func (e *encoders) take(t *turn, until time.Time) bool {
 	return false
 }
 
+// give frees an encoder, which goes straight to the first turn that waits.
 func (e *encoders) give() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -129,10 +131,12 @@ func (e *encoders) keep(t *turn, until time.Time) bool {
 	return true
 }
 
+// expect returns how long that many bytes of tensors should take to write as JSON.
 func (e *encoders) expect(bytes int) time.Duration {
 	return time.Duration(e.perKiB.Load() * int64(bytes>>10))
 }
 
+// learn moves what expect goes by towards one answer's time.
 func (e *encoders) learn(bytes int, took time.Duration) {
 	const memory = 4 // answers
 	old := e.perKiB.Load()

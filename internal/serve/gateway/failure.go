@@ -40,6 +40,7 @@ type failure struct {
 	kind
 	cause   string
 	id      string // of the query, if it got far enough to have one
+	mark    string // words that Triton's callers look for: before the text by REST, and anywhere in it by gRPC
 	tallied bool   // it has been counted, here or by the dispatcher that replied
 }
 
@@ -66,13 +67,21 @@ func appendQuoted(b []byte, id string) []byte {
 }
 
 func plain(text string) bool {
-	return !strings.ContainsFunc(text, func(c rune) bool { return c < ' ' || c > '~' || c == '"' || c == '\\' })
+	return !strings.ContainsFunc(text, func(c rune) bool {
+		unprintable := c < ' ' || c > '~'
+		return unprintable || c == '"' || c == '\\'
+	})
 }
 
 // status returns the gRPC form of f, which may be nil.
 func (f *failure) status() error {
 	if f == nil {
 		return nil
+	}
+	if f.mark != "" {
+		marked := *f
+		marked.cause = f.mark + ": " + f.cause
+		f = &marked
 	}
 	return status.Error(f.grpc, f.Error())
 }

@@ -91,18 +91,21 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 	if !dated {
 		q.Sent = f.pauses.earliest(min(q.Sent, now-age-registrar.LeastCover))
 	}
-	switch tooOld := now-q.Sent > registrar.MaxAge; {
+	switch {
 	case q.Returned():
 		j.turnAway(wire.Duplicate, []byte(route.CauseReturned))
-	case tooOld && dated:
+	case dated && j.isOverAge():
 		j.turnAway(wire.Unavailable, causeDateTooOld)
-	case tooOld && !q.Generated: // a generated ID has no other copy
-		j.turnAway(wire.Unavailable, causeTooOld)
 	default:
 		f.accept(j)
 	}
 }
 
+// isOverAge reports whether the job may be older than what the registrars are sure to remember.
+func (j *Job) isOverAge() bool { return j.started-j.Query.Sent > registrar.MaxAge }
+
+// accept passes the job to the backend. While queries of a higher priority are being refused, it first sheds a share of
+// those of the job's own.
 func (f *forwarder) accept(j *Job) {
 	if p, now := f.prioritiesOf(j), f.pauses.looked; j.Shed != nil {
 		j.rank = p.highest(now) // its own is unknown
@@ -112,6 +115,8 @@ func (f *forwarder) accept(j *Job) {
 	f.backend.Start(j)
 }
 
+// prioritiesOf returns the ranks that the job competes with. They are its tenant's for its model, so no tenant can push
+// another aside by naming a high priority.
 func (f *forwarder) prioritiesOf(j *Job) *priorities {
 	if t := j.tenant; t != nil && t.Name != "" {
 		return t.priorities.of(j.modelKey)
@@ -138,6 +143,8 @@ func (f *forwarder) finish(j *Job) {
 		p.answered(j.rank)
 	case j.result.Outcome == wire.Overloaded && !j.yielded:
 		p.refused(now, j.rank)
+	case j.result.Outcome == wire.Unavailable && j.isOverAge() && !j.Query.Generated:
+		j.result.Body = causeTooOld
 	}
 	j.collector.collect(j)
 }

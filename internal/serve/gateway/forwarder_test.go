@@ -158,19 +158,18 @@ func TestAStandingQueueShedsWhatHasWaitedTooLong(t *testing.T) {
 
 // A client brings the requests that it has queued during a pause on a new connection, which proves nothing of their age.
 func TestANewConnectionsRequestIsAsOldAsThePauseJustBeforeIt(t *testing.T) {
-	const served = wire.Overloaded
 	half := registrar.MaxAge/2 + time.Second
 	for _, c := range []struct {
 		name           string
 		pauses         []time.Duration
 		between, after time.Duration
-		want           wire.Outcome
+		isOverAge      bool
 	}{
-		{"within the registrars' memory", []time.Duration{half}, 0, afterPause * 9 / 10, served},
-		{"past it", []time.Duration{2 * half}, 0, afterPause * 9 / 10, wire.Unavailable},
-		{"once the queues have drained", []time.Duration{2 * half}, 0, 2 * afterPause, served},
-		{"two pauses in a row add up", []time.Duration{half, half}, afterPause / 2, afterPause * 9 / 10, wire.Unavailable},
-		{"two that are apart don't", []time.Duration{half, half}, 2 * afterPause, afterPause * 9 / 10, served},
+		{"within the registrars' memory", []time.Duration{half}, 0, afterPause * 9 / 10, false},
+		{"past it", []time.Duration{2 * half}, 0, afterPause * 9 / 10, true},
+		{"once the queues have drained", []time.Duration{2 * half}, 0, 2 * afterPause, false},
+		{"two pauses in a row add up", []time.Duration{half, half}, afterPause / 2, afterPause * 9 / 10, true},
+		{"two that are apart don't", []time.Duration{half, half}, 2 * afterPause, afterPause * 9 / 10, false},
 	} {
 		w, n, f := beforeARefuser(t, nil, func(State) {})
 		for _, pause := range c.pauses {
@@ -184,8 +183,8 @@ func TestANewConnectionsRequestIsAsOldAsThePauseJustBeforeIt(t *testing.T) {
 		j := newJob(q, &conn{})
 		n.Post(func() { f.start(j.Job, 0) })
 		w.RunFor(time.Second)
-		if len(j.answer) == 0 || j.result.Outcome != c.want {
-			t.Errorf("%s: it ended %v: %s", c.name, j.result.Outcome, j.result.Body)
+		if len(j.answer) == 0 || j.isOverAge() != c.isOverAge || j.result.Outcome != wire.Overloaded {
+			t.Errorf("%s: it counts as %v old, and ended %v", c.name, j.started-j.Query.Sent, j.result.Outcome)
 		}
 	}
 }
@@ -223,9 +222,10 @@ func TestAQueryThatWasReadLateIsStillRefused(t *testing.T) {
 }
 
 func TestAnIDIsJudgedByWhenItCanHaveBeenSentAndByNoMargin(t *testing.T) {
-	const oldest = registrar.MaxAge - time.Second
+	const drift = registrar.LongestMemory / 500
+	const oldest = registrar.MaxAge + registrar.LongestMemory - drift - time.Second
 	w, n, f := beforeARefuser(t, nil, func(State) {})
-	w.RunFor(registrar.Keep)
+	w.RunFor(registrar.Keep + registrar.LongestMemory)
 	for i, c := range []struct {
 		age, onItsWay time.Duration
 		lag           time.Duration

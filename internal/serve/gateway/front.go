@@ -142,8 +142,10 @@ func (f *front) submit(j *Job) {
 		j.request.caller.answer(j)
 		return
 	}
+	if stream, isStreamed := j.request.caller.(*streamCall); isStreamed && j.Shed == nil {
+		stream.noteDeadline(j.request.asked)
+	}
 	s := f.g.state.Load()
-	j.modelKey = s.of(j.request.model).key
 	j.sign()
 	j.sentAfter = j.sending.after(f.origin)
 	if j.Shed == nil {

@@ -1,7 +1,3 @@
-// Package gateway serves the Open Inference Protocol, over REST and gRPC, from inside a dispatcher's process.
-//
-// Fronts read and decode each request into a Job, and pass it to the loop, where a Backend has it scored. A dispatcher's
-// backend wins the ID itself, and prefers the dispatcher's own cell, but any gateway serves the whole pool.
 package gateway
 
 import (
@@ -17,12 +13,13 @@ import (
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/tracing"
 )
 
-// Limits of one gateway. Those of one query are in package wire.
+// Limits of one gateway. Those of one query are in package wire. Those on all requests together go through memory.Bound.
 const (
 	MaxBodyBytes = 32 << 20
 	// MaxHeldBytes bounds the bodies of all open queries together, with what they take once decoded, and their answers.
@@ -91,6 +88,7 @@ type Gateway struct {
 	decoders   chan struct{} // holds one for each large body that is being decoded
 	running    sync.Once     // the fronts are started, or never will be
 
+	// env is the backend's loop, on which the forwarder runs.
 	env       node.Env
 	hooks     Hooks
 	forwarder *forwarder
@@ -98,21 +96,24 @@ type Gateway struct {
 	services  services
 	health    *health.Server
 
+	// state is the backend's latest. It is replaced whole, by publish.
 	state           atomic.Pointer[State]
 	tenants         tenants
 	senders         senders
 	probes          probes
 	steering        steering
-	statistics      statistics  // of the default model
-	otherStatistics sync.Map    // *statistics, by name
+	statistics      statistics // of the default model
+	otherStatistics sync.Map   // *statistics, by name
+	inquiries       inquiries
 	leaving         atomic.Bool // set by Stop
 	draining        atomic.Bool // it takes no more queries
-	open, held      atomic.Int64
-	advanced        atomic.Int64                 // bytes; see meter
-	unread          atomic.Int64                 // queries that are arriving, or being decoded
-	served          atomic.Int64                 // connections that the fronts have, from before a stop
-	calls           atomic.Int64                 // bytes
-	refusals        [wire.Outcomes]atomic.Uint64 // since the last report
+	// open is the queries that have been admitted, and held is their bytes. MaxOpen and MaxHeldBytes bound them.
+	open, held atomic.Int64
+	advanced   atomic.Int64                 // bytes; see meter
+	unread     atomic.Int64                 // queries that are arriving, or being decoded
+	served     atomic.Int64                 // connections that the fronts have, from before a stop
+	calls      atomic.Int64                 // bytes
+	refusals   [wire.Outcomes]atomic.Uint64 // since the last report
 }
 
 // Listen binds the addresses, which the dispatcher must know before it starts. Serve then answers on them.
@@ -121,11 +122,11 @@ func Listen(o Options) (_ *Gateway, err error) {
 	g.statistics.versions = map[string]*counts{}
 	g.senders.byID = map[uint32]*sender{}
 	g.publish(State{})
-	g.rest, err = listen(o.Credentials, o.HTTP, MaxRESTConns, "h2", "http/1.1")
+	g.rest, err = listen(o.Credentials, o.HTTP, memory.Bound(MaxRESTConns), "h2", "http/1.1")
 	if err != nil {
 		err = fmt.Errorf("REST gateway: %w", err)
 	} else {
-		g.grpc, err = listen(o.Credentials, o.GRPC, MaxConns, "h2")
+		g.grpc, err = listen(o.Credentials, o.GRPC, memory.Bound(MaxConns), "h2")
 		if err != nil {
 			err = fmt.Errorf("gRPC gateway: %w", err)
 		} else if g.rest != nil || g.grpc != nil {
@@ -194,7 +195,7 @@ func (g *Gateway) StopWith(stopDispatcher func(done func()), done func()) {
 	g.health.Shutdown()
 	go func() {
 		probed := g.probes.any()
-		time.Sleep(g.noticeTime(probed))
+		g.serveNotice(g.noticeTime(probed))
 		g.draining.Store(true)
 		for _, l := range g.listeners() {
 			// A balancer whose probes were refused would take the server for dead, and cut its streams.
@@ -216,6 +217,16 @@ func (g *Gateway) StopWith(stopDispatcher func(done func()), done func()) {
 			done()
 		})
 	}()
+}
+
+// serveNotice returns after that long. Towards the end, when balancers have noticed, it has its HTTP/1.1 callers connect again.
+func (g *Gateway) serveNotice(notice time.Duration) {
+	moving := notice / 3
+	time.Sleep(notice - moving)
+	for _, f := range g.fronts {
+		f.loop.Post(func() { f.server.Retire(moving / 2) })
+	}
+	time.Sleep(moving)
 }
 
 func awaitZero(n *atomic.Int64) {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"larkspur/internal/base/httploop"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/tracing"
@@ -123,7 +124,7 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 		return f.status()
 	case m == nil && r.path != xds.Method:
 		return status.Errorf(codes.Unimplemented, "there is no method %.128q", r.path)
-	case c.encoding != "" && c.encoding != "identity" && c.encoding != "gzip" && c.encoding != "deflate":
+	case c.compresses() && c.encoding != "gzip" && c.encoding != "deflate":
 		return status.Errorf(codes.Unimplemented, "the compression is %.32q; use gzip, deflate or none", c.encoding)
 	case !timely:
 		return status.Errorf(codes.Internal, "grpc-timeout can't be %.32q", r.timeout)
@@ -134,10 +135,12 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 	}
 	if m != nil && m.stream != nil && m.stream.ClientStreams {
 		c.exchange.Expect(false) // it may be idle for as long as it likes
-		return c.grow(windowBytes, maxStreamBytes).status()
+		return c.grow(windowBytes, memory.Bound[int64](maxStreamBytes)).status()
 	}
 	return nil
 }
+
+func (c *grpcCall) compresses() bool { return c.encoding != "" && c.encoding != "identity" }
 
 // authorizeCall lets probes and xDS in without a token.
 func (c *grpcCall) authorizeCall(r *grpcRequest) *failure {
@@ -180,7 +183,7 @@ func (c *grpcCall) split(b []byte, to messages) {
 				break
 			}
 			c.left = int64(binary.BigEndian.Uint32(c.prefix[1:]))
-			if c.prefix[0] > 1 || (c.prefix[0] == 1 && (c.encoding == "" || c.encoding == "identity")) {
+			if c.prefix[0] > 1 || (c.prefix[0] == 1 && !c.compresses()) {
 				c.finish(status.Error(codes.Internal, "a message's flag for compression doesn't fit the call's grpc-encoding"))
 				break
 			}

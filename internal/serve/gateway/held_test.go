@@ -290,9 +290,15 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 		},
 		"dated, in a balancer": func(t *testing.T) {
 			request := dated(body("dated", 0), time.Now())
-			expect(t, other, inferPath, request, 200, scores)
+			direct := byGoClient(t, other)
+			if got := direct("dated"); got != gotPrediction {
+				t.Fatalf("the first attempt got %s", got)
+			}
 			time.Sleep(70 * time.Second)
 			expect(t, d, inferPath, request, 503, "its date")
+			time.Sleep(untilForgotten - 70*time.Second)
+			expect(t, d, inferPath, request, 503, "its date")
+			expectRefusedForItsAge(t, "dated", gotNoResponse, direct)
 		},
 		"a long-lived channel": func(t *testing.T) {
 			service := dialGRPC(t, d, insecure.NewCredentials())
@@ -312,6 +318,16 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 		cases[name+" before a paused gateway"] = func(t *testing.T) {
 			own := tiny.Start(t, tiny.Options{}).Dispatchers
 			heldCopy(t, connect(t, own[0]), byGoClient(t, own[1]), untilForgotten, own[0].Gateway.FreezeFronts)
+		}
+		if name != "HTTP/1.1" { // whose connection ends first
+			cases[name+" stands still for longer than any ID is sure to be kept"] = func(t *testing.T) {
+				ask := connect(t, d)
+				ask(name + " before")
+				time.Sleep(untilForgotten)
+				if got := ask(name + " after"); got != gotPrediction {
+					t.Errorf("a new ID got %s", got)
+				}
+			}
 		}
 		cases[name+" stands still"] = func(t *testing.T) {
 			ask := connect(t, d)

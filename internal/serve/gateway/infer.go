@@ -16,6 +16,7 @@ import (
 	"larkspur/internal/serve/route"
 )
 
+// publish shows the backend's state to the fronts, and to gRPC's health service. It runs on the backend's loop.
 func (g *Gateway) publish(s State) {
 	if s.Tenants != nil {
 		g.tenants.adopt(*s.Tenants)
@@ -26,6 +27,7 @@ func (g *Gateway) publish(s State) {
 	} else {
 		s.remember(old)
 		s.divide(old)
+		g.forgetRetired(&s)
 	}
 	if old != nil && reflect.DeepEqual(*old, s) {
 		return
@@ -60,10 +62,12 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	if f != nil {
 		return f
 	}
+	j.modelKey = s.key
 	if f := j.addDate(r.SentAt); f != nil {
 		return f
 	}
 	deadline := cmp.Or(r.Timeout, s.Deadline)
+	j.request.asked = deadline
 	if until := j.request.until; !until.IsZero() {
 		deadline = min(deadline, max(until.Sub(j.arrived), wire.MinDeadline))
 	}
@@ -77,6 +81,9 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	j.Query, f = s.readQuery(ids.Bytes(), r, deadline)
 	if f != nil {
 		return f
+	}
+	if !j.request.rest && !j.request.binary && j.Query.Rows.Format.IsColumnar() {
+		j.request.binary = s.answersRaw(r.Version)
 	}
 	j.Query.Least = wire.Least(r.LeastScored, j.Query.Rows.Count)
 	j.Query.Rows.Buffer = m.body

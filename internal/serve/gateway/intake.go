@@ -27,6 +27,7 @@ type request struct {
 	meter    meter
 	span     *tracing.Span // nil unless it is recorded
 	until    time.Time     // the call's own deadline, if it has one
+	asked    time.Duration // the query's deadline, before the call's has shortened it
 	id       string
 	binary   bool     // the scores are wanted as raw bytes
 	plain    []string // except these outputs

@@ -143,7 +143,7 @@ func TestAGRPCSocketGivesUpOnASilentPeerOnlyAfterThePeersKernelWould(t *testing.
 		ms, _ := unix.GetsockoptInt(c.served.FD(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
 		timeout <- ms
 	})
-	if got := time.Duration(<-timeout) * time.Millisecond; got != 20*time.Minute {
+	if got := time.Duration(<-timeout) * time.Millisecond; got != 24*time.Hour {
 		t.Errorf("TCP_USER_TIMEOUT is %v", got)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
 )
 
 // divide gives each model a State of its own, which has only that model's defaults and machines.
@@ -82,7 +83,10 @@ func (s *State) of(name string) *State {
 // checkListed checks a version of a listed model, if one is given.
 func (s *State) checkListed(name, version string) *failure {
 	for _, v := range s.listed.Versions {
-		if version == "" || (v.Version == version && (!v.Dormant || s.runs(version))) {
+		if version == "" {
+			return nil
+		}
+		if v.Version == version && (!v.Dormant || s.runs(version)) {
 			return nil
 		}
 	}
@@ -92,6 +96,14 @@ func (s *State) checkListed(name, version string) *failure {
 // runs reports whether some machine runs a version, or with "", any.
 func (s *State) runs(version string) bool {
 	return slices.ContainsFunc(s.served(), func(m wire.Model) bool { return version == "" || m.Version == version })
+}
+
+// checkDescribed fails for a listed model or version whose tensors no machine has stated. Any description would be made up.
+func (s *State) checkDescribed(version string) *failure {
+	if s.listed != nil && !s.listed.Open() && len(s.candidates(version)) == 0 {
+		return unavailable.because(route.ErrNotServing.Error())
+	}
+	return nil
 }
 
 // hasMachines reports false for a listed model or version that no machine runs.

@@ -35,6 +35,8 @@ func TestEveryProtocolRoutesByModelAndVersion(t *testing.T) {
 		expect(t, d, "/v2/models/ranker", "", 200, `"versions":["1","2"]`)
 		expect(t, d, "/v2/models/ads/stats", "", 200, `"name":"ads"`)
 		expect(t, d, "/v2/models/idle/ready", "", 503, "not ready")
+		expect(t, d, "/v2/models/idle", "", 503, "no machine")
+		expect(t, d, "/v2/models/idle/versions/1/config", "", 503, "no machine")
 		expect(t, d, "/v2/models/idle/infer", body("", 0), 429, "no machine")
 	}
 

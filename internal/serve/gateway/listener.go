@@ -98,6 +98,8 @@ func (l *listener) next() (*conn, error) {
 // minIdle is time enough for a connection to bring its first request, or to write its last answer.
 const minIdle = 50 * time.Millisecond
 
+// add reports whether there is a place for a new connection. At the limit it takes the idlest one's, unless that has
+// been idle for under minIdle.
 func (l *listener) add(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/payload"
 )
 
@@ -30,6 +31,7 @@ const (
 var (
 	errNoRoom   = errors.New("this server holds too many requests and answers")
 	errTooLarge = fmt.Errorf("a body may have %d bytes", MaxBodyBytes)
+	errOutgrown = errors.New("reading this body takes more memory than this server has for one request")
 )
 
 // meter counts one request's memory against MaxHeldBytes, always before it is allocated: first the body as it arrives,
@@ -42,6 +44,8 @@ type meter struct {
 	gateway *Gateway
 	account
 	bytes int64
+	// outgrown says that the latest bytes to be refused would be refused by an idle gateway too.
+	outgrown bool
 
 	body     payload.Ref // that first lies in
 	first    []byte      // the body, or its first piece
@@ -54,7 +58,7 @@ type meter struct {
 // newMeter admits a request, until the meter's release.
 func (g *Gateway) newMeter(a account) (meter, *failure) {
 	var f *failure
-	if a.fits(openQueries, 1, g.open.Load(), MaxOpen) {
+	if a.fits(openQueries, 1, g.open.Load(), memory.Bound[int64](MaxOpen)) {
 		f = g.admit(0)
 	} else {
 		f = unavailable.because("this server has too many queries open, and this caller has its share of them")
@@ -105,7 +109,7 @@ func (m *meter) expect(size int64) {
 	}
 	m.gateway.advanced.Add(size)
 	m.advance = size
-	if m.gateway.advanced.Load() > maxAdvanceBytes {
+	if m.gateway.advanced.Load() > memory.Bound[int64](maxAdvanceBytes) {
 		m.repay(size)
 		return
 	}
@@ -122,14 +126,23 @@ func (m *meter) moveTo(size int) {
 
 // take reports whether there was room for more bytes.
 func (m *meter) take(bytes int64) bool {
-	if held := m.gateway.held.Add(bytes); !m.fits(heldBytes, bytes, held-bytes, MaxHeldBytes) {
+	if held := m.gateway.held.Add(bytes); !m.fits(heldBytes, bytes, held-bytes, memory.Bound[int64](MaxHeldBytes)) {
 		m.gateway.held.Add(-bytes)
 		m.tenant.refused.Add(1)
+		m.outgrown = !m.fitsAlone(bytes, m.bytes, memory.Bound[int64](MaxHeldBytes))
 		return false
 	}
 	m.account.add(heldBytes, bytes)
 	m.bytes += bytes
 	return true
+}
+
+// noRoom says why take has just failed. A caller that is told "unavailable" tries again, for ever if its request can never fit.
+func (m *meter) noRoom() error {
+	if m.outgrown {
+		return errOutgrown
+	}
+	return errNoRoom
 }
 
 // cover reports whether there is room for an answer of that size, in place of the request.
@@ -139,7 +152,7 @@ func (m *meter) cover(bytes int) bool {
 
 // spare is take for bytes that the job can do without. They never keep others out.
 func (m *meter) spare(bytes int) bool {
-	return m.gateway.held.Load() < MaxHeldBytes/4 && m.take(int64(bytes))
+	return m.gateway.held.Load() < memory.Bound[int64](MaxHeldBytes)/4 && m.take(int64(bytes))
 }
 
 // force is cover whether or not there is room.
@@ -175,7 +188,7 @@ func (m *meter) add(b []byte) *failure {
 			due += int64(m.body.Footprint() - m.body.Len())
 		}
 		if !m.take(due) {
-			return readFailure(errNoRoom)
+			return readFailure(m.noRoom())
 		}
 	}
 	for len(b) > 0 {
@@ -194,7 +207,7 @@ func (m *meter) add(b []byte) *failure {
 		case more <= 0 && m.take(pieceBytes):
 			m.rest = append(m.rest, make([]byte, 0, pieceBytes))
 		default:
-			return readFailure(errNoRoom)
+			return readFailure(m.noRoom())
 		}
 	}
 	return nil
@@ -212,11 +225,11 @@ func (m *meter) assemble(encoding string) (body []byte, _ *failure) {
 	switch {
 	case encoding == "":
 		if !m.take(m.length) {
-			return m.first, readFailure(errNoRoom)
+			return m.first, readFailure(m.noRoom())
 		}
 		body = make([]byte, 0, m.length+1) // with room for the read that finds the end
 	case !m.take(inflaterBytes):
-		err = errNoRoom
+		err = m.noRoom()
 	default:
 		source, err = inflate(source, encoding)
 	}
@@ -224,7 +237,7 @@ func (m *meter) assemble(encoding string) (body []byte, _ *failure) {
 		if len(body) == cap(body) {
 			size := max(min(2*int64(cap(body)), MaxBodyBytes+1), firstBufferBytes)
 			if !m.take(size - int64(cap(body))) {
-				err = errNoRoom
+				err = m.noRoom()
 				break
 			}
 			body = grow(body, size)
@@ -266,7 +279,7 @@ func readFailure(err error) *failure {
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil
-	case errors.Is(err, errTooLarge):
+	case errors.Is(err, errTooLarge), errors.Is(err, errOutgrown):
 		return tooLarge.because(err.Error())
 	case errors.Is(err, errNoRoom):
 		return unavailable.because(err.Error())
@@ -280,7 +293,7 @@ func (m *meter) takeWeight(weight int64, err error) *failure {
 		return invalid.because(err.Error())
 	}
 	if !m.take(weight) {
-		return readFailure(errNoRoom)
+		return readFailure(m.noRoom())
 	}
 	return nil
 }

@@ -42,11 +42,32 @@ func (s *State) resolve(name, version string) (*State, *failure) {
 	case part != nil:
 		return part, part.checkListed(name, version)
 	case !s.Routes.Models[0].Open():
-		return nil, notFound.because(fmt.Sprintf("there is no model %.64q; the cluster has %q", name, s.Routes.IDs()))
+		return nil, s.unknownModel(name)
 	case len(s.known) == 0 && s.byName[Model].listed.Unnamed:
 		return nil, unavailable.because("no machine has said yet which model the cluster serves")
 	}
-	return nil, notFound.because(fmt.Sprintf("there is no model %.64q; the names are %q", name, slices.Sorted(maps.Keys(s.byName))))
+	return nil, s.unknownModel(name)
+}
+
+// standsForTriton reports whether the default model runs on Triton. Its callers may then test for Triton's own words.
+func (s *State) standsForTriton() bool {
+	part := s.byName[Model]
+	return part != nil && slices.ContainsFunc(part.served(), runsOnTriton)
+}
+
+func (s *State) unknownModel(name string) *failure {
+	const mostNamed = 16
+	others := "POST /v2/repository/index lists the names"
+	if s.Routes.Models[0].Open() {
+		others = fmt.Sprintf("the names are %q", slices.Sorted(maps.Keys(s.byName)))
+	} else if len(s.Routes.Models) <= mostNamed {
+		others = fmt.Sprintf("the cluster has %q", s.Routes.IDs())
+	}
+	f := notFound.because(fmt.Sprintf("there is no model %.64q; %s", name, others))
+	if s.standsForTriton() {
+		f.mark = "Request for unknown model"
+	}
+	return f
 }
 
 // served lists the versions of the model that some machine runs.
@@ -84,7 +105,11 @@ func (s *State) datatypes() (features, scores wire.Precision) {
 }
 
 func (g *Gateway) serverMetadata() *pb.ServerMetadataResponse {
-	return &pb.ServerMetadataResponse{Name: platform, Version: g.opts.Version, Extensions: []string{"binary_tensor_data", "model_configuration", "parameters", "statistics"}}
+	name := platform
+	if g.state.Load().standsForTriton() {
+		name = "triton"
+	}
+	return &pb.ServerMetadataResponse{Name: name, Version: g.opts.Version, Extensions: []string{"binary_tensor_data", "model_configuration", "parameters", "statistics"}}
 }
 
 // rankingSignature describes a ranking query.
@@ -103,22 +128,8 @@ func (s *State) rankingSignature() *tensor.Signature {
 	}
 }
 
-// modelConfig has a max_batch_size of 0, which in Triton's terms means that the dimensions are given in full.
-func (g *Gateway) modelConfig(name, version string) *pb.ModelConfig {
-	s := g.state.Load().of(name)
-	signature := cmp.Or(s.ownSignature(name, version), s.rankingSignature())
-	config := &pb.ModelConfig{Name: name, Platform: signature.Platform}
-	for _, t := range signature.Inputs {
-		config.Input = append(config.Input, &pb.ModelInput{Name: t.Name, DataType: pb.DataType(t.Datatype.Code()), Dims: t.Shape, Optional: t.Optional})
-	}
-	for _, t := range signature.Outputs {
-		config.Output = append(config.Output, &pb.ModelOutput{Name: t.Name, DataType: pb.DataType(t.Datatype.Code()), Dims: t.Shape})
-	}
-	return config
-}
-
 // modelMetadata has no way to mark an input as optional, so for a ranking query it lists only those that are needed.
-func (g *Gateway) modelMetadata(name, version string) *pb.ModelMetadataResponse {
+func (g *Gateway) modelMetadata(name, version string) (*pb.ModelMetadataResponse, *failure) {
 	s := g.state.Load().of(name)
 	signature := s.ownSignature(name, version)
 	if signature == nil {
@@ -133,7 +144,7 @@ func (g *Gateway) modelMetadata(name, version string) *pb.ModelMetadataResponse 
 	}
 	return &pb.ModelMetadataResponse{
 		Name: name, Versions: s.versions(), Platform: signature.Platform, Inputs: describe(signature.Inputs), Outputs: describe(signature.Outputs),
-	}
+	}, s.checkDescribed(version)
 }
 
 // toQuery reads a request's tensors as a ranking query, for a model that needs width features for each product.

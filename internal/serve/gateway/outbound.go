@@ -99,7 +99,9 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 // review moves to done the holders whose answers have arrived, or never will.
 func (u *unacknowledged) review(c *conn, now time.Duration, done []Holder) []Holder {
 	arrived, stalled := len(u.holders), c.served.Stalled()
-	if info := tcpInfo(c.served.FD()); info != nil && (stalled || info.Unacked > 0 || info.Notsent_bytes > 0) {
+	info := tcpInfo(c.served.FD())
+	inTransit := func() bool { return info.Unacked > 0 || info.Notsent_bytes > 0 }
+	if info != nil && (stalled || inTransit()) {
 		arrived = 0
 		if !stalled && (info.Bytes_acked >= u.mark || u.marked == 0) {
 			arrived, u.marked = u.marked, len(u.holders)-u.marked

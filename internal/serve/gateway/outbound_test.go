@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -128,26 +129,29 @@ func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{BatchTime: 100 * time.Millisecond})
 	proxy, _ := readyProxy(t, c)
-	conns := map[string]net.Conn{}
+	// An answer may stand still for only 10 s, so no caller may wait for another's turn.
+	var callers sync.WaitGroup
 	for name, addr := range map[string]string{"gateway": c.Dispatchers[0].HTTP, "proxy": proxy} {
 		for _, when := range []string{"before", "after"} { // its answer is written
 			for _, deadline := range []time.Duration{20 * time.Second, 2 * time.Second} {
 				id := fmt.Sprint(name, " ", when, " ", deadline)
-				conns[id] = askAndLeaveInTheKernel(t, addr, id, deadline)
-				if when == "after" {
-					_, _ = conns[id].Read(make([]byte, 1))
+				call := func(t *testing.T) {
+					conn := askAndLeaveInTheKernel(t, addr, id, deadline)
+					if when == "after" {
+						_, _ = conn.Read(make([]byte, 1))
+					}
+					_ = conn.(*net.TCPConn).CloseWrite()
+					time.Sleep(9 * time.Second)
+					expect(t, c.Dispatchers[1], inferPath, body(id, 0), 409, "duplicate")
+					if rest, err := io.ReadAll(conn); err != nil || !strings.Contains(string(rest), "outputs") {
+						t.Errorf("its answer has been dropped: %v", err)
+					}
 				}
-				_ = conns[id].(*net.TCPConn).CloseWrite()
+				callers.Go(func() { t.Run(id, call) })
 			}
 		}
 	}
-	time.Sleep(9 * time.Second)
-	for id, conn := range conns {
-		expect(t, c.Dispatchers[1], inferPath, body(id, 0), 409, "duplicate")
-		if rest, err := io.ReadAll(conn); err != nil || !strings.Contains(string(rest), "outputs") {
-			t.Errorf("%s: its answer has been dropped: %v", id, err)
-		}
-	}
+	callers.Wait()
 }
 
 // The registrars keep an ID for a limited time after its hold lapses, so a short waking must be enough to drop its answer.

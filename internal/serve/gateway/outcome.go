@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
@@ -20,7 +21,7 @@ func (g *Gateway) admit(size int64) *failure {
 	switch {
 	case g.draining.Load():
 		cause = "this server is stopping"
-	case open > MaxOpen || held > MaxHeldBytes:
+	case open > memory.Bound[int64](MaxOpen) || held > memory.Bound[int64](MaxHeldBytes):
 		cause = "this server has too many queries open"
 	default:
 		return nil
@@ -47,13 +48,15 @@ func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
 	}
 	if f == nil && r.Outcome == wire.Predicted {
 		j.endSpan(nil)
-		g.statisticsOf(j.request.model).note(r.Model.Version, j.arrived, now)
+		g.statisticsOf(j.modelKey).note(r.Model.Version, j.arrived, now)
 		return oip.Response{
 			Model: j.request.model, Version: r.Model.Version, ID: j.request.id,
 			Parameters: withModels(j.conn.front.parts.parametersOf(r, &j.Query), answer.Parameters), Outputs: answer.Outputs, Plain: j.request.plain,
 		}, nil
 	}
-	g.statisticsOf(j.request.model).note("", j.arrived, now)
+	if f == nil || f.kind != notFound {
+		g.statisticsOf(j.modelKey).note("", j.arrived, now)
+	}
 	defer j.buffer.Release()
 	if f == nil {
 		f = j.conn.front.parts.failureOf(r)
@@ -90,7 +93,8 @@ func (p *answerParts) failureOf(r *route.Result) *failure {
 
 // parametersOf returns the cluster's own parameters of a response. Only a caller that takes a short answer gets the last.
 func (p *answerParts) parametersOf(r *route.Result, q *route.Query) []oip.Parameter {
-	if p.parameters[0].Name == "" || p.version != r.Version || p.model.Name != r.Model.Name || p.model.Version != r.Model.Version {
+	sameModel := p.model.Name == r.Model.Name && p.model.Version == r.Model.Version
+	if p.parameters[0].Name == "" || p.version != r.Version || !sameModel {
 		p.version, p.model = r.Version, r.Model
 		p.parameters = [...]oip.Parameter{
 			{Name: "config_version", Value: strconv.FormatUint(r.Version, 10)}, {Name: "dispatcher"}, {Name: "scored_by", Value: r.Model.String()},

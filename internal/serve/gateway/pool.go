@@ -39,8 +39,11 @@ type pool struct {
 	// awaitsRegistrars is until when a gateway that has never reached them isn't ready.
 	awaitsRegistrars time.Duration
 
-	detour     detour
-	repeats    registrar.Repeats
+	detour detour
+	// repeats follows how many IDs have lately been duplicates. While many are, scoring ahead of the verdict would waste
+	// the machines.
+	repeats registrar.Repeats
+	// jobs are the accepted ones that haven't ended, by handle. The router and the reserver both know a job by that.
 	jobs       map[uint64]*pooled
 	lastHandle uint64
 	unsent     []*pooled     // by deadline
@@ -99,7 +102,9 @@ func (p *pool) State() State {
 	if s.Accepting {
 		p.awaitsRegistrars = 0
 	}
-	s.Ready = ((s.Accepting && p.reserver.Reachable()) || p.registrarsOut()) && p.router.Ready() && (d.Ejected == nil || !d.Ejected())
+	takesQueries := (s.Accepting && p.reserver.Reachable()) || p.registrarsOut()
+	canRoute := takesQueries && p.router.Ready()
+	s.Ready = canRoute && (d.Ejected == nil || !d.Ejected())
 	s.Deadline = snapshot.Defaults().Deadline
 	return s
 }
@@ -211,6 +216,8 @@ func (p *pool) sendSome() {
 	}
 }
 
+// decided takes the registrars' verdict. A job whose ID is won ends only once it has its result too. Any other verdict
+// ends it at once, and its scores are dropped if they come.
 func (p *pool) decided(handle uint64, v registrar.Verdict) {
 	j := p.jobs[handle]
 	p.repeats.Note(v)
@@ -231,6 +238,7 @@ func (p *pool) decided(handle uint64, v registrar.Verdict) {
 	p.finish(j)
 }
 
+// replied takes the router's result, which may come before the verdict or after it.
 func (p *pool) replied(r *route.Result) {
 	if j := p.jobs[r.Handle]; j != nil { // or else its reservation has failed
 		prefetch.Value(j.Job) // it has left the cache while it was scored
@@ -239,6 +247,7 @@ func (p *pool) replied(r *route.Result) {
 	}
 }
 
+// shed refuses the job as overloaded. That is a response, so it waits for the ID as scores would.
 func (p *pool) shed(j *pooled, cause []byte) {
 	j.leave()
 	j.result = route.LocalResult(0, wire.Overloaded, cause)
@@ -285,10 +294,13 @@ func (j *pooled) Release() {
 	spareEntries.Put(j)
 }
 
+// finish ends the job. If its ID was won, the hold goes with it to the front. A hold that has lapsed leaves the ID free
+// for another attempt, so the result then becomes "unavailable".
 func (p *pool) finish(j *pooled) {
 	job, now := j.Job, p.env.Now()
 	if j.won && !job.Query.Generated {
 		if j.hold.Stands(now) {
+			j.hold.Answered()
 			job.HeldBy(j)
 		} else {
 			j.hold.Release()

@@ -61,12 +61,14 @@ func (p *priorities) highest(now time.Duration) (rank int) {
 	return rank
 }
 
+// refused raises the pressure, but only as far as sheds the ranks below this one. A rank's own refusals never shed it.
 func (p *priorities) refused(now time.Duration, rank int) {
 	if most := float64(lowestRank - rank); p.pressure <= most {
 		p.pressure, p.until = min(p.pressure+yieldStep, most), now+yieldFor
 	}
 }
 
+// answered lowers the pressure a little, unless the rank is itself being shed.
 func (p *priorities) answered(rank int) {
 	if p.pressure <= float64(lowestRank-rank) {
 		p.pressure = max(p.pressure-yieldStep*toleratedRefusals, 0)

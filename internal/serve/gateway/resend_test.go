@@ -11,8 +11,10 @@ import (
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
+	"larkspur/internal/serve/registrar"
 	"larkspur/lab/known"
 	"larkspur/lab/long"
+	"larkspur/lab/tiny"
 )
 
 func dialHTTP2(t *testing.T, addr string, creds *auth.Credentials) (*tls.Conn, *http2.Framer) {
@@ -45,8 +47,25 @@ func TestAnIdleRESTConnectionsFirstFrameIsAGOAWAYThatDisownsNoRequest(t *testing
 	}
 }
 
-func TestKnownIssueACopyBehindAnAnswerWhoseHoldLapsesGetsNoSecondResponse(t *testing.T) {
+func TestACopyBehindAnUnacknowledgedAnswerGetsNoSecondResponseWhenTheRegistrarsRestart(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	copyBehindAnAnswer(t, (*tiny.Cluster).RestartRegistrars)
+}
+
+func TestKnownIssueACopyBehindAnAnswerOutlastsALongOutageOfTheRegistrars(t *testing.T) {
 	known.Issue(t, "only a reset takes that answer out of the kernel, and the caller's library then sends the copy again")
+	copyBehindAnAnswer(t, func(c *tiny.Cluster) {
+		for _, r := range c.Registrars {
+			r.Kill()
+		}
+		time.Sleep(registrar.Window)
+		c.RestartRegistrars()
+	})
+}
+
+// copyBehindAnAnswer plays a fault while a partition holds up an answer one way, and a copy the other.
+func copyBehindAnAnswer(t *testing.T, fault func(*tiny.Cluster)) {
 	c, creds := withTLS(t, time.Second/2)
 	p := new(partition)
 	addr := p.before(t, c.Dispatchers[0].HTTP)
@@ -59,7 +78,7 @@ func TestKnownIssueACopyBehindAnAnswerWhoseHoldLapsesGetsNoSecondResponse(t *tes
 	heal := p.losePackets()
 	writePost(framer, 3, "a", creds)
 	time.Sleep(time.Second)
-	c.RestartRegistrars()
+	fault(c)
 	time.Sleep(10 * time.Second)
 	heal()
 	_, err := framer.ReadFrame()

@@ -29,13 +29,15 @@ func (g *Gateway) newRoutes() *http.ServeMux {
 	mux := http.NewServeMux()
 	guarded := func(pattern string, h handler) { mux.Handle(pattern, g.guard(h)) }
 	// Probes need no token, since load balancers often can't send one.
-	mux.Handle("GET /v2/health/live", constant(func() any { return map[string]bool{"live": true} }))
+	mux.Handle("GET /v2/health/live", always(func() any { return map[string]bool{"live": true} }))
 	mux.Handle("GET /v2/health/ready", handler(g.restReady))
-	guarded("GET /v2", constant(func() any { return g.serverMetadata() }))
+	guarded("GET /v2", always(func() any { return g.serverMetadata() }))
 	guarded("GET /v2/models/stats", g.restStats)
+	guarded("POST /v2/repository/index", g.restIndex)
+	guarded("POST /v2/repository/models/", refuseLoading)
 	for _, model := range []string{"/v2/models/{model}", "/v2/models/{model}/versions/{version}"} {
-		guarded("GET "+model, described(func(name, version string) any { return oip.MetadataFromProto(g.modelMetadata(name, version)) }))
-		guarded("GET "+model+"/config", described(g.restConfig))
+		guarded("GET "+model, g.restMetadata)
+		guarded("GET "+model+"/config", g.restConfig)
 		guarded("GET "+model+"/stats", g.restStats)
 		guarded("GET "+model+"/ready", g.restReady)
 		mux.Handle("POST "+model+"/infer", handler(func(w *restCall, r *http.Request) *failure {
@@ -68,19 +70,20 @@ func (c *restCall) admit(model, version string) *failure {
 	return f
 }
 
-func constant(body func() any) handler {
+// always returns a handler that never fails.
+func always(body func() any) handler {
 	return func(w *restCall, _ *http.Request) *failure {
 		w.writeJSON(http.StatusOK, body())
 		return nil
 	}
 }
 
-// described answers with something about the model and the version in the path.
-func described(body func(name, version string) any) handler {
-	return func(w *restCall, r *http.Request) *failure {
-		w.writeJSON(http.StatusOK, body(r.PathValue("model"), r.PathValue("version")))
-		return nil
+func (g *Gateway) restMetadata(w *restCall, r *http.Request) *failure {
+	metadata, f := g.modelMetadata(r.PathValue("model"), r.PathValue("version"))
+	if f == nil {
+		w.writeJSON(http.StatusOK, oip.MetadataFromProto(metadata))
 	}
+	return f
 }
 
 func (g *Gateway) restReady(w *restCall, r *http.Request) *failure {
@@ -91,21 +94,9 @@ func (g *Gateway) restReady(w *restCall, r *http.Request) *failure {
 	return nil
 }
 
-// restConfig is the model's configuration as Triton prints it: enums by name, and dimensions as numbers.
-func (g *Gateway) restConfig(name, version string) any {
-	config := g.modelConfig(name, version)
-	var inputs, outputs []map[string]any
-	for _, t := range config.GetInput() {
-		inputs = append(inputs, map[string]any{"name": t.GetName(), "data_type": t.GetDataType().String(), "dims": t.GetDims(), "optional": t.GetOptional()})
-	}
-	for _, t := range config.GetOutput() {
-		outputs = append(outputs, map[string]any{"name": t.GetName(), "data_type": t.GetDataType().String(), "dims": t.GetDims()})
-	}
-	return map[string]any{"name": config.GetName(), "platform": config.GetPlatform(), "max_batch_size": 0, "input": inputs, "output": outputs}
-}
-
 func (g *Gateway) restStats(w *restCall, r *http.Request) *failure {
-	w.writeJSON(http.StatusOK, g.restStatistics(r.PathValue("model"), r.PathValue("version")))
+	name, version := r.PathValue("model"), r.PathValue("version")
+	w.inquireJSON(func() (any, *failure) { return oip.PlainJSON(g.modelStatistics(name, version)), nil })
 	return nil
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -23,6 +24,10 @@ type restCall struct {
 	model, version, encoding, jsonLength string
 
 	answered *Job // whose answer is leaving, if any
+
+	// A request that isn't a query may have a short body, which goes to useBody.
+	shortBody []byte
+	useBody   func([]byte)
 }
 
 func (g *Gateway) openREST(base *call) httploop.Receiver {
@@ -44,12 +49,21 @@ func (g *Gateway) openREST(base *call) httploop.Receiver {
 // would clean or unescape.
 func plainInferPath(path string) (model, version string, ok bool) {
 	plain := func(segment string) bool {
-		return segment != "" && segment[0] != '.' && !strings.ContainsFunc(segment, func(c rune) bool { return c <= ' ' || c > '~' || c == '/' || c == '%' || c == '?' })
+		return segment != "" && segment[0] != '.' && !strings.ContainsFunc(segment, specialInPath)
 	}
 	path, prefixed := strings.CutPrefix(path, "/v2/models/")
 	path, suffixed := strings.CutSuffix(path, "/infer")
 	model, version, versioned := strings.Cut(path, "/versions/")
-	return model, version, prefixed && suffixed && plain(model) && (!versioned || plain(version))
+	plainModel := prefixed && suffixed && plain(model)
+	return model, version, plainModel && (!versioned || plain(version))
+}
+
+func specialInPath(c rune) bool {
+	switch c {
+	case '/', '%', '?':
+		return true
+	}
+	return c <= ' ' || c > '~'
 }
 
 // Header, WriteHeader and Write make a call an http.ResponseWriter, for the router's own redirects, which need no body.
@@ -85,8 +99,11 @@ func (c *restCall) fail(f *failure) {
 	if f.kind == unauthenticated {
 		c.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	front := c.conn.front
-	body := append(oip.AppendString(append(front.out, `{"error":`...), f.Error()), "}\n"...)
+	front, text := c.conn.front, f.Error()
+	if f.mark != "" {
+		text = wire.ErrorText(f.mark + ": " + text)
+	}
+	body := append(oip.AppendString(append(front.out, `{"error":`...), text), "}\n"...)
 	c.Header()["Content-Type"] = jsonType
 	c.respond(f.http, body)
 	front.keep(body)
@@ -125,6 +142,12 @@ func (c *restCall) infer(model, version string) *failure {
 	return nil
 }
 
+// readShortBody calls use once the body of a request that isn't a query has come.
+func (c *restCall) readShortBody(use func([]byte)) {
+	c.useBody = use
+	c.exchange.Fit(min(c.exchange.Length(), maxOtherBytes))
+}
+
 // Body implements httploop.Receiver. A body that there is no room for is refused without waiting for the rest.
 func (c *restCall) Body(b []byte) {
 	if j := c.arriving; j != nil {
@@ -132,10 +155,18 @@ func (c *restCall) Body(b []byte) {
 		if j.request.failure != nil {
 			c.BodyEnd()
 		}
+	} else if c.useBody != nil && len(c.shortBody)+len(b) > maxOtherBytes {
+		c.useBody = nil
+		c.fail(tooLarge.because(fmt.Sprintf("a body that isn't a query may have %d bytes", maxOtherBytes)))
+	} else if c.useBody != nil {
+		c.shortBody = append(c.shortBody, b...)
 	}
 }
 
 func (c *restCall) BodyEnd() {
+	if c.useBody != nil {
+		c.useBody(c.shortBody)
+	}
 	if j := c.arriving; j != nil {
 		c.arriving = nil
 		c.conn.front.take(j, c.encoding, c.exchange.Age())
@@ -166,6 +197,8 @@ func (c *restCall) decode(j *Job, body []byte) *failure {
 	return g.prepare(j, request)
 }
 
+// answer implements caller. The job's Left is called at once if its client has gone, by respondLarge for a large
+// answer, and otherwise by Done.
 func (c *restCall) answer(j *Job) {
 	front, gone := c.conn.front, c.exchange.Answered()
 	response, f := front.g.outcome(j, gone)

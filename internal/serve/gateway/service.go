@@ -7,7 +7,7 @@ import (
 	pb "larkspur/internal/serve/oip/inference"
 )
 
-// service is the inference service's methods that aren't queries. They run on a front, and must not wait.
+// service is the inference service's methods that aren't queries. Those that aren't inquiries run on a front, and must not wait.
 type service struct {
 	pb.UnimplementedGRPCInferenceServiceServer
 	g *Gateway
@@ -30,13 +30,22 @@ func (s service) ModelReady(_ context.Context, r *pb.ModelReadyRequest) (*pb.Mod
 }
 
 func (s service) ModelMetadata(_ context.Context, r *pb.ModelMetadataRequest) (*pb.ModelMetadataResponse, error) {
-	return s.g.modelMetadata(r.GetName(), r.GetVersion()), s.g.checkServed(r.GetName(), r.GetVersion()).status()
+	metadata, f := s.g.modelMetadata(r.GetName(), r.GetVersion())
+	return metadata, cmp.Or(s.g.checkServed(r.GetName(), r.GetVersion()), f).status()
 }
 
 func (s service) ModelConfig(_ context.Context, r *pb.ModelConfigRequest) (*pb.ModelConfigResponse, error) {
-	return &pb.ModelConfigResponse{Config: s.g.modelConfig(r.GetName(), r.GetVersion())}, s.g.checkServed(r.GetName(), r.GetVersion()).status()
+	config, f := s.g.modelConfig(r.GetName(), r.GetVersion())
+	return &pb.ModelConfigResponse{Config: config}, f.status()
 }
 
 func (s service) ModelStatistics(_ context.Context, r *pb.ModelStatisticsRequest) (*pb.ModelStatisticsResponse, error) {
-	return s.g.modelStatistics(r.GetName(), r.GetVersion()), s.g.checkServed(cmp.Or(r.GetName(), Model), r.GetVersion()).status()
+	if r.GetName() == "" {
+		return s.g.modelStatistics("", ""), nil
+	}
+	return s.g.modelStatistics(r.GetName(), r.GetVersion()), s.g.checkServed(r.GetName(), r.GetVersion()).status()
+}
+
+func (s service) RepositoryIndex(_ context.Context, r *pb.RepositoryIndexRequest) (*pb.RepositoryIndexResponse, error) {
+	return &pb.RepositoryIndexResponse{Models: s.g.state.Load().index(r.GetReady())}, nil
 }

@@ -32,9 +32,10 @@ type services struct {
 
 // method is either unary or a stream.
 type method struct {
-	server any
-	unary  grpc.MethodHandler
-	stream *grpc.StreamDesc
+	server  any
+	unary   grpc.MethodHandler
+	stream  *grpc.StreamDesc
+	inquiry bool
 }
 
 func (g *Gateway) newServices() services {
@@ -42,6 +43,9 @@ func (g *Gateway) newServices() services {
 	pb.RegisterGRPCInferenceServiceServer(s, service{g: g})
 	grpc_health_v1.RegisterHealthServer(s, probedHealth{g.health, g})
 	reflection.Register(s)
+	s.methods[pb.GRPCInferenceService_ModelConfig_FullMethodName].inquiry = true
+	s.methods[pb.GRPCInferenceService_ModelStatistics_FullMethodName].inquiry = true
+	s.methods[pb.GRPCInferenceService_RepositoryIndex_FullMethodName].inquiry = true
 	return s
 }
 
@@ -133,17 +137,32 @@ func (c *serviceCall) BodyEnd() {
 	case c.method.stream != nil:
 	case len(c.inbox) == 0:
 		c.finish(errNotOne)
+	case c.method.inquiry:
+		var err error
+		c.inquire(func() (message []byte, _ *failure) {
+			message, err = c.appendAnswer(make([]byte, prefixBytes))
+			return message, nil
+		}, func(message []byte, f *failure) { c.conclude(message, cmp.Or(f.status(), err)) })
 	default:
-		answer, err := c.method.unary(c.method.server, c.ctx, c.RecvMsg, nil)
-		var message []byte
-		if err == nil {
-			message, err = proto.MarshalOptions{}.MarshalAppend(c.newMessage(), answer.(proto.Message))
-		}
-		if err == nil {
-			c.send(message, nil)
-		}
-		c.finish(err)
+		c.conclude(c.appendAnswer(c.newMessage()))
 	}
+}
+
+// appendAnswer runs a unary method.
+func (c *serviceCall) appendAnswer(b []byte) ([]byte, error) {
+	answer, err := c.method.unary(c.method.server, c.ctx, c.RecvMsg, nil)
+	if err != nil {
+		return nil, err
+	}
+	return proto.MarshalOptions{}.MarshalAppend(b, answer.(proto.Message))
+}
+
+// conclude ends a unary call with its message, or its error.
+func (c *serviceCall) conclude(message []byte, err error) {
+	if err == nil {
+		c.send(message, nil)
+	}
+	c.finish(err)
 }
 
 func (c *serviceCall) Deaf() {

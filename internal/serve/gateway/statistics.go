@@ -26,8 +26,17 @@ type counts struct {
 	scoredNS, failedNS uint64
 }
 
-func (g *Gateway) statisticsOf(model string) *statistics {
-	key := g.state.Load().of(model).key
+// forgetRetired drops the statistics of the models that a state lacks.
+func (g *Gateway) forgetRetired(s *State) {
+	for name := range g.otherStatistics.Range {
+		if s.byName[name.(string)] == nil {
+			g.otherStatistics.Delete(name)
+		}
+	}
+}
+
+// statisticsOf takes a State.key.
+func (g *Gateway) statisticsOf(key string) *statistics {
 	if key == "" {
 		return &g.statistics
 	}
@@ -60,14 +69,28 @@ func (s *statistics) note(version string, arrived, ended time.Time) {
 	}
 }
 
-// modelStatistics has the named version, or every one that is served. A gateway sees neither batches nor the model's
-// own time, so each query counts as one execution, and all its time as computing.
+// modelStatistics has the named model, or every one under its own name.
 func (g *Gateway) modelStatistics(name, version string) *pb.ModelStatisticsResponse {
-	name, versions := cmp.Or(name, Model), []string{version}
-	if version == "" {
-		versions = g.state.Load().of(name).versions()
+	s, r := g.state.Load(), new(pb.ModelStatisticsResponse)
+	if name != "" {
+		g.addStatistics(r, s.of(name), name, version)
+		return r
 	}
-	s, r := g.statisticsOf(name), new(pb.ModelStatisticsResponse)
+	for i := range s.Routes.Models {
+		name := s.Routes.Models[i].Name
+		g.addStatistics(r, s.of(name), name, "")
+	}
+	return r
+}
+
+// addStatistics adds one model's named version, or every one that is served. A gateway sees neither batches nor the model's
+// own time, so each query counts as one execution, and all its time as computing.
+func (g *Gateway) addStatistics(r *pb.ModelStatisticsResponse, model *State, name, version string) {
+	versions := []string{version}
+	if version == "" {
+		versions = model.versions()
+	}
+	s := g.statisticsOf(model.key)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, v := range versions {
@@ -82,22 +105,4 @@ func (g *Gateway) modelStatistics(name, version string) *pb.ModelStatisticsRespo
 			},
 		})
 	}
-	return r
-}
-
-// restStatistics is modelStatistics as Triton prints it: with counts as numbers, where protojson would quote them.
-func (g *Gateway) restStatistics(name, version string) any {
-	models := []any{}
-	for _, m := range g.modelStatistics(name, version).GetModelStats() {
-		durations, all := map[string]any{}, m.GetInferenceStats().ProtoReflect()
-		for i, fields := 0, all.Descriptor().Fields(); i < fields.Len(); i++ {
-			d := all.Get(fields.Get(i)).Message().Interface().(*pb.StatisticDuration)
-			durations[string(fields.Get(i).Name())] = map[string]uint64{"count": d.GetCount(), "ns": d.GetNs()}
-		}
-		models = append(models, map[string]any{
-			"name": m.GetName(), "version": m.GetVersion(), "last_inference": m.GetLastInference(), "inference_count": m.GetInferenceCount(),
-			"execution_count": m.GetExecutionCount(), "inference_stats": durations, "batch_stats": []any{},
-		})
-	}
-	return map[string]any{"model_stats": models}
 }

@@ -94,6 +94,23 @@ func TestANewChannelsFirstCallIsAnswered(t *testing.T) {
 	}
 }
 
+// A dispatcher that stood by is not ready between the death of the only cell and the arrival of its machines.
+func TestACallerReachesAServerThatIsNotReadyOnceTheOthersAreDead(t *testing.T) {
+	c := tiny.Start(t, tiny.Options{RealModel: true}) // so it has no machines
+	server, dead := c.Dispatchers[0], c.Dispatchers[1]
+	dead.Kill()
+	dead.Gateway.Close()
+	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.Plaintext(), server.GRPC)))
+	steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
+	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials())))
+	for range 100 {
+		time.Sleep(5 * time.Millisecond)
+		if _, err := service.ServerLive(t.Context(), &pb.ServerLiveRequest{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestTheLoadTrailerSteersWeightedRoundRobinAwayFromAStoppingGateway(t *testing.T) {
 	c := tiny.Start(t, tiny.Options{NotReadyFor: time.Minute})
 	stopping := c.Dispatchers[0]

@@ -1,17 +1,24 @@
 package gateway
 
-import "cmp"
+import (
+	"cmp"
+
+	"larkspur/internal/base/memory"
+)
 
 // failureBytes is the most that a failure takes while it waits to be sent.
 const failureBytes = 1 << 10
 
-// streamCall is one ModelStreamInfer call. It answers each query as soon as it can, so answers may come out of order.
+// streamCall is one ModelStreamInfer call. It answers each query that has an ID as soon as it can, so answers may come out of order.
 //
 // While maxPerConn are open, its window isn't renewed. Queries that were under way are still taken as they come.
 type streamCall struct {
 	inferCall
-	open     int // queries whose answers haven't left
-	refusals int // those of them that never went to the backend
+	open     int  // queries whose answers haven't left
+	refusals int  // those of them that never went to the backend
+	last     *Job // see streamPlace
+
+	deadlines streamDeadlines
 
 	stopped bool  // no more queries are taken
 	status  error // that it ends with, once its answers have left
@@ -60,7 +67,7 @@ func (s *streamCall) begin(size int64) {
 		s.wind(endStream("a message was too large"), tooLargeStatus(g.refused(readFailure(errTooLarge))))
 	}
 	// Even refusals take memory while they wait to be read.
-	if s.refusals > 0 && !(account{s.payer, s.conn.sender}).fits(callsBytes, failureBytes, g.calls.Load(), MaxCallBytes) {
+	if s.refusals > 0 && !(account{s.payer, s.conn.sender}).fits(callsBytes, failureBytes, g.calls.Load(), memory.Bound[int64](MaxCallBytes)) {
 		s.stop(g.refused(endStream("too many queries are open")).status())
 	}
 	if !s.stopped {
@@ -74,6 +81,7 @@ func (s *streamCall) begin(size int64) {
 
 func (s *streamCall) end() {
 	s.open++
+	s.enqueue(s.arriving)
 	s.exchange.Expect(false)
 	s.take()
 }
@@ -106,10 +114,15 @@ func (s *streamCall) stop(status error) {
 	}
 }
 
-func (s *streamCall) answer(j *Job) {
+// write answers a job, and returns what dequeue does.
+func (s *streamCall) write(j *Job) (due *Job) {
 	response, f := s.conn.front.g.outcome(j, s.exchange.Answered())
+	large := f == nil && j.large()
+	if !large {
+		due = s.dequeue(j)
+	}
 	switch {
-	case f == nil && j.large():
+	case large:
 		r := detach(response)
 		s.sendLarge(j, r, func(b []byte) []byte { return r.AppendStreamed(b, false, "") }, (*streamed)(j), func() {})
 	case f == nil:
@@ -128,6 +141,7 @@ func (s *streamCall) answer(j *Job) {
 			s.wind(f.because(f.cause), f.status())
 		}
 	}
+	return due
 }
 
 // streamed is a Job as the httploop.Waiter for its answer on a stream.
@@ -139,6 +153,7 @@ func (j *streamed) Left() {
 		s.refusals--
 		s.resize(-failureBytes)
 	}
+	defer s.writeFrom(s.dequeue((*Job)(j)))
 	(*Job)(j).Left()
 	s.open--
 	if s.stopped {

@@ -41,8 +41,8 @@ func takesRanking(m wire.Model) bool {
 // isRanking reports whether a request has the tensors of a ranking query, and no others.
 func isRanking(r *oip.Request) bool {
 	shopper := tensor.Find(r.Inputs, Shopper)
-	return shopper != nil && shopper.Len() == 1 && tensor.Find(r.Inputs, Products) != nil &&
-		!slices.ContainsFunc(r.Inputs, isOtherInput) &&
+	hasBoth := shopper != nil && shopper.Len() == 1 && tensor.Find(r.Inputs, Products) != nil
+	return hasBoth && !slices.ContainsFunc(r.Inputs, isOtherInput) &&
 		!slices.ContainsFunc(r.Outputs, func(name string) bool { return name != Scores })
 }
 
@@ -61,10 +61,11 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	ranks := len(served) == 0 || slices.ContainsFunc(served, takesRanking)
 	simulated := len(served) > 0 && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
 	var err error
-	if !simulated && (!ranks || r.Model != Model || !isRanking(r) || s.goesAsSent(r, served)) {
+	meantAsOwn := func() bool { return r.Model != Model || !isRanking(r) || s.goesAsSent(r, served) }
+	if !simulated && (!ranks || meantAsOwn()) {
 		choice := route.Choice{Model: s.model(), Version: r.Version, Listed: s.listed, Served: served}
 		q, err = choice.Pack(&route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline})
-		ranks = ranks && err != nil && (isRanking(r) || (r.Model == Model && (tensor.Find(r.Inputs, Shopper) != nil || tensor.Find(r.Inputs, Products) != nil)))
+		ranks = ranks && err != nil && resemblesRanking(r)
 	}
 	if ranks {
 		mayBeOwn := len(served) == 0 || errors.Is(err, route.ErrNotServing)
@@ -83,12 +84,21 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	return q, nil
 }
 
+// resemblesRanking reports whether a request is a ranking query, or is for "ranker" and has one of such a query's inputs.
+func resemblesRanking(r *oip.Request) bool {
+	if isRanking(r) {
+		return true
+	}
+	return r.Model == Model && (tensor.Find(r.Inputs, Shopper) != nil || tensor.Find(r.Inputs, Products) != nil)
+}
+
 var causeUnknownModel = []byte("no machine had said what the model takes when the request came")
 
 // misread reports whether a real model's result may be for other tensors than the caller meant. A request that is read before
 // any signature is known goes as a ranking query, so that it counts as demand, and a machine may have joined by then.
 func (j *Job) misread(r *route.Result) bool {
-	return j.request.guessed && r.Model.Real && (r.Outcome == wire.Predicted || r.Outcome == wire.Invalid)
+	guessedForReal := j.request.guessed && r.Model.Real
+	return guessedForReal && (r.Outcome == wire.Predicted || r.Outcome == wire.Invalid)
 }
 
 // goesAsSent reports whether a request for "ranker" that has a ranking query's tensors is meant as the model's own: if it is
@@ -143,7 +153,6 @@ func withModels(own []oip.Parameter, models tensor.Parameters) []oip.Parameter {
 }
 
 // ownSignature returns what the model's server declares, or nil if the model is described as taking ranking queries.
-// Of several versions it takes the last in order of name.
 func (s *State) ownSignature(name, version string) *tensor.Signature {
 	served := s.candidates(version)
 	// A model that would get a request of the ranking form as its own must be described by its own outputs.
@@ -160,5 +169,27 @@ func (s *State) ownSignature(name, version string) *tensor.Signature {
 	if len(served) == 0 || (name == Model && slices.ContainsFunc(served, ranks)) {
 		return nil
 	}
-	return tensor.SignatureOf(&served[len(served)-1])
+	return tensor.SignatureOf(s.described(version))
+}
+
+// described returns the version whose metadata a caller gets. Of several, that is the one which scores most of the queries, or
+// else the last in order of name. There must be a candidate.
+func (s *State) described(version string) *wire.Model {
+	served := s.candidates(version)
+	best, weight := &served[len(served)-1], 0
+	for _, v := range s.listed.Versions {
+		if i := slices.IndexFunc(served, func(m wire.Model) bool { return m.Version == v.Version }); i >= 0 && v.Weight > weight {
+			best, weight = &served[i], v.Weight
+		}
+	}
+	return best
+}
+
+// answersRaw reports whether the model's server would answer a gRPC request with raw tensors, however that was encoded.
+func (s *State) answersRaw(version string) bool { return runsOnTriton(*s.described(version)) }
+
+// runsOnTriton goes by the raw answers, which a worker notes for no other server.
+func runsOnTriton(m wire.Model) bool {
+	signature := tensor.SignatureOf(&m)
+	return signature != nil && signature.RawAnswers
 }

@@ -13,10 +13,14 @@ import (
 // their work needs, and the others are those threads' guests. While there is little work, or only one core, all are guests of the
 // backend's loop, and a query wakes no second thread. journal/front-threads.md has the gain.
 const (
-	// Threads are given up once those that remain would have been at work for under easyShare of the last calmSpan.
-	easyShare, calmSpan = 0.4, 500 * time.Millisecond
+	// Threads are given up once those that remain would have been at work for under ownShare of the last calmSpan. The last is
+	// given up only if the backend's would stay under easyShare.
+	ownShare, easyShare, calmSpan = 0.6, 0.4, 500 * time.Millisecond
 	// One is added once any that has a front is at work for busyShare of a review. At fullShare, a thread is full.
 	busyShare, fullShare = 0.7, 0.85
+	// Any but the first needs lastingReviews such reviews in a row. The burst after a short stall fills a thread for two or three,
+	// and where hosts often stall, the fronts would keep threads whose CPU only makes more stalls.
+	lastingReviews = 4
 )
 
 // threads decides which threads take the fronts' turns. But for strained, it belongs to the backend's loop.
@@ -25,6 +29,7 @@ type threads struct {
 	count    int             // of the fronts' own, which are those of the first fronts
 	strained atomic.Bool     // some thread was at work for over fullShare of the last review
 	most     int
+	busyFor  int   // reviews in a row at which a thread that has fronts was busy
 	recent   usage // at the last review
 	settled  usage // at the start of this calmSpan
 }
@@ -78,8 +83,12 @@ func (t *threads) needed(now *usage) int {
 	t.recent = *now
 	t.strained.Store(slices.Max(byThread[:]) > fullShare)
 	count, busiest := t.count, slices.Max(byThread[t.threadOf(1):]) // of those that have fronts
+	t.busyFor++
+	if busiest <= busyShare {
+		t.busyFor = 0
+	}
 	switch {
-	case busiest > busyShare:
+	case t.busyFor >= lastingReviews, t.busyFor > 0 && count == 0:
 		count = min(count+1, t.most)
 	case now.at-t.settled.at >= calmSpan:
 		count = min(count, enoughFor(now.sharesSince(&t.settled)))
@@ -98,7 +107,7 @@ func enoughFor(shares [1 + maxFronts]float64) (threads int) {
 	if backend+fronts < easyShare {
 		return 0
 	}
-	return int(math.Ceil(fronts / easyShare))
+	return int(math.Ceil(fronts / ownShare))
 }
 
 func (t *threads) set(count int) {

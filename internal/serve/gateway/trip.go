@@ -15,6 +15,8 @@ const (
 	// The trip raises the margin to 1/tripDivisor of the deadline at most. Past that, shorter batches add the packets that
 	// make trips longer still. At most 1/spreadDivisor is for uneven trips, as for the Go client.
 	tripDivisor, spreadDivisor = 4, 10
+	// The spread covers four trips of five, and 99 answers of 100 must be in time. So it counts spreadGain times, as the Go client's does.
+	spreadGain = 2
 )
 
 // RoundTrip implements httploop.Handler.
@@ -36,5 +38,5 @@ func (c *conn) trip(now time.Time) trip {
 
 // addTo returns the gateway's own margin for a deadline, with the trip added.
 func (t trip) addTo(margin, deadline time.Duration) time.Duration {
-	return max(margin, min(margin+t.median+min(t.spread, deadline/spreadDivisor), deadline/tripDivisor))
+	return max(margin, min(margin+t.median+min(spreadGain*t.spread, deadline/spreadDivisor), deadline/tripDivisor))
 }

@@ -88,7 +88,8 @@ func (l *Limit) Review(s Sample, floor float64) {
 	l.goodput += (s.Goodput - l.goodput) / float64(min(l.reviews, trialReviews))
 	if !l.Engaged() {
 		first := l.stepCut == 0 // the step has fully recovered, so this is a new overload and not a known ceiling
-		if floor == 1 || (first && (s.Delay <= 1 || s.Missed < firstMissed)) || l.goodput > 1-l.futility {
+		mildStart := first && (s.Delay <= 1 || s.Missed < firstMissed)
+		if floor == 1 || mildStart || l.goodput > 1-l.futility {
 			harm = 0
 			if s.Missed < firstMissed {
 				l.reviews = 0
@@ -108,8 +109,9 @@ func (l *Limit) Review(s Sample, floor float64) {
 	default:
 		l.uncured += 2
 	}
+	madeWorse := l.Engaged() && l.reviews >= trialReviews && l.goodput < l.before
 	switch {
-	case l.uncured >= 2*trialReviews || (l.Engaged() && l.reviews >= trialReviews && l.goodput < l.before):
+	case l.uncured >= 2*trialReviews || madeWorse:
 		l.cut, l.reviews, l.uncured = 0, 0, 0
 		if s.Missed > minHarm { // otherwise it cured the misses, and was only too low
 			*l = Limit{futility: 1 - l.goodput}

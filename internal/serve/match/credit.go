@@ -15,6 +15,7 @@ const assumedCredit = 200 * time.Millisecond
 // knee: from there it runs slowly, until the balance is back to half the limit. The dispatcher can't read the balance, so
 // it computes it from batch times. Credit is measured in slot time.
 type credit struct {
+	// slots is how many batches the machine runs at once.
 	slots       float64
 	share       float64       // of the time that a slot can stay busy for ever; 1 if it never throttles
 	limit       time.Duration // the most that the balance can be

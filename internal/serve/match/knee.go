@@ -42,8 +42,10 @@ const (
 type knee struct {
 	listed credit // as the profile has it
 
+	// duty is the share of time that its slots have lately been busy. See dutyMemory.
 	duty         float64
 	worked, seen time.Duration // the total time of its batches, and when the latest ended
+	idled        time.Duration // before the latest
 
 	cooldowns     int           // in the present test, or 0 if there is none
 	cooldownUntil time.Duration // no batch may start before this
@@ -73,6 +75,7 @@ func (m *Machine) noteWork(booked, started, finished time.Duration) {
 	k, c, took := &m.knee, &m.credit, finished-started
 	c.balance = max(-k.listed.limit-c.lastBatch, min(c.limit, c.balance+booked-took))
 	elapsed := max(0, finished-k.seen)
+	k.idled = started - k.seen
 	k.duty = (k.duty*float64(dutyMemory) + float64(took)/c.slots) / float64(dutyMemory+elapsed)
 	k.worked, k.seen = k.worked+took, k.seen+elapsed
 	if finished >= k.lapseAt {
@@ -83,19 +86,44 @@ func (m *Machine) noteWork(booked, started, finished time.Duration) {
 	c.share = k.lowered + (k.listed.share-k.lowered)*math.Pow(float64(finished-k.loweredAt)/float64(k.lapseAt-k.loweredAt), 4)
 }
 
-// suspectKnee starts the test on a machine that has turned slower than its pace before, if a knee could be the cause: the
-// machine was busy, has slowed no more than throttling would explain, and either has a knee or is otherwise steady. Pausing
-// every machine whose model turned slow would empty a cell that had time for all its queries.
-func (m *Machine) suspectKnee(now time.Duration, before float64) {
+// noteSlowdown notes how things stand as the machine turns slower than its pace before.
+func (m *Machine) noteSlowdown(now time.Duration, before float64) {
+	k, c := &m.knee, &m.credit
+	k.latest = slowdown{now, k.worked, c.limit - c.balance, before, k.duty, 0, 0}
+}
+
+// mayBeThrottled reports whether a knee could be the cause of that slowdown: the machine was busy, has slowed no more than
+// throttling would explain, and either has a knee or is otherwise steady. Pausing every machine whose model turned slow would
+// empty a cell that had time for all its queries.
+func (m *Machine) mayBeThrottled(now time.Duration) bool {
 	if m.Loading(now) { // a cooldown would idle it for nothing, and some model may have no other machine
+		return false
+	}
+	s := &m.knee.latest
+	looksThrottled := m.pace.mean < maxStep*s.pace && s.duty > m.credit.share/2
+	return looksThrottled && (m.Type.Burst != nil || m.isSteady())
+}
+
+// expectsKnee reports whether a slowdown is tested before it has lasted. A whole pool meets a wrongly listed knee at once, and
+// can't wait. Once the share has been lowered it can, and each hiccup would otherwise lower it again.
+func (m *Machine) expectsKnee() bool {
+	return m.Type.Burst != nil && m.credit.share >= m.knee.listed.share
+}
+
+// suspectKnee starts the test on a machine that has turned slow, if it may be throttled.
+func (m *Machine) suspectKnee(now time.Duration) {
+	if !m.mayBeThrottled(now) {
 		return
 	}
-	k, c := &m.knee, &m.credit
-	if m.pace.mean < maxStep*before && k.duty > c.share/2 && (m.Type.Burst != nil || m.pace.noise <= steadyNoise) {
-		k.latest = slowdown{now, k.worked, c.limit - c.balance, before, k.duty, 0, 0}
-		m.coolDown(now)
-	}
+	k, s := &m.knee, &m.knee.latest
+	s.waited, s.waitedWork = now-s.at, k.worked-s.worked
+	s.at, s.worked = now, k.worked
+	m.coolDown(now)
 }
+
+// isSteady reports whether two slow batches in a row are news of the machine. Against an estimated profile they may only be two dear
+// batches. Every cooldown would then seem to cure a knee, and a lightly loaded machine would be left a twentieth of its share.
+func (m *Machine) isSteady() bool { return m.pace.noise <= steadyNoise && !m.estimated }
 
 // watchNoisy starts the test on a noisy machine with no listed knee, once it has been slow and busy for longestSpell, or at
 // once if two such tests have shown a knee. In much noise no two batches stand out, so it goes by the mean of the last few.
@@ -114,6 +142,7 @@ func (m *Machine) watchNoisy(now, took time.Duration, multiple float64) {
 		k.latest = slowdown{now, k.worked, c.limit - c.balance, k.settled, k.duty, now - k.quickAt, k.worked - k.quickWorked}
 		m.pace.mean, m.pace.noise = k.recent, k.quickNoise // it has taken some of the change for noise
 		m.pace.refresh()
+		m.hiccup = hiccup{}
 		m.coolDown(now)
 	}
 }
@@ -144,6 +173,7 @@ func (m *Machine) testKnee(now time.Duration, multiple float64) {
 	}
 }
 
+// settle takes a pace for the machine's usual one, against which watchNoisy then looks for a slowdown.
 func (k *knee) settle(now time.Duration, pace float64) {
 	k.recent, k.settled, k.quickAt, k.quickWorked = pace, pace, now, k.worked
 }

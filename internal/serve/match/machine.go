@@ -31,6 +31,7 @@ type Link struct {
 // puts it on the predicted timeline, and finishes it when the result comes, which corrects the timeline and teaches:
 //
 //   - pace: how much slower or noisier than its profile the machine is
+//   - hiccup: whether a slowdown has lasted
 //   - credit: how much longer it can work before it is throttled
 //   - knee: where the profile has that credit wrong
 //   - shapes: whether it stalls on the first batch of each size
@@ -48,21 +49,30 @@ type Machine struct {
 	credit credit
 	knee   knee
 	shapes shapes
+	hiccup hiccup
+	// stalledUntil is when the latest batch that met a stall ended.
+	stalledUntil time.Duration
 	// open holds the unfinished batches in the order sent. The first Type.Slots of them have a slot; the rest wait.
-	open        []booking
-	slots       []time.Duration // when each busy slot will have run its booked batches
-	free        time.Duration   // when a slot is free for one more batch
-	inherited   time.Duration   // when the batches of an earlier dispatcher are done
-	tickets     Ticket
+	open      []booking
+	slots     []time.Duration // when each busy slot will have run its booked batches
+	free      time.Duration   // when a slot is free for one more batch
+	inherited time.Duration   // when the batches of an earlier dispatcher are done
+	// tickets is the latest Ticket that it has given out.
+	tickets Ticket
+	// learningOff is set by TrustProfile.
 	learningOff bool
+	estimated   bool // some batch was booked by a version's own profile, which is only an estimate
 }
 
 // Ticket names a booked batch on its machine.
 type Ticket uint64
 
+// booking is a batch that has been sent and hasn't finished.
 type booking struct {
-	ticket         Ticket
-	size           int
+	ticket Ticket
+	// size is in products.
+	size int
+	// arrives is when it should reach the machine, and start when it should get a slot.
 	arrives, start time.Duration
 	profile, takes time.Duration // its length: by the profile, and as expected of this machine
 }
@@ -86,7 +96,10 @@ func (m *Machine) Prefetch() {
 func (m *Machine) TrustProfile() { m.learningOff, m.pace = true, newPace(m.Type) }
 
 // Predict returns the mean time of a batch of n products on this machine.
-func (m *Machine) Predict(n int) time.Duration { return Scale(m.Type.Curve.Time(n), m.pace.expected()) }
+func (m *Machine) Predict(n int) time.Duration { return Scale(m.Type.Curve.Time(n), m.Slowness()) }
+
+// Slowness is the multiple of the profile's time that its next batch is expected to take.
+func (m *Machine) Slowness() float64 { return m.pace.expected() }
 
 // Within returns the most products that the machine is expected to score in that time.
 func (m *Machine) Within(d time.Duration) int {
@@ -101,7 +114,7 @@ func (m *Machine) Noise() float64 { return m.pace.noise }
 
 // Strength is the throughput that the machine can sustain, as a multiple of the profile's.
 func (m *Machine) Strength() float64 {
-	return m.credit.share / m.Type.SustainedShare() / m.pace.mean
+	return m.credit.share / m.Type.SustainedShare() / m.lastingPace()
 }
 
 // Loading reports whether the machine may be slow because it loads a model.
@@ -181,7 +194,10 @@ func (m *Machine) CooldownKeeping(share float64) time.Duration {
 // in the guard that its credit keeps, of which the machine must have half by now.
 func (m *Machine) CanSpare(now, takes time.Duration) bool {
 	rest, half := m.CooldownUntil()-now, m.credit.limit/20
-	return rest <= 0 || (m.knee.cooldowns == 0 && takes <= half && Scale(rest, m.credit.income()) <= half)
+	if rest <= 0 {
+		return true
+	}
+	return m.knee.cooldowns == 0 && takes <= half && Scale(rest, m.credit.income()) <= half
 }
 
 // Credit is the share of its credit that is left, with every booked batch paid for. It is 1 without a knee.
@@ -212,9 +228,14 @@ func (m *Machine) BackBy(end, takes time.Duration) time.Duration {
 func (l *Link) Transit() time.Duration { return 2*l.Hop + l.Out + l.Back }
 
 // Book notes that a batch of n products is sent now.
-func (m *Machine) Book(now time.Duration, n int) Ticket {
+func (m *Machine) Book(now time.Duration, n int) Ticket { return m.BookAs(m.Type, now, n) }
+
+// BookAs is Book for a model version with a profile of its own. The machine's pace is learned against that profile, so a dear
+// model doesn't make it look slow.
+func (m *Machine) BookAs(profile *catalog.Type, now time.Duration, n int) Ticket {
 	m.tickets++
-	b := booking{ticket: m.tickets, size: n, arrives: now + m.Link.Hop, start: m.FreeAt(now), profile: m.Type.Curve.Time(n)}
+	m.estimated = m.estimated || profile != m.Type
+	b := booking{ticket: m.tickets, size: n, arrives: now + m.Link.Hop, start: m.FreeAt(now), profile: profile.Curve.Time(n)}
 	b.takes = Scale(b.profile, m.pace.expected())
 	m.credit.spend(b.start, b.takes)
 	m.bookLink(now, n)
@@ -240,11 +261,9 @@ func (m *Machine) Finish(t Ticket, started, finished time.Duration) {
 
 // learn takes the time of a batch, as a multiple of the profile's.
 func (m *Machine) learn(multiple float64, started, finished time.Duration) {
-	switch before := m.pace.mean; {
+	switch {
 	case m.knee.cooldowns == 0:
-		if m.pace.observe(multiple) {
-			m.suspectKnee(finished, before)
-		}
+		m.followPace(multiple, started, finished)
 		m.watchNoisy(finished, finished-started, multiple)
 	case started >= m.knee.cooldownUntil:
 		m.testKnee(finished, multiple)

@@ -24,7 +24,9 @@ func (m *Machine) Inherit(now time.Duration, a *wire.Attach) {
 	for i := range v {
 		v[i] = float64(math.Float32frombits(binary.LittleEndian.Uint32(a.Notes[4*i:])))
 	}
-	if speed, sigma, share, balance := v[0], v[1], v[2], v[3]; speed > 0 && sigma > 0 && share > 0 && !math.IsNaN(balance) {
+	speed, sigma, share, balance := v[0], v[1], v[2], v[3]
+	positive := speed > 0 && sigma > 0 && share > 0
+	if positive && !math.IsNaN(balance) {
 		m.pace.mean, m.pace.noise, m.pace.variance = speed, sigma, sigma*sigma/4
 		m.pace.refresh()
 		m.knee.settle(now, speed)

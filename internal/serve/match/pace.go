@@ -35,6 +35,7 @@ type pace struct {
 	caution  float64 // the multiple that all but a few batches stay within
 }
 
+// newPace expects the profile's speed. Its variance is that of a speed drawn evenly from the type's spread.
 func newPace(t *catalog.Type) pace {
 	p := pace{mean: 1, variance: t.SpeedSpread * t.SpeedSpread / 3, noise: max(t.NoiseCV, minNoise)}
 	p.refresh()
@@ -57,8 +58,9 @@ func (p *pace) refresh() {
 	p.caution = max(p.mean*min(p.tail(CautionSigmas), 2), p.outlier*(1+p.noise))
 }
 
-// observe learns from one batch's multiple, and reports whether the machine has just turned slower.
-func (p *pace) observe(multiple float64) (slowed bool) {
+// observe learns from one batch's multiple, and reports whether the machine has just turned slower. long says that the batch
+// took too long for a hiccup to explain.
+func (p *pace) observe(multiple float64, long bool) (slowed bool) {
 	defer p.refresh()
 	bound, previous := p.tail(outlierSigmas)+outlierShare, p.outlier
 	twice := min(p.latest, multiple)
@@ -69,7 +71,7 @@ func (p *pace) observe(multiple float64) (slowed bool) {
 	}
 	if previous != 0 && p.outlier != 0 && (previous > p.mean) == (p.outlier > p.mean) {
 		slowed = p.outlier > p.mean
-		if twice > maxStep*maxStep*p.mean {
+		if long && twice > maxStep*maxStep*p.mean {
 			p.outlier = twice // such batches take seconds, so to get there in steps would take longer than a rating may
 		}
 		p.mean, p.variance, p.outlier = max(previous, p.outlier), p.noise*p.noise, 0
@@ -88,6 +90,7 @@ func (p *pace) observe(multiple float64) (slowed bool) {
 	return false
 }
 
+// learnNoise takes one batch's deviation from the mean, as a share of that.
 func (p *pace) learnNoise(deviation float64) {
 	p.noise = max(minNoise, math.Sqrt(p.noise*p.noise+minGain*(deviation*deviation-p.noise*p.noise)))
 }

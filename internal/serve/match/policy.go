@@ -1,8 +1,3 @@
-// Package match holds what every matching policy works with: the queries that wait, and a prediction of each machine in
-// one cell. A cell is one dispatcher and the machines attached to it. A policy decides which products go into which batch,
-// on which machine, and when. A batch is one run of the model.
-//
-// Nothing here or in a policy does I/O or reads a clock.
 package match
 
 import (
@@ -26,12 +21,15 @@ type Query struct {
 	Least int
 	// Tenant tells the queries of one tenant from those of the others.
 	Tenant uint32
+	// Excess is Rating.Excess as it arrived. It is set only where machines are shared.
+	Excess float32
 	// Standing says who should bear the refusals of an overload.
 	Standing Standing
 	// OverRating says that its version is being sent more than it is rated for. It is set only where machines are shared.
 	OverRating bool
 	// Ended is set once the query has been answered some other way. A policy drops what it still holds of it.
 	Ended bool
+	// Owner belongs to whoever runs the policy, which finds its own record of the query by it.
 	Owner any
 }
 
@@ -60,7 +58,7 @@ func (q *Query) SizeAt(portion float64) int {
 	return max(q.Least, int(math.Ceil(portion*float64(q.Listed()))))
 }
 
-// Standing is a query's claim to a place in the queue.
+// Standing is how strong a query's right to a place in the queue is.
 type Standing uint8
 
 // In an overload a policy keeps its queue short. A Favored query may wait as if there were none, and a Borrowing one
@@ -88,6 +86,7 @@ type Sink interface {
 
 // Policy decides which products run where, and when.
 type Policy interface {
+	// Add says that a machine takes batches from now on.
 	Add(m *Machine)
 	// Remove says that the machine takes no more batches. It may be added again.
 	Remove(m *Machine)
@@ -116,6 +115,14 @@ type Adaptive interface {
 	Hedges() bool
 }
 
+// Sharer is a Policy for machines that hold other versions too.
+type Sharer interface {
+	// AddAs is Add, where the version's batches follow that profile. Machines with like profiles must be given one pointer.
+	AddAs(profile *catalog.Type, m *Machine)
+	// Spare says how much of its machines' time the version may count on beyond its rating, from 0 to 1.
+	Spare() float64
+}
+
 // Shortener is a Policy that gives short answers. The baselines don't.
 type Shortener interface {
 	// Fit returns the Size, from Least up, that a query should have when it is next given to Admit. It cuts only while some
@@ -130,6 +137,7 @@ type Shortener interface {
 type Rating struct {
 	Exceeded bool
 	Portion  float64 // of the query's list, from 0 to 1, that keeps the cell at a rating which is Exceeded
+	Excess   float64 // the part of the latest load, from 0 to 1, that lies above the rating
 }
 
 // Hosts is what a cell has measured of the hosts that it runs on. A policy trades margin for CPU by it. Margin is the time

@@ -27,10 +27,12 @@ func (m *Machine) FinishProbe(t Ticket, started, finished time.Duration) {
 	}
 	m.noteWork(b.takes, started, finished)
 	fresh := newPace(m.Type)
-	fresh.mean = max(float64(finished-started)/float64(b.profile), min(1, m.pace.mean))
+	multiple := float64(max(finished-started, 1)) / float64(b.profile)
+	fresh.mean = max(multiple, min(1, m.pace.mean))
 	fresh.refresh()
 	if fresh.caution < m.pace.caution {
 		m.pace = fresh
 	}
+	m.judgeHiccup(multiple, finished-started, finished)
 	m.replan()
 }

@@ -50,13 +50,23 @@ func setParameter(p *pb.ModelInferRequest, name string, value *pb.InferParameter
 
 // ResponseFromProto converts a gRPC answer, whose tensors may be raw or typed.
 func ResponseFromProto(p *pb.ModelInferResponse) (*Response, error) {
+	outputs, err := OutputsFromProto(p)
+	if err != nil {
+		return nil, err
+	}
+	r := &Response{Model: p.GetModelName(), Version: p.GetModelVersion(), ID: p.GetId(), Outputs: outputs}
+	r.Parameters = passingFromProto(p.GetParameters())
+	slices.SortFunc(r.Parameters, func(a, b Parameter) int { return strings.Compare(a.Name, b.Name) })
+	return r, nil
+}
+
+// OutputsFromProto converts only the tensors of a gRPC answer.
+func OutputsFromProto(p *pb.ModelInferResponse) ([]Tensor, error) {
 	outputs, raws := p.GetOutputs(), p.GetRawOutputContents()
 	if len(raws) > 0 && len(raws) != len(outputs) {
 		return nil, fmt.Errorf("there are %d outputs and %d raw_output_contents", len(outputs), len(raws))
 	}
-	r := &Response{Model: p.GetModelName(), Version: p.GetModelVersion(), ID: p.GetId(), Outputs: make([]Tensor, len(outputs))}
-	r.Parameters = passingFromProto(p.GetParameters())
-	slices.SortFunc(r.Parameters, func(a, b Parameter) int { return strings.Compare(a.Name, b.Name) })
+	tensors := make([]Tensor, len(outputs))
 	for i, o := range outputs {
 		t := Tensor{Name: o.GetName(), Datatype: Datatype(o.GetDatatype()), Shape: o.GetShape()}
 		var err error
@@ -72,9 +82,9 @@ func ResponseFromProto(p *pb.ModelInferResponse) (*Response, error) {
 		if err := t.Check(); err != nil {
 			return nil, err
 		}
-		r.Outputs[i] = t
+		tensors[i] = t
 	}
-	return r, nil
+	return tensors, nil
 }
 
 // MetadataFromProto converts a model's metadata to its REST form, in which no list of tensors or dimensions is null.

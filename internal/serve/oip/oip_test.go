@@ -213,6 +213,7 @@ func FuzzReadProto(f *testing.F) {
 			if r.Binary {
 				want.Raw = p.GetRawInputContents()[i]
 			}
+			want.Parameters, _ = passingFromProto(in.GetParameters()).forModel()
 			if fmt.Sprint(want) != fmt.Sprint(r.Inputs[i]) {
 				t.Fatalf("read %v, and the generated code %v", r.Inputs[i], want)
 			}

@@ -118,12 +118,16 @@ func appendParameter(b []byte, p Parameter) []byte {
 	switch {
 	case p.Kind == tensor.KindString:
 		b = AppendString(b, p.Value)
-	case p.Kind == tensor.KindDouble && (p.Value == "NaN" || p.Value == "+Inf" || p.Value == "-Inf"):
+	case p.Kind == tensor.KindDouble && spellsNonFinite(p.Value):
 		b = AppendFloat(b, p.Any().(float64))
 	default:
 		b = append(b, p.Value...)
 	}
 	return append(b, ',')
+}
+
+func spellsNonFinite(number string) bool {
+	return number == "NaN" || number == "+Inf" || number == "-Inf"
 }
 
 func appendParameters(b []byte, set tensor.Parameters) []byte {

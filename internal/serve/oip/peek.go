@@ -28,7 +28,11 @@ func PeekProtoID(message []byte) (id string, sure bool) {
 		dated = dated || (f.is(fieldParameters) && bytes.Contains(f.bytes, dateName))
 	}
 	last = last[:min(len(last), wire.MaxIDBytes+1)]
-	return string(last), len(message) == 0 && !dated && len(last) <= wire.MaxIDBytes && utf8.Valid(last)
+	readAll := len(message) == 0
+	if !readAll || dated {
+		return string(last), false
+	}
+	return string(last), len(last) <= wire.MaxIDBytes && utf8.Valid(last)
 }
 
 // PeekProtoStart is PeekProtoID for the start of a message of that size. It is sure only if all the rest is one raw tensor.
@@ -81,7 +85,8 @@ func packedFloatBytes(input []byte) int {
 	const long, usualFields = 1 << 10, 16
 	for f, fields := (field{}), 0; len(input) > long && fields < usualFields && f.cut(&input); fields++ {
 		var run field
-		if f.is(fieldContents) && run.cut(&f.bytes) && (run.is(contentsField(Float32)) || run.is(contentsField(Float64))) {
+		hasRun := f.is(fieldContents) && run.cut(&f.bytes)
+		if hasRun && (run.is(contentsField(Float32)) || run.is(contentsField(Float64))) {
 			return len(run.bytes)
 		}
 	}

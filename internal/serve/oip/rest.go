@@ -90,7 +90,8 @@ func (r *Request) Write(h http.Header) []byte { return slices.Concat(r.WritePart
 // WriteParts is Write, without copying the raw inputs: the body is these slices, one after another.
 func (r *Request) WriteParts(h http.Header) [][]byte {
 	b := appendMember(append(make([]byte, 0, 512), '{'), "id", r.ID)
-	if r.Timeout > 0 || r.Binary || !r.SentAt.IsZero() || r.LeastScored > 0 || !r.Parameters.IsZero() {
+	instructsCluster := r.Timeout > 0 || !r.SentAt.IsZero() || r.LeastScored > 0
+	if instructsCluster || r.Binary || !r.Parameters.IsZero() {
 		b = appendParameters(append(b, `"parameters":{`...), r.Parameters)
 		if r.Binary {
 			b = append(b, `"binary_data_output":true,`...)

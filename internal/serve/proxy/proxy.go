@@ -82,6 +82,11 @@ func (b *Backend) State() gateway.State {
 	return s
 }
 
+// Config fetches a version's configuration, as route.Router.Config does.
+func (b *Backend) Config(key uint64, done func(stated string, ok bool)) {
+	b.informed.router.Config(key, done)
+}
+
 // liveSession returns one that hears a dispatcher, and its own if that does. Failing any, it returns the last that did.
 func (b *Backend) liveSession() *session {
 	if b.own.router.Live() > 0 {

@@ -60,7 +60,7 @@ func (b *Backend) sessionOf(token string) *session {
 	switch {
 	case token == "" || (dials && token == env.Credentials().Token()):
 		return b.own
-	case b.others[token] == nil && dials && len(b.others) < maxSessions && len(b.opening) < maxOpening:
+	case b.others[token] == nil && dials && b.hasRoomForSession():
 		seeds := slices.Clone(b.seeds)
 		for _, d := range b.own.router.Membership().Dispatchers {
 			if !slices.Contains(seeds, d.Addr) {
@@ -74,6 +74,10 @@ func (b *Backend) sessionOf(token string) *session {
 		}
 	}
 	return b.others[token]
+}
+
+func (b *Backend) hasRoomForSession() bool {
+	return len(b.others) < maxSessions && len(b.opening) < maxOpening
 }
 
 func (s *session) start(j *gateway.Job) {
@@ -97,7 +101,9 @@ func (s *session) review(now time.Duration) {
 	age, waiting := now-s.began, s.waiting
 	caughtUp := s.router.Ready() && s.router.Live() >= s.backend.own.router.Live()
 	refusedByAll := s.denied() && s.refusals >= s.backend.own.router.Live()
-	s.settled = caughtUp || refusedByAll || age > connectWithin || (age > settleWithin && (s.refusals > 0 || s.router.Live() > 0))
+	waitedForRest := age > settleWithin && (s.refusals > 0 || s.router.Live() > 0)
+	waitedEnough := age > connectWithin || waitedForRest
+	s.settled = caughtUp || refusedByAll || waitedEnough
 	s.waiting = nil
 	for _, j := range waiting {
 		if !s.settled && now > j.Query.Due+j.Query.Deadline {
@@ -126,7 +132,8 @@ func (b *Backend) review() {
 func (b *Backend) sweep() {
 	clear(b.refused)
 	for _, s := range b.others {
-		if s.settled && s.router.Open() == 0 && (s.denied() || b.env.Now()-s.used > idleSession) {
+		idle := s.settled && s.router.Open() == 0
+		if idle && (s.denied() || b.env.Now()-s.used > idleSession) {
 			b.end(s)
 		}
 	}

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"slices"
+	"time"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
@@ -15,9 +16,10 @@ import (
 // most dispatchers of one membership. The leader counts on a lineup only once no such majority can have an older one, and a
 // dispatcher never goes back to an earlier version, even by a restart.
 type briefing struct {
-	lineup  config.Lineup
-	addr    string // this registrar's, as the lineup spells it
-	since   uint32 // the tick in which it learned the lineup
+	lineup config.Lineup
+	addr   string // this registrar's, as the lineup spells it
+	since  uint32 // the tick in which it learned the lineup
+	// briefed is set by the leader's word or by most dispatchers', and stays set for the run.
 	briefed bool
 	// heard has the version of each dispatcher's membership, until the registrar is briefed.
 	heard map[string]uint64
@@ -86,17 +88,34 @@ type Account struct {
 	Lineup  config.Lineup `json:"lineup"`
 	Copied  bool          `json:"copied,omitempty"`
 	Briefed bool          `json:"briefed,omitempty"`
-	Whole   bool          `json:"whole,omitempty"`
+	// Remembers is how far back its memory reaches, up to Keep. Stranded says that no copies can make that whole.
+	Remembers time.Duration `json:"remembers,omitempty"`
+	Stranded  bool          `json:"stranded,omitempty"`
+	// Led says that a leader is connected, and has lately sent it a lineup.
+	Led bool `json:"led,omitempty"`
 }
 
+// CanVote reports whether the registrar's memory lets its votes count.
+func (a Account) CanVote() bool {
+	return a.Remembers >= Keep || (a.Stranded && a.Remembers >= LookBack)
+}
+
+// account takes a leader's inquiry, and returns the answer.
 func (s *Server) account(q Inquiry) Account {
 	s.learn(q.Lineup, q.You)
 	s.briefing.briefed = s.briefing.briefed || q.Brief
 	if q.Copy && q.Lineup.Number == s.briefing.lineup.Number && s.stop == nil {
+		s.opts.MayBeFresh = false // it may have run since the founding, but now remembers only as far back as its copies reach
 		s.recovery.takeOver(s.briefing.lineup, s.briefing.addr)
 	}
 	return Account{
-		Run: s.run, Zone: s.opts.Zone, Lineup: s.briefing.lineup,
-		Copied: s.recovery.tookOver(), Briefed: s.briefing.briefed, Whole: s.recovery.whole(),
+		Run: s.run, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, (*session).leads),
+		Copied: s.recovery.tookOver(), Briefed: s.briefing.briefed, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 	}
 }
+
+// leadsFor outlasts the pause between a leader's inquiries.
+const leadsFor = 2 * time.Second
+
+// leads reports whether the session is a leader's that has lately been heard.
+func (n *session) leads() bool { return n.isLeaders && n.server.env.Now()-n.heard < leadsFor }

@@ -27,6 +27,7 @@ type copying struct {
 	sources  []*source
 }
 
+// newCopying starts to ask every voter but this registrar.
 func newCopying(r *recovery, lineup config.Lineup, self string) *copying {
 	c := &copying{recovery: r, lineup: lineup}
 	for _, addr := range lineup.Voters() {
@@ -55,6 +56,28 @@ func (c *copying) count(is func(*source) bool) (n int) {
 
 func (c *copying) copies() int { return c.count(func(s *source) bool { return s.copied }) }
 
+// stranded reports whether too many sources are down, or have lost their own memory, for the copies to be whole.
+func (c *copying) stranded() bool {
+	return c != nil && c.count(func(s *source) bool { return !s.down && !s.partial }) < c.needs()
+}
+
+// isNewcomers reports whether the registrar that copies is none of the voters.
+func (c *copying) isNewcomers() bool { return len(c.sources) == len(c.lineup.Voters()) }
+
+// mayImprove reports whether some copy is partial, and another source may yet give one that reaches further back.
+func (c *copying) mayImprove() bool {
+	partial := c.count(func(s *source) bool { return s.copied && s.partial })
+	awaited := c.count(func(s *source) bool { return !s.copied && !s.down })
+	return partial > 0 && awaited > 0
+}
+
+// presumeStranded makes the job stranded until its sources have answered.
+func (c *copying) presumeStranded() {
+	for _, s := range c.sources {
+		s.partial = true
+	}
+}
+
 func (c *copying) isHandover() bool { return c == c.recovery.handover }
 
 // done reports whether more copies would add nothing.
@@ -75,6 +98,8 @@ func (c *copying) stop() {
 	}
 }
 
+// moveHorizon sets how far back the registrar remembers, once it has enough copies. That is as far as the best needs()
+// of them all reach, since a key may be in only one of those.
 func (c *copying) moveHorizon() {
 	var horizons []time.Duration
 	for _, s := range c.sources {
@@ -82,17 +107,22 @@ func (c *copying) moveHorizon() {
 			horizons = append(horizons, s.horizon)
 		}
 	}
-	if len(horizons) >= c.needs() {
-		slices.Sort(horizons)
-		c.recovery.horizon = min(c.recovery.horizon, horizons[c.needs()-1])
+	if len(horizons) < c.needs() {
+		return
+	}
+	slices.Sort(horizons)
+	// A newcomer has the voters' keys only as far back as its copies reach, however long it has run.
+	if reach := horizons[c.needs()-1]; reach < c.recovery.horizon || c.isNewcomers() {
+		c.recovery.horizon = reach
 	}
 }
 
 // source is another registrar, and the copy from it.
 type source struct {
-	job     *copying
-	addr    string
-	conn    node.Conn // nil between attempts
+	job  *copying
+	addr string
+	conn node.Conn // nil between attempts
+	// timer runs step.
 	timer   node.Timer
 	asked   time.Duration // Never unless it owes an answer
 	copying bool          // what it was asked for is keys
@@ -100,15 +130,23 @@ type source struct {
 	horizon time.Duration // its own, as the copy began
 	partial bool          // it wasn't whole then, or when it last answered before
 	settled bool          // as in kindKeys, by its last answer on this connection
-	down    bool
-	copied  bool
+	// down says that it has failed, or has owed an answer for downAfter. Its next good answer clears that.
+	down bool
+	// copied says that its last shard has been taken.
+	copied bool
 }
 
 // mayBegin reports whether a copy that begins now would do. One for a handover must have every key that the source granted before
 // it knew the lineup, since those who won them may not have asked this registrar.
+//
+// It must be whole too, unless a newcomer can't get enough whole ones. That one is then like a voter that restarted with the others.
 func (s *source) mayBegin() bool {
 	r := s.job.recovery
-	return r.env.Now()-r.started >= copyAfter && (!s.job.isHandover() || (s.settled && !s.partial))
+	reachesFarEnough := !s.partial || (s.job.isNewcomers() && s.job.stranded())
+	if r.env.Now()-r.started < copyAfter {
+		return false
+	}
+	return !s.job.isHandover() || (s.settled && reachesFarEnough)
 }
 
 // step asks for the next piece, or only how far back the source remembers, or gives up on an answer.
@@ -153,9 +191,11 @@ func (s *source) Closed(node.Conn, error) {
 	s.hangUp(s.job.recovery.env.Now() + heartbeatEvery)
 }
 
+// Frame takes one piece of a copy, or an answer that says only how far back the source remembers.
 func (s *source) Frame(c node.Conn, kind byte, b []byte) {
 	r, now := s.job.recovery, s.job.recovery.env.Now()
-	if kind != kindKeys || s.asked == node.Never || len(b)%copiedBytes != keysHeader || !r.adopt(b[keysHeader:]) {
+	expected := kind == kindKeys && s.asked != node.Never
+	if !expected || len(b)%copiedBytes != keysHeader || !r.adopt(b[keysHeader:]) {
 		r.env.Log().Warn("a copy from another registrar is malformed, or has more keys than this one may keep", "addr", s.addr)
 		s.down = true
 		s.hangUp(now + redialAfter)

@@ -11,11 +11,13 @@ import (
 //
 // It takes both a standing lag and a full loop. A stall or a long path causes lag too, which refusing would not cure.
 const (
+	// reviewEvery is the least time between two changes of the share.
 	reviewEvery = 20 * time.Millisecond
 	// A mean lag of targetLag leaves the slowest vote in time for a deadline of 60 ms.
 	targetLag = batchEvery
 	// Refusals spare a registrar keys and not frames, so they help only where a frame would have minKeys of them.
-	minKeys   = 16
+	minKeys = 16
+	// A loop is full if it spends fullShare of its time in turns.
 	fullShare = 0.9
 	// A cut waits for minLaggingReviews in a row, so the backlog of a stall is served.
 	minLaggingReviews = 3
@@ -29,13 +31,17 @@ const (
 
 // strain is a registrar's measure of its load.
 type strain struct {
+	// excess is the share of the reservations that reservers are asked not to send, from 0 to 1.
 	excess float64
 
-	lag                   time.Duration // the sum since the last review
+	lag time.Duration // the sum since the last review
+	// frames and keys are counted since the last review. lagging counts the reviews in a row that found a standing lag.
 	frames, keys, lagging int
-	reviewed, inTurns     time.Duration
-	cutAt                 time.Duration
-	from, fromLag         time.Duration // the review from which the lag's growth is measured
+	// reviewed is when the last review was, and inTurns the loop's busy time as of then.
+	reviewed, inTurns time.Duration
+	// cutAt is when the share that is taken was last cut.
+	cutAt         time.Duration
+	from, fromLag time.Duration // the review from which the lag's growth is measured
 }
 
 // noteLag takes the time for which a frame with so many keys has waited.
@@ -94,6 +100,8 @@ func (c *Reserver) refuse(cl reservation, now time.Duration) bool {
 	return true
 }
 
+// endRefused gives the refused reservations their verdicts. It runs from a timer, since no verdict may come inside
+// Reserve.
 func (c *Reserver) endRefused() {
 	b := c.refused
 	c.refused = nil

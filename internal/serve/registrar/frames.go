@@ -1,14 +1,3 @@
-// Package registrar keeps one invariant: of the attempts with one query ID, at most one wins it, whichever dispatchers they reach.
-//
-// An attempt wins its ID's key at a majority of registrars, and any two majorities share a registrar. That leaves forgetting as the
-// only way to a second winner, and three rules shut it:
-//
-//   - A response leaves only while its key has a recent grant. See Hold.
-//   - A registrar keeps a key for as long as a copy may be held up, after its response can last arrive. See Keep, and Request.Stock.
-//   - Each vote says how far back its registrar remembers, and counts only for a query that was sent late enough. See link.record.
-//     A registrar that has restarted gets its memory back from the others. See recovery.
-//
-// The registrars can be changed while they serve. See config.Lineup, and lineup.go and briefing.go for the two ends.
 package registrar
 
 import (
@@ -26,7 +15,7 @@ const (
 	// waits of a copy. It may wait for Cover in a balancer, and then for a minute behind a partition, where it looks like the request
 	// of a caller that has stood still. A registrar that remembers so far back is called whole.
 	Keep = Window + Cover + time.Minute
-	// MaxAge is the age past which a query can't win its ID, since another attempt may have won it and been forgotten.
+	// MaxAge is the age past which another attempt may have won a query's ID, and its key have expired.
 	// A query's age leaves out any wait that no one saw, so it must leave room for Cover.
 	MaxAge = Keep - Window - Cover - Keep/driftDivisor
 	// Cover is how long a request without a date may have waited before it reached a connection of ours, while the registrars are whole.
@@ -53,7 +42,7 @@ const (
 	// holder (4). With none it is a heartbeat.
 	kindReservation
 	// kindSpaces and kindPins are columns. Each has a number (4 bytes) for each key of the reserver's next frame, and is left out
-	// if all are 0. A pin is for how many ticks more than Keep the key must be kept.
+	// if all are 0. A pin is for how many ticks more than Keep the key must be kept, and may have the flag overAge.
 	kindSpaces
 	kindPins
 	// kindVotes answers each kindReservation in order: a standing, then for each key that was not granted its index (4), why (1)
@@ -76,11 +65,19 @@ const (
 	// KindInquiry holds an Inquiry as JSON, and KindAccount the Account that answers it.
 	KindInquiry
 	KindAccount
+	// kindProxyLost is empty. See Reserver.ProxyLost.
+	kindProxyLost
+	// kindNewcomer is empty. See Reserver.announce.
+	kindNewcomer
 )
 
+// overAge marks the pin of a request that may be older than MaxAge.
+const overAge uint32 = 1 << 31
+
 const (
+	// These are the sizes of the frames' parts, in bytes.
 	reservationHeader = 8 + reportBytes
-	votesHeader       = 25 + reportBytes
+	votesHeader       = 58 + seatBytes + reportBytes
 	reportBytes       = 12
 	refusalBytes      = 9
 	giveBackHeader    = 4
@@ -100,10 +97,15 @@ type hello struct {
 	Membership membership `json:"membership,omitzero"`
 	// Remind is asked of only one registrar. If its reminders are lost, TCP holds up that connection's next votes for seconds.
 	Remind bool `json:"remind"`
+	// Roster is the latest that the sender has heard of. Seat came with the last votes on its last connection, SeatAge ago.
+	Roster  uint64        `json:"roster,omitempty"`
+	Seat    seat          `json:"seat,omitzero"`
+	SeatAge time.Duration `json:"seat_age,omitempty"`
 }
 
 // standing is what a registrar says of itself with each frame of votes.
 type standing struct {
+	// uptime is the registrar's clock. By it a reserver notices that its own host has slept.
 	uptime    time.Duration
 	remembers time.Duration // at most Keep
 	tick      uint32        // of these grants
@@ -111,7 +113,16 @@ type standing struct {
 	stranded  bool          // as recovery.stranded
 	ready     bool          // as Server.Voting
 	briefed   bool          // see briefing
-	survey    report
+	// survey sums up what all dispatchers report. See survey.go.
+	survey report
+
+	recalled      time.Duration // as Server.recalled
+	seat          seat          // see roster.go
+	introduced    bool
+	sinceLastRun  time.Duration // as member.sinceLastRun
+	sinceNewcomer time.Duration // since roster.lastNewcomer
+	// wallClock runs on through a restart, unlike uptime. See link.wallClockAgrees.
+	wallClock time.Duration
 }
 
 func (s *standing) put(b []byte) {
@@ -120,11 +131,22 @@ func (s *standing) put(b []byte) {
 	le.PutUint32(b[16:], s.tick)
 	le.PutUint16(b[20:], s.excess)
 	b[22], b[23], b[24] = flag(s.stranded), flag(s.ready), flag(s.briefed)
-	s.survey.put(b[25:])
+	b[25] = flag(s.introduced)
+	le.PutUint64(b[26:], uint64(s.recalled))
+	le.PutUint64(b[34:], uint64(s.sinceLastRun))
+	le.PutUint64(b[42:], uint64(s.sinceNewcomer))
+	le.PutUint64(b[50:], uint64(s.wallClock))
+	s.seat.put(b[58:])
+	s.survey.put(b[58+seatBytes:])
 }
 
 func readStanding(b []byte) standing {
-	return standing{readTime(b), readTime(b[8:]), le.Uint32(b[16:]), le.Uint16(b[20:]), b[22] != 0, b[23] != 0, b[24] != 0, readReport(b[25:])}
+	return standing{
+		uptime: readTime(b), remembers: readTime(b[8:]), tick: le.Uint32(b[16:]), excess: le.Uint16(b[20:]),
+		stranded: b[22] != 0, ready: b[23] != 0, briefed: b[24] != 0, introduced: b[25] != 0,
+		recalled: readTime(b[26:]), sinceLastRun: readTime(b[34:]), sinceNewcomer: readTime(b[42:]),
+		wallClock: readTime(b[50:]), seat: readSeat(b[58:]), survey: readReport(b[58+seatBytes:]),
+	}
 }
 
 func readTime(b []byte) time.Duration { return time.Duration(le.Uint64(b)) }
@@ -158,6 +180,8 @@ const (
 	// on waking, after the client had responded.
 	shared      holder = 1 << 31
 	attemptMask        = bare - 1
+	// givenBack is the holder of a key that a loser has returned. A copied key differs, since it is shared too.
+	givenBack = bare
 )
 
 // admits reports whether a reservation may rest on the grant h. A client may have sent its query to two dispatchers

@@ -8,7 +8,7 @@ import (
 	"larkspur/internal/base/wire"
 )
 
-// longestHold ends the renewals of a hold that is never released. No query can be open for so long.
+// longestHold ends the renewals of a hold that is never answered or released. No query can wait so long for its response.
 const longestHold = 2*wire.MaxDeadline + 8*time.Second
 
 // Hold keeps a key for the attempt that has won it, for as long as the query is open.
@@ -22,33 +22,50 @@ type Hold struct {
 	// OnRenewal, if set, is called when Until has moved on.
 	OnRenewal func()
 
-	reserver   *Reserver // nil unless it is among that one's holds
-	index      int
-	key        Key
-	holder     holder
-	leastPin   uint32 // its reservation's
-	until      atomic.Int64
+	reserver *Reserver // nil unless it is among that one's holds
+	// index is its place in the reserver's holds.
+	index    int
+	key      Key
+	holder   holder
+	leastPin uint32 // its reservation's
+	answered bool   // see Answered
+	// until is a time on the node's clock. It is atomic for Until's sake.
+	until atomic.Int64
+	// renewAt is when the next renewal is due.
 	renewAt    time.Duration
 	end        time.Duration // no renewal starts later
 	pinnedTill time.Duration // 0 unless its renewals pin the key
-	confirmBy  time.Duration
-	confirmed  func(bool)  // set while Confirm waits
-	waits      func() bool // set if it lingers
-	renewal    uint64      // the number of the one under way, or 0
+	// confirmBy is when a Confirm that is still waiting fails.
+	confirmBy time.Duration
+	confirmed func(bool)  // set while Confirm waits
+	waits     func() bool // set if it lingers
+	renewal   *renewal    // nil unless one is under way
+}
+
+// renewal is how a verdict finds its hold. A released Hold may be reused on another goroutine, so a late verdict must not read it.
+type renewal struct {
+	hold *Hold // nil once that has been released, or has asked again
+}
+
+// endRenewal parts the hold from the renewal that is under way, if one is.
+func (h *Hold) endRenewal() {
+	if h.renewal != nil {
+		h.renewal.hold = nil
+		h.renewal = nil
+	}
 }
 
 // hold starts to hold a key whose grant was asked for at that time.
-func (c *Reserver) hold(h *Hold, won *reservation, asked time.Duration) {
+func (c *Reserver) hold(h *Hold, won *reservation, asked, now time.Duration) {
 	h.Release()
 	h.reserver, h.index, c.holds = c, len(c.holds), append(c.holds, h)
 	h.key, h.holder, h.leastPin, h.end = won.key, won.holder, won.pin, asked+longestHold
-	h.extend(asked + Window)
+	h.extend(now, asked+Window)
 }
 
 // extend renews next when a third of the time is gone. The rest is for more tries, and for a client to notice that its
 // dispatcher is lost and end the query.
-func (h *Hold) extend(until time.Duration) {
-	now := h.reserver.env.Now()
+func (h *Hold) extend(now, until time.Duration) {
 	h.until.Store(int64(until))
 	h.renewAt = now + (until-now)/3
 }
@@ -58,6 +75,10 @@ func (h *Hold) Stands(now time.Duration) bool { return h.reserver != nil && now 
 
 // Until is when the hold lapses, unless it is renewed. It may be called from any goroutine.
 func (h *Hold) Until() time.Duration { return time.Duration(h.until.Load()) }
+
+// Answered says that the response is on its way to a stock client. The hold is then renewed for however long that takes. If it
+// lapsed, the caller's connection would have to be reset, and its library would send the requests that wait on it again as new.
+func (h *Hold) Answered() { h.answered, h.end = true, node.Never }
 
 // Confirm is for a response that is about to be written, and may be waited for until pinnedTill. It renews the hold now, which alone
 // shows that this host's clock has not stood still since the last renewal. It also pins the key: the registrars keep it as if it were
@@ -82,7 +103,7 @@ func (h *Hold) confirm(ok bool) {
 func (h *Hold) Linger(waits func() bool) {
 	if c := h.reserver; c != nil && h.pinnedTill != 0 {
 		rest := &Hold{waits: waits}
-		c.hold(rest, &reservation{key: h.key, holder: h.holder, pin: h.leastPin}, h.Until()-Window)
+		c.hold(rest, &reservation{key: h.key, holder: h.holder, pin: h.leastPin}, h.Until()-Window, c.env.Now())
 		rest.pinnedTill, rest.end = h.pinnedTill, h.pinnedTill
 	}
 }
@@ -97,7 +118,8 @@ func (h *Hold) Release() {
 	moved := c.holds[last]
 	c.holds[h.index], moved.index = moved, h.index
 	c.holds[last], c.holds = nil, c.holds[:last]
-	h.reserver, h.renewal, h.pinnedTill = nil, 0, 0
+	h.reserver, h.pinnedTill, h.answered = nil, 0, false
+	h.endRenewal()
 }
 
 // renew asks for the renewals that are due. One that has failed is tried again.
@@ -108,38 +130,47 @@ func (c *Reserver) renew(now time.Duration) {
 			h.confirm(false)
 		case h.waits != nil && (now >= h.end || !h.waits()):
 			h.Release()
-		case now >= h.renewAt && h.renewal == 0 && (h.waits != nil || now < min(h.Until(), h.end)):
+		case now >= h.renewAt && h.renewal == nil && h.worthRenewing(now):
 			c.renewHold(h, now)
 		}
 	}
 	c.flushRenewals()
 }
 
+// worthRenewing is false once the hold has lapsed, since another attempt may have won the key in the gap. A hold that
+// lingers is renewed regardless.
+func (h *Hold) worthRenewing(now time.Duration) bool {
+	return h.waits != nil || now < min(h.Until(), h.end)
+}
+
+// renewHold asks for a hold's key again. The new time runs from the asking and not from the verdict, since a grant may
+// have been made at any moment between the two.
 func (c *Reserver) renewHold(h *Hold, now time.Duration) {
-	c.renewals++
-	number, asked := c.renewals, c.sleep.Stamp(now)
-	cl := reservation{key: h.key, holder: h.holder, sentAfter: h.Until() - Window, by: min(h.Until(), now+Patience)}
+	h.endRenewal()
+	this, asked := &renewal{hold: h}, c.sleep.Stamp(now)
+	cl := reservation{key: h.key, holder: h.holder, answered: h.answered, sentAfter: h.Until() - Window, by: min(h.Until(), now+Patience)}
 	if h.waits != nil { // no response rests on it any more, so a gap doesn't matter
 		cl.sentAfter, cl.by = node.Never, now+Patience
 	}
 	cl.pin = max(h.leastPin, uint32(max(h.pinnedTill-now, 0)/tickLength))
 	cl.tell = func(v Verdict) {
-		if h.renewal != number { // it has been released, or has asked again
+		if this.hold == nil {
 			return
 		}
-		h.renewal = 0
+		h.endRenewal()
 		if v == Won {
-			h.extend(c.sleep.Local(asked) + Window)
+			h.extend(c.env.Now(), c.sleep.Local(asked)+Window)
 			if h.OnRenewal != nil {
 				h.OnRenewal()
 			}
 			h.confirm(true)
 		}
 	}
-	h.renewal = number
+	h.renewal = this
 	c.addRenewal(cl)
 }
 
+// addRenewal puts a renewal in a batch that has only renewals, since their votes are counted by other rules.
 func (c *Reserver) addRenewal(cl reservation) {
 	if c.renewing == nil {
 		c.renewing = c.newBatch()

@@ -247,3 +247,18 @@ func TestAMajorityWritesNothingToAReserverThatIsAsleep(t *testing.T) {
 		}
 	}
 }
+
+// A gateway's pool hands a released Hold to any goroutine, so the verdict of its last renewal must not even look at it.
+func TestARenewalLetsGoOfAHoldThatIsReleased(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	h, now := c.held(), c.nodes[0].Now()
+	h.reserver.renewHold(h, now)
+	first := h.renewal
+	h.Confirm(now+time.Second, now+time.Second, func(bool) { t.Error("a released hold was confirmed") })
+	second := h.renewal
+	h.Release()
+	if first.hold != nil || second.hold != nil {
+		t.Error("a renewal still refers to it")
+	}
+	c.RunFor(2 * time.Second)
+}

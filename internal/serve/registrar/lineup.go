@@ -119,7 +119,10 @@ func (c *Reserver) greetAll() {
 func (l *link) greet() {
 	c := l.reserver
 	remind := l == c.links[0] && c.voters.majority < c.voters.members.count()
-	node.SendJSON(l.conn, kindHello, hello{Lineup: c.lineup, You: l.addr, Dispatcher: c.env.Self().Name, Membership: c.membership, Remind: remind})
+	node.SendJSON(l.conn, kindHello, hello{
+		Lineup: c.lineup, You: l.addr, Dispatcher: c.env.Self().Name, Membership: c.membership, Remind: remind,
+		Roster: l.latest.seat.Roster, Seat: l.earlier.seat, SeatAge: c.env.Now() - l.earlier.came,
+	})
 }
 
 // firstOf returns the one that comes first in the lineup. Bits won't do, since reservers that joined at other times differ in those.

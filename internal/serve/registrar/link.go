@@ -21,32 +21,54 @@ const (
 
 // link is a reserver's connection to one registrar.
 type link struct {
-	reserver  *Reserver
-	addr      string
-	index     int
-	bit       voters
-	conn      node.Conn // nil between attempts
-	opened    bool
-	owed      []*batch // sent and not answered, oldest first
-	lastSent  time.Duration
-	standing  standing      // as of its last votes
-	horizon   time.Duration // the earliest time of sending that those counted for
-	answers   answers
-	givenBack []Key // of one batch, not yet sent
-	clock     *node.PeerClock
+	reserver *Reserver
+	addr     string
+	// index numbers the link among the reserver's, and bit is 1<<index, which stands for it in a set of voters.
+	index int
+	bit   voters
+	conn  node.Conn // nil between attempts
+	// opened says that conn has been established.
+	opened bool
+	owed   []*batch // sent and not answered, oldest first
+	// lastSent is when its latest batch or heartbeat went.
+	lastSent     time.Duration
+	standing     standing      // as of its last votes
+	horizon      time.Duration // the earliest time of sending that those counted for
+	latest       lastVotes
+	earlier      lastVotes // that, as this connection was dialled
+	announcement uint64    // the first on this connection, or 0
+	answers      answers
+	givenBack    []Key // of one batch, not yet sent
+	// clock follows the registrar's uptime against this host's clock.
+	clock *node.PeerClock
 }
 
 func (l *link) dial() {
+	l.earlier = l.latest
 	l.conn = l.reserver.env.Dial(l.addr, node.Registrar, l)
 	l.heartbeat()
 }
 
+// heartbeat also pins again the keys of the answers that should have been dropped, and have not been yet. A gateway that is paused
+// again and again may wake for long enough to be heard, and not for long enough to drop them.
 func (l *link) heartbeat() {
-	b := l.reserver.newBatch()
-	l.reserver.stamp(b)
+	c := l.reserver
+	b := c.newBatch()
+	c.stamp(b)
+	for _, h := range cmp.Or(c.direct, c).holds {
+		if len(b.reservations) == maxBatch {
+			l.send(b)
+			b = c.newBatch()
+			c.stamp(b)
+		}
+		if h.answered && b.sent > h.Until() {
+			b.reservations = append(b.reservations, reservation{key: h.key, holder: h.holder | shared, pin: h.leastPin, tally: tally{ended: true}})
+		}
+	}
 	l.send(b)
 }
 
+// send writes a batch, whose votes the registrar then owes.
 func (l *link) send(b *batch) {
 	b.awaited |= l.bit
 	l.owed, l.lastSent = append(l.owed, b), b.sent
@@ -104,6 +126,7 @@ func (c *Reserver) checkLinks() {
 	c.followConfig()
 	c.reviewTunnels(now)
 	c.renew(now)
+	c.announce()
 	for _, l := range c.links {
 		switch {
 		case l.conn == nil:
@@ -140,13 +163,15 @@ func (l *link) lose() {
 	}
 }
 
+// drop closes the connection, and stops waiting for the votes that were owed on it. checkLinks dials again.
 func (l *link) drop() {
 	if l.conn == nil {
 		return
 	}
 	c := l.reserver
 	l.conn.Close()
-	l.conn, l.opened = nil, false
+	l.conn, l.opened, l.announcement = nil, false, 0
+	c.introduced &^= l.bit
 	l.lose()
 	// The next connection may reach a restarted registrar, whose ticks start again: nothing may be given back there.
 	for _, b := range c.sent {
@@ -171,6 +196,8 @@ func (l *link) Opened(conn node.Conn) {
 
 func (l *link) Closed(node.Conn, error) { l.drop() }
 
+// Frame takes a frame from the registrar. Votes carry no batch's number, since they come in the order that the batches
+// went.
 func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	c := l.reserver
 	if kind == kindReminder && len(f) == 8 {
@@ -204,7 +231,8 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	}
 	l.sendGivenBack(b)
 	// A first answer that refuses nothing decides nothing, and needs no pass over the reservations.
-	undecided := len(f) == votesHeader && b.answered == l.bit && c.voters.majority > 1 && c.voters.metBy(b.awaited&c.live|l.bit)
+	firstAssent := len(f) == votesHeader && b.answered == l.bit
+	undecided := firstAssent && c.voters.majority > 1 && c.voters.metBy(b.awaited&c.live|l.bit)
 	if b.open > 0 && !undecided {
 		const memory = 16 // batches
 		c.trip += (c.env.Now() - b.sent - c.trip) / memory
@@ -264,8 +292,8 @@ func (l *link) record(b *batch, f []byte) bool {
 	}
 	c, remembers := l.reserver, l.standing.remembers
 	// It voted before now, so it remembers from earlier than this supposes.
-	oldest := min(remembers-remembers/driftDivisor-Window, MaxAge)
-	b.ticks[l.index], l.horizon = l.standing.tick, c.env.Now()-oldest
+	b.ticks[l.index], l.horizon = l.standing.tick, c.env.Now()-oldestFor(remembers)
+	l.hearSeat(b)
 	b.awaited &^= l.bit
 	b.answered |= l.bit
 	c.briefed = c.briefed.with(l.bit, l.standing.briefed)
@@ -275,20 +303,39 @@ func (l *link) record(b *batch, f []byte) bool {
 	// For a renewal its memory doesn't matter. If its clock shows that the ID is still held, no other attempt can have won it.
 	b.whole = b.whole.with(l.bit, remembers >= Keep || b.renews)
 	b.stranded |= c.stranded & l.bit
-	if !l.vouches(b, b.sentAfter) {
+	if !l.vouches(b, b.sentAfter, 0) {
 		for i := range b.reservations {
-			if cl := &b.reservations[i]; !l.vouches(b, cl.sentAfter) {
-				cl.forgetful |= l.bit
-			}
+			l.weigh(b, &b.reservations[i])
 		}
 	}
 	return true
 }
 
+// oldestFor returns the age of the oldest query that a memory of that length speaks for.
+func oldestFor(memory time.Duration) time.Duration {
+	return min(memory-memory/driftDivisor-Window, MaxAge)
+}
+
+// weigh notes on what ground the registrar's vote speaks for a reservation, if on any.
+func (l *link) weigh(b *batch, cl *reservation) {
+	var recalled time.Duration
+	if cl.pin&overAge != 0 {
+		recalled = l.standing.recalled - l.standing.recalled/driftDivisor
+	}
+	switch {
+	case l.vouches(b, cl.sentAfter, recalled):
+	case l.vouchesByRoster(b, cl):
+		cl.byRoster |= l.bit
+	default:
+		cl.forgetful |= l.bit
+	}
+}
+
 // vouches reports whether the registrar's vote speaks for a query that was sent, or whose hold was last renewed, at that time.
-func (l *link) vouches(b *batch, sentAfter time.Duration) bool {
+// It has looked among the keys that expired up to recalled ago.
+func (l *link) vouches(b *batch, sentAfter, recalled time.Duration) bool {
 	c := l.reserver
 	// No query with an ID was taken before a majority was first reached.
 	awake := l.clock.Vouches(max(sentAfter, cmp.Or(c.direct, c).firstReached))
-	return awake && (b.renews || c.sleep.Earliest(sentAfter) >= l.horizon)
+	return awake && (b.renews || c.sleep.Earliest(sentAfter) >= l.horizon-recalled)
 }

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,37 +15,43 @@ import (
 // Such a key is at majority-1 of the other voters too. So one of them is among any voters+1-majority, which of three registrars
 // is both the others. The horizon moves back as far as so many whole copies all reach.
 type recovery struct {
-	env              node.Env
-	keys             *table
+	env  node.Env
+	keys *table
+	// started is when the recovery began. horizon is the time from which the table is known to be complete: at first the
+	// same, and earlier once there are enough copies.
 	started, horizon time.Duration
-	restart          *copying // nil until the registrar knows that it is a voter
-	handover         *copying // nil unless the leader has ordered one for the present lineup
+	wholeAt          time.Duration // Never until it has been seen to be whole
+	restart          *copying      // nil until the registrar knows that it is a voter
+	handover         *copying      // nil unless the leader has ordered one for the present lineup
 }
 
+// remembers returns how far back the table is known to be complete, up to Keep.
 func (r *recovery) remembers() time.Duration { return min(r.env.Now()-r.horizon, Keep) }
 
 func (r *recovery) whole() bool { return r.remembers() == Keep }
 
 // stranded reports whether copies can't make the memory whole, since a majority is down or has lost its own.
-func (r *recovery) stranded() bool {
-	return r.restart != nil && r.restart.count(func(s *source) bool { return !s.down && !s.partial }) < r.restart.needs()
-}
+func (r *recovery) stranded() bool { return cmp.Or(r.restart, r.handover).stranded() }
 
 // complete reports whether the registrar has all that the others can give it.
 func (r *recovery) complete() bool {
 	c := r.restart
-	return r.whole() || (c != nil && r.env.Now()-r.started >= copyAfter && c.copies() >= min(c.needs(), len(c.sources)))
+	if r.whole() {
+		return true
+	}
+	return c != nil && r.env.Now()-r.started >= copyAfter && c.copies() >= min(c.needs(), len(c.sources))
 }
 
-// startAgain gives up the claim to remember anything from before now. The keys stay, since they can only show duplicates.
+// startAgain stops vouching for anything from before now. The keys stay, since they can only show duplicates.
 func (r *recovery) startAgain() {
 	r.stop()
 	r.restart, r.handover = nil, nil
-	r.started, r.horizon = r.env.Now(), r.env.Now()
+	r.started, r.horizon, r.wholeAt = r.env.Now(), r.env.Now(), node.Never
 }
 
 // follow takes a later lineup. A voter starts to recover from the other voters, unless it has already.
 func (r *recovery) follow(lineup config.Lineup, self string) {
+	wasStranded := r.stranded()
 	r.handover.stop()
 	r.handover = nil
 	if r.restart != nil && slices.Equal(lineup.Voters(), r.restart.lineup.Voters()) {
@@ -54,6 +61,9 @@ func (r *recovery) follow(lineup config.Lineup, self string) {
 	r.restart = nil
 	if !r.whole() && slices.Contains(lineup.Voters(), self) {
 		r.restart = newCopying(r, lineup, self)
+		if wasStranded { // or its votes would stop counting for a round trip
+			r.restart.presumeStranded()
+		}
 	}
 }
 
@@ -67,11 +77,10 @@ func (r *recovery) takeOver(lineup config.Lineup, self string) {
 // tookOver reports whether that is done. A voter's own memory counts as a copy.
 func (r *recovery) tookOver() bool {
 	c := r.handover
-	if c == nil {
+	if c == nil || c.mayImprove() {
 		return false
 	}
-	isVoter := len(c.sources) < len(c.lineup.Voters())
-	return c.copies()+int(flag(isVoter && r.whole())) >= c.needs()
+	return c.copies()+int(flag(!c.isNewcomers() && r.whole())) >= c.needs()
 }
 
 func (r *recovery) stop() {
@@ -79,6 +88,7 @@ func (r *recovery) stop() {
 	r.handover.stop()
 }
 
+// adopt puts a piece's keys in the table, and reports whether there was room for them all.
 func (r *recovery) adopt(keys []byte) bool {
 	for some := range slices.Chunk(keys, warmKeys*copiedBytes) {
 		r.keys.warm(some, copiedBytes)

@@ -3,6 +3,7 @@ package registrar
 import "time"
 
 const (
+	// repeatsGain is one verdict's weight in the moving average.
 	repeatsGain = 1.0 / 512
 	// A wait for the verdict leaves less time for the batch. That costs a pool about waitCost times the wait's share of the
 	// deadline. It also takes more writes, which under minRepeats don't repay at any deadline.

@@ -31,8 +31,10 @@ const (
 	// the verdict is waited for, it is 1/hurryDivisor: at a 20 ms deadline, a refusal has 5 ms for four hops and this wait.
 	batchDivisor, hurryDivisor = 4, 32
 	// Reservations that come further apart than sparseGap go at once. They cost little, and an attempt sent later can't overtake them.
-	sparseGap      = 500 * time.Microsecond
-	maxBatch       = 8192
+	sparseGap = 500 * time.Microsecond
+	// A batch that has maxBatch reservations goes without waiting for more.
+	maxBatch = 8192
+	// heartbeatEvery is how often a reserver checks its links and its holds.
 	heartbeatEvery = 100 * time.Millisecond
 )
 
@@ -60,16 +62,20 @@ func (r Request) reservation() reservation {
 	return reservation{key: r.Key, holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter, pin: longestPin * uint32(flag(r.Stock))}
 }
 
+// reservation is a Request or a renewal, from when it is asked for until its verdict.
 type reservation struct {
-	key         Key
-	handle      uint64
-	hold        *Hold         // which starts if it wins
-	tell        func(Verdict) // in place of those two
+	key Key
+	// handle is the caller's name for the query, which goes back with the verdict.
+	handle uint64
+	hold   *Hold         // which starts if it wins
+	tell   func(Verdict) // in place of those two
+	// by is as in Request.
 	by          time.Duration
 	sentAfter   time.Duration // its query was sent, or its hold renewed, no earlier
 	contestEnds time.Duration // Never until the votes have split
 	holder      holder
 	pin         uint32 // as in kindPins
+	answered    bool   // it renews the key of an answer that is on its way to a stock client
 	tally
 }
 
@@ -80,10 +86,13 @@ type tally struct {
 	rivalled  voters // where that is rival's
 	refused   voters // where it wasn't granted, for any reason
 	forgetful voters // that may have forgotten an attempt sent within Window of this one
-	ended     bool
-	lost      bool // it didn't win, so its grants go back
+	byRoster  voters // that would be so, but for their last run's roster
+	// ended says that it has had its verdict, or has been asked again in a later batch.
+	ended bool
+	lost  bool // it didn't win, so its grants go back
 }
 
+// heldAt notes that one registrar has the key for another attempt.
 func (cl *reservation) heldAt(registrar voters, by holder) {
 	if cl.held == 0 || by == cl.rival {
 		cl.rival, cl.rivalled = by, cl.rivalled|registrar
@@ -93,19 +102,24 @@ func (cl *reservation) heldAt(registrar voters, by holder) {
 
 // batch is the reservations in one frame. It is reused once they have all ended and no registrar owes an answer.
 type batch struct {
-	reservations    []reservation
-	open            int // reservations that have not ended
-	lost            int
-	sent, stamp     time.Duration // on the node's clock, and as node.Sleep stamps that
-	renews          bool          // it has only renewals
-	soonest         time.Duration // no open reservation's time is up before this
+	reservations []reservation
+	open         int // reservations that have not ended
+	// lost counts those that ended without winning. A registrar that answers late has their grants given back then.
+	lost        int
+	sent, stamp time.Duration // on the node's clock, and as node.Sleep stamps that
+	renews      bool          // it has only renewals
+	soonest     time.Duration // no open reservation's time is up before this
+	// awaited has the registrars that still owe their votes.
 	awaited         voters
 	answered        voters // on a connection that is still open
 	whole, stranded voters // answered, and were so
 	briefed         voters // the same
+	introduced      voters // answered, and had introduced this reserver
+	announcement    uint64 // the one that it follows, or 0
 	voters          quorum // as it was sent
-	ticks           [MaxRegistrars]uint32
-	sentAfter       time.Duration // the earliest of its reservations'
+	// ticks has the tick of each registrar's grants, by link.index. Giving a grant back needs it.
+	ticks     [MaxRegistrars]uint32
+	sentAfter time.Duration // the earliest of its reservations'
 }
 
 func (b *batch) add(cl reservation) {
@@ -123,9 +137,12 @@ type Reserver struct {
 	Peers func() []string
 	// Config, if set, returns the version that the dispatcher uses, whose lineup the reserver follows. See lineup.go.
 	Config func() *config.Snapshot
+	// Expect, if set, is told a handle just before its verdict may come, so that it can prefetch what that will touch.
+	Expect func(handle uint64)
 
-	env               node.Env
-	verdict           func(handle uint64, v Verdict)
+	env     node.Env
+	verdict func(handle uint64, v Verdict)
+	// links are in the lineup's order.
 	links             []*link
 	lineup            config.Lineup
 	voters, recorders quorum // of the lineup
@@ -133,15 +150,18 @@ type Reserver struct {
 	live              voters // answering promptly
 	whole, stranded   voters // as of their last votes
 	briefed           voters // the same
-	report            report
-	trip              time.Duration // from sending a batch to its verdicts: a moving average
+	introduced        voters // those that have introduced this reserver; see roster.go
+	announcements     uint64 // so far
+	// report goes with every batch. See survey.go.
+	report report
+	trip   time.Duration // from sending a batch to its verdicts: a moving average
 
 	gap, lastAdded time.Duration // the mean time between reservations, and when the last came
 
+	// holds are those that have begun and haven't been released, in no order.
 	holds       []*Hold
 	renewed     time.Duration // when renewals last went
 	renewing    *batch        // nil unless renewals wait to be sent
-	renewals    uint64        // so far
 	sleep       *node.Sleep
 	started     time.Duration // as Uptime counts
 	untold      time.Duration // of this host's sleeps, since Uptime last broke
@@ -153,21 +173,27 @@ type Reserver struct {
 
 	// indirect goes through peers, and has this one as its direct. The two share sleep.
 	direct, indirect *Reserver
-	reachedAt        time.Duration
+	// reachedAt is when a majority was last reached without a tunnel.
+	reachedAt time.Duration
 
 	excess   uint16 // of wholeShare; see excess.go
 	refused  *batch // nil unless some wait for their verdicts
 	refusals node.Timer
 
-	filling  *batch
-	sent     []*batch // those with open reservations, oldest first
+	// filling is the batch that takes new reservations. It is never nil.
+	filling *batch
+	sent    []*batch // those with open reservations, oldest first
+	// spare has batches to reuse, so that steady load allocates none.
 	spare    []*batch
 	lastSent time.Duration
 	lastSize int // of the last batch
 
-	flushAt, expireAt   time.Duration
+	// flushAt and expireAt are when the next two timers are set for, or Never.
+	flushAt, expireAt time.Duration
+	// flush sends the filling batch, expire ends the reservations whose time is up, and beat runs checkLinks.
 	flush, expire, beat node.Timer
-	flushConfirmations  node.Timer
+	// flushConfirmations sends the renewals that Hold.Confirm has asked for, sooner than the next beat would.
+	flushConfirmations node.Timer
 }
 
 // NewReserver connects to the registrars. It calls verdict once for each reservation, and never inside Reserve.
@@ -196,6 +222,7 @@ func (c *Reserver) ReserveForClient(r Request, renews bool, tell func(Verdict)) 
 	cl.tell = tell
 	if renews {
 		cl.by = min(cl.by, c.env.Now()+Patience)
+		cl.answered = r.Stock
 		c.addRenewal(cl)
 		return
 	}
@@ -228,7 +255,7 @@ func (c *Reserver) Uptimes() (uptimes []time.Duration) {
 }
 
 // Sleep is what the registrars' clocks have shown of this host's. Reservations and holds allow for it. But after a sleep of
-// over node.MaxSleepBacklog, the caller must doubt every query on the connections that it had before.
+// over node.MaxSleepBacklog, the caller must distrust every query on the connections that it had before.
 func (c *Reserver) Sleep() *node.Sleep { return c.sleep }
 
 // suspect takes a sleep of at least that length, which has yet to be measured, off the time that every hold has left.
@@ -261,6 +288,7 @@ func (c *Reserver) age(slept time.Duration) {
 	c.settleAt(c.env.Now())
 }
 
+// stamp notes that a batch is being sent now.
 func (c *Reserver) stamp(b *batch) {
 	b.sent = c.env.Now()
 	b.stamp = c.sleep.Stamp(b.sent)
@@ -284,9 +312,11 @@ func (c *Reserver) Reachable() bool {
 
 // Reached reports whether a majority of registrars is answering and voting, and in a handover, recording too.
 func (c *Reserver) Reached() bool {
-	return c.voters.metBy(c.voting()) && c.recorders.metBy(c.live&c.briefed)
+	voting, recording := c.voting(), c.live&c.briefed
+	return c.voters.metBy(voting) && c.voters.inTheOpen(voting&c.introduced, recording) && c.recorders.metBy(recording)
 }
 
+// voting returns the registrars whose votes would count now.
 func (c *Reserver) voting() voters { return c.live & c.briefed & c.counting(c.whole, c.stranded) }
 
 // counting returns the voters whose votes count. A request may have waited unseen, so one that isn't whole counts only when it and this
@@ -309,23 +339,27 @@ func (c *Reserver) Close() {
 	}
 }
 
+// add puts a reservation in the filling batch, and decides how soon that must go.
 func (c *Reserver) add(cl reservation) {
 	b, now := c.filling, c.env.Now()
 	cl.by, cl.contestEnds = min(cl.by, now+Patience), node.Never
 	if c.refuse(cl, now) {
 		return
 	}
+	c.markIfOverAge(&cl, now)
 	b.add(cl)
 	at := min(c.lastSent+batchEvery, now+(cl.by-now)/batchDivisor)
 	// A caller that sends one query after another would otherwise wait for company that never comes.
 	alone := c.lastSize <= 1 && len(c.sent) == 0
 	c.gap, c.lastAdded = c.gap+(min(now-c.lastAdded, batchEvery)-c.gap)/32, now
-	if (c.excess == 0 && (alone || c.gap > sparseGap)) || len(b.reservations) >= maxBatch || !c.Reached() {
+	expectsNoCompany := c.excess == 0 && (alone || c.gap > sparseGap)
+	if expectsNoCompany || len(b.reservations) >= maxBatch || !c.Reached() {
 		at = now
 	}
 	c.sendBy(max(at, now))
 }
 
+// sendBy has the filling batch sent no later than a time.
 func (c *Reserver) sendBy(at time.Duration) {
 	if at < c.flushAt {
 		c.flushAt = at
@@ -343,6 +377,7 @@ func (c *Reserver) newBatch() *batch {
 	return &batch{soonest: node.Never, sentAfter: node.Never}
 }
 
+// recycle keeps a batch for reuse, if nothing needs it any more.
 func (c *Reserver) recycle(b *batch) {
 	if b.open == 0 && b.awaited == 0 {
 		c.spare = append(c.spare, b)
@@ -379,6 +414,7 @@ func (c *Reserver) sendBatch(b *batch) {
 	}
 }
 
+// settleAt has settleDue run no later than a time.
 func (c *Reserver) settleAt(at time.Duration) {
 	if at < c.expireAt {
 		c.expireAt = at

@@ -47,23 +47,29 @@ type Options struct {
 // Server is one registrar. It keeps nothing on disk: no file can prove that it is the newest, and an old one would let
 // a restarted registrar vote while grants that it has forgotten still stand (journal/registrar-restarts.md).
 type Server struct {
-	env      node.Env
-	opts     Options
-	addr     string
+	env  node.Env
+	opts Options
+	addr string
+	// started is when it had its address. Its uptime and its ticks count from then.
 	started  time.Duration
 	keys     *table
 	recovery recovery
 	briefing briefing
 	run      uint64 // as in Account
 	sessions []*session
+	roster   roster
 	voting   bool
 	votingAt time.Duration // Never until the recovery is complete
 	stop     func()        // set once it is stopping
 	stopping time.Duration // since when
-	scratch  []byte
-	strain   strain
-	warnAt   time.Duration
+	// scratch is reused for the refusals in a batch, and for the pieces of a copy.
+	scratch []byte
+	strain  strain
+	warnAt  time.Duration
 
+	resendsUntil time.Duration // see noteBreak
+
+	// overall sums up the dispatchers' reports, as of surveyed.
 	overall  report
 	stalls   []uint32 // scratch
 	surveyed time.Duration
@@ -79,11 +85,14 @@ func New(env node.Env, o Options) (*Server, error) {
 	// An earlier registrar may have had the address until now.
 	s.addr, s.started, s.surveyed = addr, env.Now(), env.Now()
 	s.keys = newTable(cmp.Or(o.MaxKeys, DefaultMaxKeys), env.Rand())
-	s.recovery = recovery{env: env, keys: s.keys, started: s.started, horizon: s.started}
+	s.recovery = recovery{env: env, keys: s.keys, started: s.started, horizon: s.started, wholeAt: node.Never}
 	s.briefing, s.run = briefing{briefed: o.Fresh, heard: map[string]uint64{}}, env.Rand().Uint64()
+	s.roster = roster{id: s.run, lastNewcomer: s.started, standsUntil: s.started + rosterStands, earlier: map[uint64]*rollCall{}}
+	s.noteBreak()
 	review := node.Every(env, heartbeatEvery, s.review)
 	if o.Fresh {
-		s.recovery.horizon, s.votingAt = s.started-Keep, s.started
+		s.beFirstRun()
+		s.roster.standsUntil = s.started
 		review.Set(s.started)
 	}
 	node.Every(env, remindEvery, s.remind)
@@ -106,6 +115,11 @@ func (s *Server) Stop(done func()) {
 
 func (s *Server) review() {
 	now := s.advance()
+	if s.recovery.whole() {
+		s.recovery.wholeAt = min(s.recovery.wholeAt, now)
+	} else {
+		s.recovery.wholeAt = node.Never
+	}
 	if s.votingAt == node.Never && s.recovery.complete() {
 		s.votingAt = now + silentAfter
 	}
@@ -150,9 +164,16 @@ func (s *Server) remind() {
 func (s *Server) unused() {
 	if s.opts.MayBeFresh && s.recovery.remembers() < Keep {
 		s.env.Log().Info("the cluster is new, so there is nothing to have forgotten")
-		s.recovery.horizon, s.votingAt = s.started-Keep, s.env.Now() // no other has restarted, so no reserver need hear of it first
+		s.beFirstRun()
 		s.review()
 	}
+}
+
+// beFirstRun stops allowing for earlier runs.
+func (s *Server) beFirstRun() {
+	s.recovery.horizon, s.resendsUntil = s.started-Keep, s.started
+	s.votingAt = s.env.Now() // no other has restarted, so no reserver need hear of it first
+	s.roster.introduced = s.roster.joined
 }
 
 // warn logs a lasting trouble, once in a while.
@@ -170,5 +191,8 @@ func (s *Server) accept(c node.Conn) node.Handler {
 	}
 	n := &session{server: s, conn: c, heard: s.env.Now()}
 	s.sessions = append(s.sessions, n)
+	if c.Peer().Role == node.Dispatcher {
+		s.roster.join(&n.member)
+	}
 	return n
 }

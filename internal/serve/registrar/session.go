@@ -14,24 +14,35 @@ const warmKeys = 64
 
 // session is a registrar's connection from a reserver, a registrar that copies, or the leading controller.
 type session struct {
-	server  *Server
-	conn    node.Conn
-	skew    node.Skew
-	heard   time.Duration
+	server *Server
+	conn   node.Conn
+	// skew maps the reserver's clock onto this one, which tells how long a batch has waited on the way.
+	skew node.Skew
+	// heard is when its latest frame came.
+	heard time.Duration
+	// reminds says that the peer has asked for kindReminder.
 	reminds bool
 	lineup  uint64 // the number of the latest that the peer knows
 	report  report
+	member  member
 	columns [kindPins - kindSpaces + 1][]byte // of the next frame's keys
+
+	isLeaders bool // a controller has sent a lineup on it
 }
 
 func (*session) Opened(node.Conn) {}
 
 func (n *session) Closed(node.Conn, error) {
+	if n.member.number != 0 {
+		n.server.roster.leave(&n.member)
+		n.server.noteBreak()
+	}
 	n.server.sessions = slices.DeleteFunc(n.server.sessions, func(o *session) bool { return o == n })
 }
 
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	s, now := n.server, n.server.advance()
+	n.noteSilence(now - n.heard)
 	n.heard = now
 	switch role := c.Peer().Role; {
 	case kind == kindHello && role != node.Controller:
@@ -52,6 +63,10 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		n.eachKey(b[giveBackHeader:], keyBytes, func(_ int, key Key) { s.keys.giveBack(key, le.Uint32(b)) })
 	case kind == kindUnused && len(b) == 0:
 		s.unused()
+	case kind == kindNewcomer && len(b) == 0:
+		s.roster.lastNewcomer = now
+	case kind == kindProxyLost && len(b) == 0:
+		s.noteBreak()
 	default:
 		n.drop(kind)
 	}
@@ -70,6 +85,16 @@ func (n *session) greet(body []byte) {
 	n.server.learn(h.Lineup, h.You)
 	if n.conn.Peer().Role == node.Dispatcher {
 		n.server.briefing.hearDispatcher(h.Dispatcher, h.Membership)
+		n.hearRosters(&h)
+	}
+}
+
+// hearRosters takes what a hello says of the present roster, and of the last run's.
+func (n *session) hearRosters(h *hello) {
+	s, now := n.server, n.heard
+	s.roster.acknowledge(&n.member, h.Roster, now)
+	if h.Seat.Size > 0 && now-s.started < LookBack {
+		s.roster.attend(&n.member, h.Seat, now-h.SeatAge)
 	}
 }
 
@@ -79,6 +104,7 @@ func (n *session) answerInquiry(body []byte) {
 		n.drop(KindInquiry)
 		return
 	}
+	n.isLeaders = len(q.Lineup.Addrs) > 0
 	node.SendJSON(n.conn, KindAccount, n.server.account(q))
 }
 
@@ -124,10 +150,7 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 		// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
 		if waited <= Patience {
 			h := holder(le.Uint32(reservations[i*reservationBytes+keyBytes:]))
-			v, rival = s.keys.grant(key, h, keepTicks+min(n.number(kindPins, i), longestPin))
-			if v == passed {
-				s.warn(now, "this registrar holds as many IDs as it may")
-			}
+			v, rival = s.vote(key, h, n.number(kindPins, i), now)
 		}
 		if v != granted {
 			refusals = le.AppendUint32(append(le.AppendUint32(refusals, uint32(i)), byte(v)), uint32(rival))
@@ -137,8 +160,22 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	b := n.conn.Reserve(kindVotes, votesHeader+len(refusals), 0)
 	own := standing{
 		uptime: now - s.started, remembers: s.recovery.remembers(), tick: s.keys.now, excess: uint16(s.strain.excess * wholeShare),
-		stranded: s.recovery.stranded(), ready: s.voting, briefed: s.briefing.briefed, survey: s.overall,
+		stranded: s.recovery.stranded(), ready: s.voting, briefed: s.briefing.briefed, survey: s.overall, recalled: s.recalled(now),
+		seat: s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
+		sinceLastRun: n.member.sinceLastRun(now), sinceNewcomer: now - s.roster.lastNewcomer, wallClock: s.env.WallClock(),
 	}
 	own.put(b)
 	copy(b[votesHeader:], refusals)
+}
+
+// vote grants one key, or else returns the attempt that has it.
+func (s *Server) vote(key Key, h holder, pin uint32, now time.Duration) (v vote, rival holder) {
+	if s.mayBeAnOldCopy(h, pin, now) && s.keys.recalls(key) {
+		return held, bare
+	}
+	v, rival = s.keys.grant(key, h, keepTicks+min(pin&^overAge, longestPin))
+	if v == passed {
+		s.warn(now, "this registrar holds as many IDs as it may")
+	}
+	return v, rival
 }

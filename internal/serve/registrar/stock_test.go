@@ -107,3 +107,28 @@ func TestAStockKeyThatWasWonThroughATunnelIsKeptAsLong(t *testing.T) {
 	c.nodes[2].Kill()
 	c.expectKeptFor(LongestSilence + Cover + MaxAge)
 }
+
+func TestAnAnswerOnItsWayIsHeldForHoweverLongThatTakes(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	h := c.stock()
+	h.Answered()
+	c.RunFor(30 * time.Minute)
+	c.expect(1, 7, Duplicate, ms)
+	if !h.Stands(c.nodes[0].Now()) {
+		t.Error("the hold has lapsed, so its caller's connection would be reset")
+	}
+}
+
+// No waking gets as far as dropping the answer.
+func TestAnAnswersKeyOutlastsPausesWithShortWakingsBetween(t *testing.T) {
+	for pause, waking := range map[time.Duration]time.Duration{50 * time.Second: ms, 110 * time.Second: heartbeatEvery + 5*ms} {
+		c := newCluster(t, 1, 3, 2)
+		c.stock().Answered()
+		for range 8 {
+			c.nodes[0].Pause()
+			c.expectKeptFor(pause)
+			c.nodes[0].Resume()
+			c.RunFor(waking)
+		}
+	}
+}

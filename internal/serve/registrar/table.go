@@ -35,13 +35,17 @@ type table struct {
 	limit      int      // of each shard's keys
 	now        uint32   // the tick
 	records    []record // scratch space
+
+	idleKeys     int    // a shard keeps expired keys up to this many keys in all; see expired.go
+	completeFrom uint32 // no key that ended in this tick or later has been dropped
 }
 
 type shard struct {
 	slots      []entry
 	spaces     []config.Space // beside the slots; nil while all are 0
 	used, room int            // slots, and how many may be before a sweep
-	swept      uint32
+	// swept is the tick of its last sweep.
+	swept uint32
 }
 
 // entry is a key. Its ticks wrap after four hours, by when a sweep has dropped it.
@@ -52,6 +56,7 @@ type entry struct {
 	life    uint16 // how many ticks it is kept after that; 0 in an empty slot
 }
 
+// record is an entry with its space, outside a shard.
 type record struct {
 	entry
 	space config.Space
@@ -59,7 +64,8 @@ type record struct {
 
 func newTable(maxKeys int, random *rand.Rand) *table {
 	shards := min(max(maxKeys>>shardBits, 1), 1<<shardBits)
-	return &table{random: random, multiplier: random.Uint64() | 1, shards: make([]shard, shards), limit: maxKeys / shards}
+	limit := maxKeys / shards
+	return &table{random: random, multiplier: random.Uint64() | 1, shards: make([]shard, shards), limit: limit, idleKeys: min(limit/4, idleShardKeys)}
 }
 
 // advance starts a later tick, and sweeps one shard in turn, so that an idle table shrinks too.
@@ -98,9 +104,9 @@ func (t *table) find(key Key) (s *shard, slot int, found bool) {
 	for len(s.slots) > 0 && s.slots[i].life != 0 {
 		switch e := &s.slots[i]; {
 		case e.hash != key.Hash:
-		case t.left(e) < 0:
+		case e.holder == givenBack:
 			slot = i
-		case key.Space.Meets(s.spaceAt(i)):
+		case t.left(e) >= 0 && key.Space.Meets(s.spaceAt(i)):
 			return s, i, true
 		}
 		i = s.after(i)
@@ -148,6 +154,7 @@ func (t *table) grant(key Key, h holder, life uint32) (v vote, rival holder) {
 func (t *table) giveBack(key Key, tick uint32) {
 	if s, slot, found := t.find(key); found && s.slots[slot].granted == uint16(tick) && s.slots[slot].holder&shared == 0 {
 		s.slots[slot].granted -= s.slots[slot].life + 1
+		s.slots[slot].holder = givenBack
 	}
 }
 
@@ -179,10 +186,10 @@ func (t *table) live(s *shard) []record {
 	return records[:n]
 }
 
-// sweep drops a shard's expired keys. A new size is drawn at random, or all shards would fill and be swept at once.
+// sweep drops the expired keys that a shard has no room for. A new size is drawn at random, or all shards would fill and be swept at once.
 func (t *table) sweep(s *shard) {
 	const spareSlots = 8
-	records := t.live(s)
+	records := t.withExpired(s, t.live(s))
 	if load := float64(len(records)) / float64(len(s.slots)-spareSlots); load >= leastLoad && load <= mostLoad {
 		clear(s.slots)
 	} else {

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"larkspur/internal/base/config"
+	"larkspur/lab/long"
 )
 
 func newTestTable(maxKeys int) *table { return newTable(maxKeys, rand.New(rand.NewPCG(1, 2))) }
@@ -116,19 +117,34 @@ func TestAFullTablePassesButForgetsNothingAndStillRenews(t *testing.T) {
 	}
 }
 
-func TestMemoryFollowsTheLoad(t *testing.T) {
-	const perTick, idle = 2000, 8 << shardBits * int(unsafe.Sizeof(entry{}))
-	set, rnd := newTestTable(DefaultMaxKeys), rand.New(rand.NewPCG(1, 1))
+func TestABusyTableKeepsNoExpiredKey(t *testing.T) {
+	const perTick = 2000
+	set, rnd := newTestTable(1<<21), rand.New(rand.NewPCG(1, 1))
 	for tick := range 3 * keepTicks {
 		set.advance(tick)
 		for range perTick {
 			set.add(rnd.Uint64())
 		}
-		if most := idle + 32*perTick*int(min(tick, keepTicks)+1); set.bytes() > most {
+		if most := 1<<19 + 32*perTick*int(min(tick, keepTicks)+1); set.bytes() > most {
 			t.Fatalf("%d bytes in tick %d, want at most %d", set.bytes(), tick, most)
 		}
 	}
-	for range keepTicks + 1<<shardBits {
+}
+
+func TestMemoryFollowsTheLoad(t *testing.T) {
+	long.Test(t)
+	const perTick, idle = 2000, 8 << shardBits * int(unsafe.Sizeof(entry{}))
+	set, rnd := newTestTable(DefaultMaxKeys), rand.New(rand.NewPCG(1, 1))
+	for tick := range 8 * keepTicks {
+		set.advance(tick)
+		for range perTick {
+			set.add(rnd.Uint64())
+		}
+		if most := idle + 36*min(perTick*int(tick+1), idleShardKeys<<shardBits); set.bytes() > most {
+			t.Fatalf("%d bytes in tick %d, want at most %d", set.bytes(), tick, most)
+		}
+	}
+	for range int(keepTicks) + memoryTicks + 1<<shardBits {
 		set.advance(set.now + 1)
 	}
 	if set.bytes() > idle {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/node/prefetch"
 )
 
 // Attempts that race can take one registrar each. Each then finds the key held at a majority, though no one has won it.
@@ -21,11 +22,16 @@ const (
 
 // Steps that aren't verdicts yet.
 const (
+	// wait says that the votes which are still owed may decide it.
 	wait Verdict = Unknown + 1 + iota
+	// askAgain says that the votes have split, and that this is the attempt which goes on.
 	askAgain
 )
 
 // judge says what the votes so far make of an open reservation.
+//
+// Won and Duplicate each need a majority's word. Whatever can't be shown either way ends Unknown, and then gets no
+// response, so that the caller's retry may have one.
 func (c *Reserver) judge(b *batch, cl *reservation, counted voters, now time.Duration) Verdict {
 	counted &^= cl.forgetful
 	grants, hoped, inTime := counted&^cl.refused, b.awaited&c.live, now < cl.by
@@ -56,10 +62,13 @@ func (c *Reserver) judge(b *batch, cl *reservation, counted voters, now time.Dur
 // If the voters have changed since it was sent, it needs the earlier ones too. A newcomer may have granted it before its copy was
 // done, and so have missed a winner.
 func (c *Reserver) suffice(b *batch, cl *reservation, grants voters) bool {
-	if !c.voters.metBy(grants) {
-		return false
+	if cl.byRoster != 0 && !b.renews {
+		grants = c.withoutUnbacked(grants, cl)
 	}
 	recorded := b.briefed &^ cl.refused
+	if !c.voters.metBy(grants) || !c.voters.inTheOpen(grants&b.introduced, recorded) {
+		return false
+	}
 	return c.recorders.metBy(recorded) && (b.voters == c.voters || b.voters.metBy(recorded&b.whole&^cl.forgetful))
 }
 
@@ -77,6 +86,7 @@ func (c *Reserver) settle(b *batch) {
 			b.soonest = min(b.soonest, cl.by)
 			continue
 		}
+		c.expect(b.reservations[i:])
 		cl.ended = true
 		b.open--
 		if v != Won && !b.renews {
@@ -92,7 +102,7 @@ func (c *Reserver) settle(b *batch) {
 		case cl.tell != nil:
 			cl.tell(v)
 		case v == Won:
-			cmp.Or(c.direct, c).hold(cl.hold, cl, c.sleep.Local(b.stamp))
+			cmp.Or(c.direct, c).hold(cl.hold, cl, c.sleep.Local(b.stamp), now)
 			fallthrough
 		default:
 			c.verdict(cl.handle, v)
@@ -113,4 +123,16 @@ func (c *Reserver) contest(cl *reservation, now time.Duration) {
 	again.tally, again.contestEnds = tally{}, min(cl.contestEnds, now+contestFor)
 	c.filling.add(again)
 	c.sendBy(now + min(contestEvery, (cl.by-now)/2))
+}
+
+// expect prefetches for one of the next verdicts. Its query has left the cache while the registrars were asked.
+func (c *Reserver) expect(next []reservation) {
+	const ahead = 4
+	if len(next) <= ahead || next[ahead].tell != nil {
+		return
+	}
+	prefetch.Value(next[ahead].hold)
+	if c.Expect != nil {
+		c.Expect(next[ahead].handle)
+	}
 }

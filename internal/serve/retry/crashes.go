@@ -85,7 +85,8 @@ func (c *Crashes) Note(now time.Duration, crash Crash) {
 	if r.count < 1 {
 		return
 	}
-	r.unsure = (crash.How == Stalled || crash.How == TurnedAway || old.unsure) && r.count <= mostUnsure
+	ambiguous := crash.How == Stalled || crash.How == TurnedAway
+	r.unsure = (ambiguous || old.unsure) && r.count <= mostUnsure
 	oneQuery := !resent && (old.workersOnly || old.count == 0)
 	r.workersOnly = crash.How == WorkerLost && (r.count == 1 || oneQuery)
 	c.put(key, r)

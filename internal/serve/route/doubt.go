@@ -69,7 +69,9 @@ func (r *Router) hangUpOn(p *pending, l *link) {
 // It returns how long to wait for the verdict.
 func (r *Router) ask(p *pending, now time.Duration) time.Duration {
 	// A bulk query may still be on its way, and hold up the pings that would show its dispatcher to be live.
-	if own := p.link.main; p.link.band.bulk && !p.lost && (own.live || p.link.live) && own.greeted {
+	own := p.link.main
+	mayBeOnItsWay := p.link.band.bulk && !p.lost && own.greeted
+	if mayBeOnItsWay && (own.live || p.link.live) {
 		own.ask(p, now)
 		return wire.ReserveWithin(p.query.Deadline)
 	}
@@ -77,7 +79,11 @@ func (r *Router) ask(p *pending, now time.Duration) time.Duration {
 		r.lastAsked = (r.lastAsked + 1) % len(r.links)
 		l := r.links[r.lastAsked]
 		behind := l.verdictsOwed > 0 && now-l.owesVerdictSince >= 2*l.slowTrip()+askEvery(p.query.Deadline)
-		if l.live && !l.noRegistrars && !l.stalled && !l.dormant && !behind && (l != p.link || p.lost) && l.ask(p, now) {
+		responsive := l.live && !l.stalled && !l.dormant
+		if !responsive || l.noRegistrars || behind {
+			continue
+		}
+		if (l != p.link || p.lost) && l.ask(p, now) {
 			break
 		}
 	}
@@ -95,6 +101,7 @@ func (l *link) ask(p *pending, now time.Duration) bool {
 	return true
 }
 
+// reserve sends a reservation or a renewal, whose verdict the dispatcher then owes.
 func (l *link) reserve(m *wire.Reservation, now time.Duration) {
 	l.verdictsOwed++
 	l.owesVerdictSince = cmp.Or(l.owesVerdictSince, now)
@@ -102,6 +109,8 @@ func (l *link) reserve(m *wire.Reservation, now time.Duration) {
 	m.Send(l.conn)
 }
 
+// verdict takes the answer to a reservation or a renewal. A win counts from when it was asked for, since the grants may
+// have been made at any time after that.
 func (l *link) verdict(v wire.Verdict) {
 	r, now := l.router, l.router.env.Now()
 	l.verdictsOwed--
@@ -125,6 +134,7 @@ func (l *link) verdict(v wire.Verdict) {
 	}
 }
 
+// won takes a dispatcher's word that it has won some queries' IDs. Any other attempt of theirs can no longer respond.
 func (l *link) won(tags wire.Won) {
 	for i := range tags.Len() {
 		if p := l.router.tagged(l, tags.Tag(i)); p != nil {
@@ -134,6 +144,7 @@ func (l *link) won(tags wire.Won) {
 	}
 }
 
+// renewed takes a dispatcher's word that a query's ID is held for longer.
 func (r *Router) renewed(m wire.Renewed) {
 	if p := r.open.at(int(m.Tag & (MaxOpen - 1))); p != nil && p.link != nil && p.query.Tag == m.Tag {
 		if m.Pinned {

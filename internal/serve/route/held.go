@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 )
 
@@ -33,7 +34,10 @@ func (r *Router) dialLost() {
 
 // hold keeps a query that has nowhere to go, and reports whether it has.
 func (r *Router) hold(q *Query, now time.Duration) bool {
-	if named := q.To != "" && q.To != Random; named || now >= q.Due+q.Deadline || (!r.awaitsMembers() && !r.awaitsLink(q, now)) {
+	if !q.goesAnywhere() || now >= q.Due+q.Deadline {
+		return false
+	}
+	if !r.awaitsMembers() && !r.awaitsLink(q, now) {
 		return false
 	}
 	h := heldQuery{*q, q.Rows.Keep()}
@@ -42,6 +46,9 @@ func (r *Router) hold(q *Query, now time.Duration) bool {
 	r.wakeBy(q.Due + q.Deadline)
 	return true
 }
+
+// goesAnywhere reports whether the query names no dispatcher.
+func (q *Query) goesAnywhere() bool { return q.To == "" || q.To == Random }
 
 // awaitsMembers reports whether no dispatcher takes queries, and one soon may.
 func (r *Router) awaitsMembers() bool {
@@ -53,15 +60,26 @@ func (r *Router) awaitsMembers() bool {
 // short beside the deadline.
 func (r *Router) awaitsLink(q *Query, now time.Duration) bool {
 	maySoon := func(l *link) bool {
-		return l.greeted && !l.leaving && !l.excepted() && (l.backedUp() || (!l.live && now-l.heard < q.Deadline/2))
+		if !l.greeted || l.leaving || l.excepted() {
+			return false
+		}
+		return l.backedUp() || (!l.live && now-l.heard < q.Deadline/2)
 	}
-	return r.opts.Home == "" && !r.closed && r.heldBytes < maxHeldBytes && slices.ContainsFunc(r.links, maySoon)
+	mayHold := r.opts.Home == "" && !r.closed && r.heldBytes < memory.Bound(maxHeldBytes)
+	return mayHold && slices.ContainsFunc(r.links, maySoon)
 }
 
 // joining reports whether the dispatcher is a new member or a last resort, whose first answer is yet to come and isn't overdue.
 func (l *link) joining() bool {
-	newMember := l.router.membership.Subsetted() && ((!l.live && l.err == nil) || (l.dormant && l.usable()))
-	return !l.spare && l.quiet < silentPings && (newMember || (l.lastResort && !l.greeted))
+	unanswered := func() bool {
+		dialling := !l.live && l.err == nil
+		return dialling || (l.dormant && l.usable())
+	}
+	newMember := l.router.membership.Subsetted() && unanswered()
+	if l.spare || l.quiet >= silentPings {
+		return false
+	}
+	return newMember || (l.lastResort && !l.greeted)
 }
 
 // sendHeld sends or ends the held queries that have nothing more to wait for.

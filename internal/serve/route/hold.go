@@ -19,7 +19,8 @@ const (
 // Hold keeps the ID of a query that has had its response, until it is released.
 type Hold struct {
 	router *Router
-	index  int
+	// index is its place in the router's holds.
+	index int
 	grant
 	asked time.Duration // as a stamp
 	local atomic.Int64  // until, on the Env's clock
@@ -54,6 +55,7 @@ func (r *Router) holdGrant(g grant) *Hold {
 // Until is when the hold lapses on the Env's clock, unless it is renewed. It may be called from any goroutine.
 func (h *Hold) Until() time.Duration { return time.Duration(h.local.Load()) }
 
+// publish works out what Until returns, after the hold has been renewed or a sleep has come to light.
 func (h *Hold) publish() { h.local.Store(int64(h.router.sleep.Local(h.until))) }
 
 // Release must be called once.
@@ -66,7 +68,8 @@ func (h *Hold) Release() {
 	}
 }
 
-// renewHolds asks for the renewals that are due.
+// renewHolds asks for the renewals that are due. A lapsed hold never stands again, but its key is kept until it is released, since
+// a proxy that is paused again and again may not get as far as dropping the answer.
 func (r *Router) renewHolds() {
 	now := r.sleep.Stamp(r.env.Now())
 	for _, h := range r.holds {
@@ -74,7 +77,7 @@ func (r *Router) renewHolds() {
 			continue
 		}
 		h.publish()
-		if now > h.until || now-h.asked < renewAgainAfter {
+		if now-h.asked < renewAgainAfter {
 			continue
 		}
 		if l := r.renewer(h); l != nil {

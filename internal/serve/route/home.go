@@ -24,28 +24,34 @@ const (
 	// minLack is what a cell that lacks nothing counts as lacking, as a share of its fair rate. If none lacks anything,
 	// the overflow therefore follows the weights.
 	minLack = 0.01
-	// intakeMemory is the time over which intake is averaged. At a cell's usual load that leaves about 1% of noise.
-	intakeMemory = 400 * time.Millisecond
+	// A step in one gateway's intake may be a step in all of them, which it hears of within stepReviews of its reviews. Until then
+	// it keeps the old fair rates, and spreads the rise by weight. Otherwise all would send theirs to the cell that reported last.
+	stepReviews = 3
+	// A step to at most evenStep of the cell's capacity is most likely one that callers have spread evenly. The cell then keeps what
+	// it can score, since passing every query on would double the loop's work just as the load begins.
+	evenStep = 1.25
 )
 
 // home is a router's own cell, and its bucket.
 type home struct {
 	outlet *outlet // nil if the router has none
 
-	intake   wire.Intake
-	products int // since measured
-	measured time.Duration
+	intake intakeMeter
+	// The fair rates were worked out for that intake, and give every cell that share of its capacity.
+	fairFor  wire.Intake
+	load     float64
+	waitsFor int // reviews for which they are still kept, after a step
 
 	rate, tokens float64 // products a second, and products
 	filled       time.Duration
 }
 
 // Intake is the products a second that a router with a home has lately been given.
-func (r *Router) Intake() wire.Intake { return r.spread.home.intake }
+func (r *Router) Intake() wire.Intake { return r.spread.home.intake.rate }
 
 // keeps reports whether the query stays at home.
 func (h *home) keeps(q *Query, now time.Duration) bool {
-	h.products += q.Rows.Count
+	h.intake.add(q.Rows.Count)
 	if h.outlet == nil || h.outlet.share == 0 || h.outlet.weight == 0 {
 		return false
 	}
@@ -60,33 +66,62 @@ func (h *home) keeps(q *Query, now time.Duration) bool {
 // rebalance measures the intake, and works out the fair rates of the zone's cells again. Own is the home cell. If that is
 // nil, no other gateway hears of this one's intake, which is therefore spread by weight.
 func (s *spreader) rebalance(own *outlet) {
-	h, now := &s.home, s.router.env.Now()
-	h.intake = wire.Intake((float64(h.intake)*intakeMemory.Seconds() + float64(h.products)) / (intakeMemory + now - h.measured).Seconds())
-	h.outlet, h.products, h.measured = own, 0, now
+	h := &s.home
+	stepped := h.intake.review(s.router.env.Now())
+	if h.waitsFor > 0 {
+		h.waitsFor--
+	} else if stepped {
+		h.waitsFor = stepReviews
+	}
+	h.outlet = own
+	foreseen := 0.0
+	if own != nil {
+		own.intake = h.intake.rate
+		if h.waitsFor == 0 {
+			s.findFairRates()
+		}
+		h.rate = (h.load + homeSlack) * own.weight
+		foreseen = h.foreseenShare()
+		if h.waitsFor > 0 && float64(h.intake.rate) <= evenStep*own.weight {
+			h.rate = max(h.rate, own.weight)
+		}
+	}
 	for _, o := range s.outlets {
-		o.filled = 0
+		o.filled = foreseen * o.covered
 	}
-	if own == nil {
-		return
+}
+
+// foreseenShare is the share of the overflow that the fair rates have allowed for.
+func (h *home) foreseenShare() float64 {
+	overflow, rise := max(float64(h.fairFor)-h.rate, 0), float64(h.intake.rate-h.fairFor)
+	if rise <= 0 {
+		return 1
 	}
-	own.intake = h.intake
+	return overflow / (overflow + rise)
+}
+
+func (s *spreader) findFairRates() {
 	var intake, weight float64
 	for _, o := range s.outlets {
 		l := o.link
-		if l.live && !l.far {
+		if l.far {
+			continue
+		}
+		if l.live {
 			intake += float64(o.intake)
 		}
-		if !l.far && (o.share > 0 || (l.spare && l.usable())) {
+		if o.share > 0 || (l.spare && l.usable()) {
 			weight += o.weight
 		}
 	}
-	load := intake / max(weight, 1) // of every cell, as a share of its capacity
+	h := &s.home
+	h.fairFor, h.load = h.intake.rate, intake/max(weight, 1)
 	for _, o := range s.outlets {
+		o.covered = 0
 		if !o.link.far {
-			o.filled = min(float64(o.intake)/max(load*o.weight, 1), 1-minLack)
+			o.covered = min(float64(o.intake)/max(h.load*o.weight, 1), 1-minLack)
 		}
 	}
-	h.rate = (load + homeSlack) * own.weight
 }
 
 // rebalance has every spreader in use measure its intake, and has the home dispatcher tell the other gateways that of each
@@ -106,7 +141,7 @@ func (r *Router) rebalance() {
 		own := home.outlets[s.target]
 		s.rebalance(own)
 		if own != nil {
-			intakes.List = append(intakes.List, wire.Share{Target: s.target, Intake: s.home.intake})
+			intakes.List = append(intakes.List, wire.Share{Target: s.target, Intake: s.home.intake.rate})
 		}
 	}
 	if r.versions.split && home.greeted {

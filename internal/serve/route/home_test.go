@@ -82,3 +82,29 @@ func TestAHomeWithoutMachinesKeepsNothing(t *testing.T) {
 		t.Errorf("the cells got %.3f", got)
 	}
 }
+
+// Every gateway's load begins at once, and this one hears so from one of the others 100 ms before the other.
+func TestAStepAtEveryGatewayLoadsTheCellsEvenlyAndSoonStaysAtHome(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap             time.Duration
+		intake          wire.Intake
+		meanwhileAtHome float64
+	}{
+		"within the cell's capacity": {200 * time.Microsecond, 1e6, 0.8},
+		"twice the cell's capacity":  {50 * time.Microsecond, 4e6, 0.3},
+	} {
+		perReview, others := int(wire.PingEvery/c.gap), make([]wire.Intake, 2)
+		r := withIntake(others...)
+		r.RunFor(time.Second)
+		r.load(perReview/2, c.gap)
+		others[0] = c.intake
+		if got := r.shares(func() { r.load(2*perReview, c.gap) }); math.Abs(got[1]-got[2]) > 0.05 || got[0] < c.meanwhileAtHome {
+			t.Errorf("%s: while the reports were on their way, the cells got %.3f", name, got)
+		}
+		others[1] = c.intake
+		r.load(2*perReview, c.gap)
+		if got := r.shares(func() { r.load(2*perReview, c.gap) }); got[0] < 0.97 {
+			t.Errorf("%s: once they had come, the cells got %.3f", name, got)
+		}
+	}
+}

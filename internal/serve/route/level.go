@@ -45,8 +45,10 @@ type answer struct{ round, work time.Duration }
 
 // rounds times the rounds of pings.
 type rounds struct {
+	// latest and previous are when the last two began.
 	latest, previous time.Duration
-	applied          bool
+	// applied says that the latest one's answers have moved the biases.
+	applied bool
 }
 
 // load takes a dispatcher's report.

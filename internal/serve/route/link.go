@@ -46,12 +46,14 @@ type link struct {
 	router *Router
 	addr   string
 	name   string
+	// salt is a hash of the name, for Options.Distance.
 	salt   uint64
 	zone   string    // as the membership last gave it
 	far    bool      // that is another zone than the router's
 	listed bool      // in the membership; otherwise a seed, or on its way out
 	spare  bool      // outside the subset
 	conn   node.Conn // nil between attempts
+	// opened says that the connection's handshake is over.
 	opened bool
 	// dormant says that pings were left out while it was spare, and no frame has come since it stopped being so. The
 	// dispatcher may have failed unnoticed.
@@ -62,27 +64,32 @@ type link struct {
 	traces  bool  // the dispatcher has sent wire.KindTrace on this connection
 	err     error // why the last connection ended
 
-	reply  wire.Reply // kept, so that parsing needn't allocate the model's name again
+	reply wire.Reply // kept, so that parsing needn't allocate the model's name again
+	// models are the versions that its cell serves. Only a dispatcher's router is told them.
 	models []wire.Model
 
-	quiet      int           // pings since the last frame
-	unheard    int           // queries since then
-	dials      outlier.State // ejected between connections
-	trips      delay.Path    // of the main link's pings, on all its connections
-	samples    int           // that trips has had
-	measured   time.Duration // when trips last got a sample
-	heard      time.Duration
-	resumed    time.Duration // as a stamp: when a frame last ended a silence of a whole ID window
-	read       time.Duration // as wire.Ping.Read
-	pinged     time.Duration
-	owesSince  time.Duration // the first ping since the last frame, or 0
-	overdue    node.Timer    // for that ping
-	probeDue   node.Timer    // when the queries that a probe goes with are written
+	quiet    int           // pings since the last frame
+	unheard  int           // queries since then
+	dials    outlier.State // ejected between connections
+	trips    delay.Path    // of the main link's pings, on all its connections
+	samples  int           // that trips has had
+	measured time.Duration // when trips last got a sample
+	// heard is when the latest frame, or part of one, came.
+	heard   time.Duration
+	resumed time.Duration // as a stamp: when a frame last ended a silence of a whole ID window
+	read    time.Duration // as wire.Ping.Read
+	// pinged is when the latest ping went.
+	pinged    time.Duration
+	owesSince time.Duration // the first ping since the last frame, or 0
+	overdue   node.Timer    // for that ping
+	probeDue  node.Timer    // when the queries that a probe goes with are written
+	// patience is how long past the path's own delay a ping may go unanswered. See stall.go.
 	patience   time.Duration
 	open       int  // queries
 	redialed   bool // since the last tick
 	lastResort bool // this connection was being made when the router had just lost all others
 
+	// verdictsOwed counts the reservations on this connection that have had no verdict.
 	verdictsOwed     int
 	owesVerdictSince time.Duration // the first reservation since the last one that it decided, on any connection; or 0
 
@@ -98,15 +105,20 @@ type link struct {
 	longBytes         int             // in the rows of the queries open on a main link whose deadlines are bulkDeadline or more
 	clock             *node.PeerClock // nil until it first opens
 
+	// live says that the dispatcher answers pings on this connection. leaving says that it is stopping, or that the router
+	// no longer wants it.
 	live, leaving bool
-	everLive      bool
-	noRegistrars  bool
-	gateway       wire.GatewayState
-	stalled       bool // passed over until its next frame
-	refusing      bool
-	fullUntil     time.Duration // see fullFor
-	roundPing     time.Duration // when it was pinged for the latest round of leveling
-	condition     condition     // when the router last looked
+	// everLive says that it has answered on some connection. See Router.stranded.
+	everLive bool
+	// noRegistrars and gateway are as in its latest wire.Status.
+	noRegistrars bool
+	gateway      wire.GatewayState
+	stalled      bool // passed over until its next frame
+	// refusing is as in its latest wire.Load.
+	refusing  bool
+	fullUntil time.Duration // see fullFor
+	roundPing time.Duration // when it was pinged for the latest round of leveling
+	condition condition     // when the router last looked
 
 	*outlet                          // for the whole cell
 	outlets       map[uint64]*outlet // for each model version that it names, by wire.Target
@@ -114,8 +126,11 @@ type link struct {
 	otherVersions float64            // the weight of those that it doesn't name
 }
 
-func (l *link) willing() bool  { return l.live && !l.leaving }
-func (l *link) usable() bool   { return l.willing() && !l.stalled }
+// willing reports whether the dispatcher answers and takes queries. usable adds that it hasn't stalled.
+func (l *link) willing() bool { return l.live && !l.leaving }
+func (l *link) usable() bool  { return l.willing() && !l.stalled }
+
+// backedUp reports whether so much waits to be written that the dispatcher should be passed over.
 func (l *link) backedUp() bool { return l.conn.Pending() > maxUnsent }
 
 // Err says why the dispatchers that aren't connected couldn't be reached, or is nil.
@@ -129,10 +144,12 @@ func (r *Router) Err() error {
 	return errors.Join(errs...)
 }
 
+// memberLive reports whether any member of the subset answers.
 func (r *Router) memberLive() bool {
 	return slices.ContainsFunc(r.links, func(l *link) bool { return l.listed && !l.spare && l.live })
 }
 
+// linkTo returns the main link to an address, and makes and dials one if there is none.
 func (r *Router) linkTo(addr string) *link {
 	if i := slices.IndexFunc(r.links, func(l *link) bool { return l.addr == addr }); i >= 0 {
 		return r.links[i]
@@ -183,7 +200,8 @@ func (l *link) wanted() bool {
 		return !l.spare || r.watchesAll() || r.env.Now() < l.neededUntil
 	}
 	named := func(d config.Dispatcher) bool { return d.Name == l.name }
-	return l.live && l.weight > 0 && !l.spare && !slices.ContainsFunc(r.membership.Dispatchers, named)
+	serves := l.live && l.weight > 0 && !l.spare
+	return serves && !slices.ContainsFunc(r.membership.Dispatchers, named)
 }
 
 // retire stops using the links that aren't wanted, and closes each once it is idle.
@@ -219,12 +237,14 @@ func (l *link) needsPing() bool {
 	case len(r.links) > fewDispatchers:
 		gap = pingGap
 	}
-	return !l.live || l.quiet > 0 || l.owesSince != 0 || l.main.samples <= minSamples || now-l.pinged >= gap
+	unheard := !l.live || l.quiet > 0 || l.owesSince != 0
+	return unheard || l.main.samples <= minSamples || now-l.pinged >= gap
 }
 
 // resting reports whether the link is outside the subset, and unused.
 func (l *link) resting() bool { return l.spare && l.share == 0 && !l.busy() }
 
+// idleGateway reports whether this is a dispatcher's router that has had no query for idleAfter.
 func (r *Router) idleGateway() bool {
 	return r.env.Self().Role == node.Dispatcher && r.open.count() == 0 && r.env.Now()-r.lastSent > idleAfter
 }
@@ -379,9 +399,9 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 			r.opts.Timing(&r.timing)
 		}
 	case wire.KindModels:
-		l.models = nil // Models may have handed out the old list
-		err = json.Unmarshal(body, &l.models)
-		l.router.changes++
+		l.models, err = modelLists.of(body)
+		l.router.moves++
+		l.wholeCellChanged()
 	case wire.KindStatus:
 		var s wire.Status
 		err = s.Parse(body)
@@ -395,6 +415,8 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 			report.Echo = l.router.sleep.Local(report.Echo)
 			l.load(report)
 		}
+	case wire.KindConfig:
+		err = l.router.hearConfig(body)
 	case wire.KindRoutes:
 		err = l.router.readRoutes(body)
 	case wire.KindShares:
@@ -431,6 +453,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	}
 }
 
+// status takes a dispatcher's word on how much load it wants.
 func (l *link) status(s *wire.Status) error {
 	r := l.router
 	if s.Echo != -1 {
@@ -449,7 +472,8 @@ func (l *link) status(s *wire.Status) error {
 	changed := !l.live || l.weight != s.Weight || l.noRegistrars != s.NoRegistrars
 	l.live, l.everLive, l.weight, l.noRegistrars = true, true, s.Weight, s.NoRegistrars
 	l.gateway = s.Gateway
-	if leaving := s.Leaving || (!l.wanted() && r.memberLive()); changed || l.leaving != leaving {
+	leaving := s.Leaving || (!l.wanted() && r.memberLive())
+	if changed || l.leaving != leaving {
 		l.leaving = leaving
 		l.wholeCellChanged()
 		r.reselect()
@@ -503,6 +527,8 @@ func (r *Router) readMembership(body []byte) error {
 	return nil
 }
 
+// learn takes a membership, if it supersedes the one in use. Dispatchers get each version at different moments, so an
+// older one may come after a newer.
 func (r *Router) learn(membership config.Membership) {
 	if membership.Supersedes(&r.membership) || len(r.membership.Dispatchers) == 0 {
 		r.membership = membership

@@ -19,6 +19,7 @@ const (
 	moveCost, maxMoveCredit = 32, 32 * 4096
 )
 
+// noteMovable earns a query's credit, and notes whether it may be moved. The router then keeps its rows until it ends.
 func (r *Router) noteMovable(p *pending, q *Query) {
 	r.moveCredit = min(r.moveCredit+1, maxMoveCredit)
 	p.movable = q.To == "" && !q.Unpacked && q.Rows.PayloadBytes() <= maxMovableBytes
@@ -28,7 +29,11 @@ func (r *Router) noteMovable(p *pending, q *Query) {
 func (r *Router) move(p *pending, now time.Duration) bool {
 	w, from := p.query, p.link.main
 	useful := p.holder == wire.UnknownHolder && w.Due+w.Deadline-now > w.Deadline/3+from.slowTrip()
-	if !p.movable || !useful || (from.usable() && !p.lost) || r.moveCredit < moveCost {
+	if !p.movable || !useful {
+		return false
+	}
+	stillServed := from.usable() && !p.lost
+	if stillServed || r.moveCredit < moveCost {
 		return false
 	}
 	placed := r.place(&Query{Key: w.Key, Sent: p.dated, Deadline: w.Deadline, ModelVersion: w.ModelVersion, Rows: w.Rows}, now)

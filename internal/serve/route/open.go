@@ -11,9 +11,11 @@ import (
 
 // pending is a query that has been sent and has not ended.
 type pending struct {
-	link      *link // nil in a free slot
-	second    *link // where another attempt is open, if one is
-	handle    uint64
+	link   *link // nil in a free slot
+	second *link // where another attempt is open, if one is
+	// handle is the caller's, as in Query.
+	handle uint64
+	// slot is its place in the openSet, and the low bits of its tag.
 	slot      int32
 	holder    wire.Holder // of its ID
 	movable   bool

@@ -2,28 +2,56 @@ package route
 
 import "larkspur/internal/base/wire"
 
-// fullFor is how long a cell counts as having no room after it has refused a query. By then a ping has asked it.
+// fullFor is how long a cell counts as having no room after it has refused a query, or cut one short. By then a ping has asked it.
 const fullFor = 2 * wire.PingEvery
 
-// CellWithRoom finds a cell for a query that another had no room for, and returns its dispatcher's name, or nothing. It takes
-// none that says it is refusing. It prefers those whose own callers leave room, and of those, the own zone's. For a query that
-// has crossed already the zone comes first, so it crosses again only where it would otherwise be refused.
-// Version is as Best's target, and wanted is the query's own.
-func (r *Router) CellWithRoom(version, wanted uint64, crossed bool) string {
+// A cell that has under 1/strayRatio of another's weight for a version holds only stray copies, which may be too few for one large
+// query. What it has no room for goes to the other however full that is, and adds next to nothing there. Nothing goes the other way.
+const strayRatio = 16
+
+// Excess describes a query that its cell has no room for.
+type Excess struct {
+	Version, Wanted uint64  // as Best's target, and the query's own
+	Crossed         bool    // it has come from another zone
+	Weight          float64 // of its version in its cell, if that shares machines
+	// HasShortAnswer says that its cell would still score the start of its list. It then has something to lose by leaving.
+	HasShortAnswer bool
+	// GoesFirst says that its version shares machines, and is within its rating. A cell that is refusing another's flood takes it.
+	GoesFirst bool
+}
+
+// CellWithRoom finds a cell for a query that another had no room for, and returns its dispatcher's name, or nothing. It prefers
+// those whose own callers leave room, and of those, the own zone's. For a query that has crossed already the zone comes first, so
+// it crosses again only where it would otherwise be refused.
+//
+// A query that has a short answer goes only where there is room. In an overload, the one cell that happens not to be refusing
+// would otherwise get the excess of all the others, and refuse it.
+func (r *Router) CellWithRoom(q Excess) string {
 	const inZone, hasRoom, savesACrossing = 1, 2, 4
 	now := r.env.Now()
-	return r.bestCell(version, wanted, func(o *outlet) (rank int, takes bool) {
+	return r.bestCell(q.Version, q.Wanted, func(o *outlet) (rank int, takes bool) {
+		// Without zones, a whole cell doesn't tell its demand. That lags a step in the load, which a refusal shows sooner.
+		told := o.told.Weight > 0
+		saysFull := told && o.told.Demand >= fullLoad*o.told.Weight
+		full := saysFull || (now < o.link.fullUntil && !q.GoesFirst)
 		if !o.link.far {
 			rank += inZone
 		}
-		// Only a cell with a zone tells its demand. That lags a step in the load, which a refusal shows sooner.
-		if o.told.Demand < fullLoad*o.told.Weight && now >= o.link.fullUntil {
+		if told && !full {
 			rank += hasRoom
 		}
-		if crossed && !o.link.far {
+		if q.Crossed && !o.link.far {
 			rank += savesACrossing
 		}
-		return rank, !o.link.refusing
+		switch {
+		case q.Weight > 0 && q.Weight*strayRatio < o.told.Weight:
+			return rank, true
+		case o.told.Weight*strayRatio < q.Weight:
+			return rank, false
+		case o.link.refusing:
+			return rank, q.GoesFirst && !full
+		}
+		return rank, !q.HasShortAnswer || !full
 	})
 }
 
@@ -44,7 +72,8 @@ func (r *Router) bestCell(version, wanted uint64, judge func(*outlet) (rank int,
 		l := o.link
 		rank, takes := judge(o)
 		serves := o.weight > LastResort && s.able(l) && l.awakeMember()
-		if !takes || !serves || rank < best || !l.canScore(wanted) {
+		contends := takes && serves && rank >= best
+		if !contends || !l.canScore(wanted) {
 			continue
 		}
 		if rank > best {

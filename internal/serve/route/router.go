@@ -1,8 +1,3 @@
-// Package route is the core of every client: it spreads queries over the dispatchers, and ends each one exactly once.
-// A query goes to the cells that hold its model version, those of the router's own zone first, by weight.
-//
-// A spreader (spread.go) makes that choice for one version. It picks the dispatchers to connect to (subset.go), decides what
-// leaves the zone (spill.go), keeps a gateway's share at home (home.go), and deals out the rest (wheel.go, level.go).
 package route
 
 import (
@@ -15,6 +10,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/modelconfig"
 	"larkspur/internal/serve/registrar"
 )
 
@@ -118,41 +114,50 @@ var (
 
 // Router is one client's view of the dispatchers.
 type Router struct {
+	configs *modelconfig.Fetcher // nil until one is asked for
+
 	env  node.Env
 	opts Options
 
-	membership     config.Membership
+	membership config.Membership
+	// links has the main link to each dispatcher.
 	links          []*link
 	membershipJSON []byte // the last that was parsed
 	routesJSON     []byte // likewise
 	roster         roster
 	rounds         rounds
-	spread         spreader
-	versions       versions
-	changes        uint64 // counts those that may bear on which dispatchers a spreader can use
-	survey         survey // this and the next two are scratch
-	news           wire.Shares
-	report         wire.Load
-	open           openSet
-	doubts         map[uint32]*pending // those that have been asked about, by attempt
-	holds          []*Hold
-	renewing       map[uint32]*Hold // those that have been asked about, by attempt
-	lastAsked      int              // among the links
-	moveCredit     int              // queries sent, less what moves have cost
-	sleep          *node.Sleep
-	result         Result
-	timing         wire.Timing
-	sends          uint64
-	attempts       uint32 // the last query's number; it starts at random, so as to differ from other clients'
+	// spread is the spreader for whole cells. versions has those for single model versions.
+	spread     spreader
+	versions   versions
+	changes    uint64 // counts those that may bear on which dispatchers a spreader can use
+	moves      uint64 // counts those that bear on one version alone
+	survey     survey // this and the next two are scratch
+	news       wire.Shares
+	report     wire.Load
+	open       openSet
+	doubts     map[uint32]*pending // those that have been asked about, by attempt
+	holds      []*Hold
+	renewing   map[uint32]*Hold // those that have been asked about, by attempt
+	lastAsked  int              // among the links
+	moveCredit int              // queries sent, less what moves have cost
+	sleep      *node.Sleep
+	// result is what Done is given. It is reused, so that ending a query allocates nothing.
+	result Result
+	timing wire.Timing
+	// sends counts the queries that have been given a tag. See number.
+	sends    uint64
+	attempts uint32 // the last query's number; it starts at random, so as to differ from other clients'
 
-	closed           bool
-	watchesClosely   bool // see WatchClosely
-	hungUp           bool // in this pass over the open queries
-	lastSent         time.Duration
-	held             []heldQuery // see held.go
-	heldBytes        int
-	refused          []Result // ended in Send, and not yet delivered
-	wakeAt           time.Duration
+	closed         bool
+	watchesClosely bool // see WatchClosely
+	hungUp         bool // in this pass over the open queries
+	lastSent       time.Duration
+	held           []heldQuery // see held.go
+	heldBytes      int
+	refused        []Result // ended in Send, and not yet delivered
+	// wakeAt is when wake is set for, or Never.
+	wakeAt time.Duration
+	// wake runs endDue, and housekeeps runs housekeep every wire.PingEvery.
 	wake, housekeeps node.Timer
 }
 
@@ -174,7 +179,8 @@ func (r *Router) Ready() bool { return r.spread.weighted }
 // Settled reports whether the router is Ready and has heard from every member of its subset.
 // Load that starts earlier falls on the first few to answer.
 func (r *Router) Settled() bool {
-	return r.Ready() && len(r.membership.Dispatchers) > 0 && !slices.ContainsFunc(r.links, func(l *link) bool { return l.listed && !l.spare && !l.live })
+	unheard := func(l *link) bool { return l.listed && !l.spare && !l.live }
+	return r.Ready() && len(r.membership.Dispatchers) > 0 && !slices.ContainsFunc(r.links, unheard)
 }
 
 // Live is the number of dispatchers that are answering.
@@ -235,6 +241,7 @@ func (r *Router) Send(q *Query) {
 	r.send(q, now)
 }
 
+// send opens a query on the connection that place has chosen. If there is none, it holds or refuses the query.
 func (r *Router) send(q *Query, now time.Duration) {
 	placed := r.place(q, now)
 	l := placed.link
@@ -265,7 +272,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	if r.versions.split && q.To == "" {
 		w.ModelVersion, p.preferred = r.versions.targetOf(q)
 	}
-	p.waiting = !l.greeted || (l.band.bulk && (l.waitingBytes > 0 || l.backedUp()))
+	p.waiting = !l.greeted || l.hasBulkBacklog()
 	if p.waiting {
 		l.waitingBytes += q.Rows.PayloadBytes()
 	} else {
@@ -285,6 +292,8 @@ func (r *Router) send(q *Query, now time.Duration) {
 		p.query.Rows = q.Rows.Outline()
 	}
 }
+
+func (l *link) hasBulkBacklog() bool { return l.band.bulk && (l.waitingBytes > 0 || l.backedUp()) }
 
 // number returns what tells this Send's tag from all others.
 func (r *Router) number(q *Query) uint64 {
@@ -324,7 +333,11 @@ func (q *Query) dated() time.Duration {
 // One without machines will pass it on.
 func (r *Router) vouching(q *Query) (best *link) {
 	for _, l := range r.links {
-		if (q.To == "" || q.To == Random) && l.usable() && !l.dormant && l.vouches(q.dated()) && (best == nil || l.share > best.share) {
+		eligible := q.goesAnywhere() && l.usable() && !l.dormant
+		if !eligible || !l.vouches(q.dated()) {
+			continue
+		}
+		if best == nil || l.share > best.share {
 			best = l
 		}
 	}
@@ -344,6 +357,7 @@ func (r *Router) Close() {
 	r.endDue()
 }
 
+// choose picks a query's dispatcher, by the query's To.
 func (r *Router) choose(q *Query, now time.Duration) (p placing) {
 	switch q.To {
 	case "":
@@ -384,6 +398,7 @@ func (r *Router) refuse(q *Query, o wire.Outcome, cause []byte) {
 	r.wakeBy(r.env.Now())
 }
 
+// lookAt has look called for a query at a time, in place of any earlier arrangement.
 func (r *Router) lookAt(p *pending, at time.Duration) {
 	r.open.lookAt[p.slot] = at
 	r.wakeBy(at)
@@ -430,6 +445,7 @@ func (r *Router) end(p *pending, o wire.Outcome, cause []byte) {
 	r.finish(p)
 }
 
+// finish frees a query's slot, and delivers r.result. The slot goes first, since Done may send another query.
 func (r *Router) finish(p *pending) {
 	if p.asked {
 		delete(r.doubts, p.query.Attempt)
@@ -445,6 +461,8 @@ func (r *Router) finish(p *pending) {
 	r.opts.Done(&r.result)
 }
 
+// reply takes a dispatcher's reply. A response reaches the caller only if the query is still open, and its ID still
+// held.
 func (r *Router) reply(l *link, w *wire.Reply) {
 	r.result = Result{Reply: *w, Handle: w.Tag >> slotBits, Dispatcher: l.name, Crossed: l.main.far}
 	p := r.tagged(l, w.Tag)
@@ -459,7 +477,7 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 		r.end(p, wire.Unavailable, causeUnread) // the query has been open all this while, and a repeat may have had a response
 		return
 	}
-	if w.Outcome == wire.Overloaded {
+	if w.Outcome == wire.Overloaded || w.Scored > 0 {
 		l.main.fullUntil = l.heard + fullFor
 	}
 	r.versions.vet(p, &r.result.Reply)
@@ -475,7 +493,11 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 
 // tagged returns the query that has an attempt open on the link under the tag, or nil.
 func (r *Router) tagged(l *link, tag uint64) *pending {
-	if p := r.open.at(int(tag & (MaxOpen - 1))); p != nil && p.query.Tag == tag && (p.link == l || p.second == l) {
+	p := r.open.at(int(tag & (MaxOpen - 1)))
+	if p == nil || p.query.Tag != tag {
+		return nil
+	}
+	if p.link == l || p.second == l {
 		return p
 	}
 	return nil

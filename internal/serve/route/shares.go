@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 )
 
@@ -16,17 +15,21 @@ import (
 // another member.
 const enlistFor = 30 * time.Second
 
+// repickEvery is how often a version picks its members again though none has changed. That visits every cell of the zone.
+const repickEvery = time.Second
+
 // longAgo is before any time on an Env's clock.
 const longAgo = time.Duration(math.MinInt64 / 2)
 
 // freshness says how far a version's spreader is up to date.
 type freshness struct {
-	dormant  bool          // as in config.ModelVersion
-	gathered uint64        // Router.changes, when it last listed its outlets
-	stale    bool          // some of them have had news since it last worked out their shares
-	picked   uint64        // Router.changes, when it last picked members
-	pickedAt time.Duration // or longAgo, if it is not in use
-	ranked   bool          // by the router's membership
+	dormant   bool          // as in config.ModelVersion
+	gathered  uint64        // Router.changes, when it last listed its outlets
+	stale     bool          // some of them have had news since it last worked out their shares
+	picked    uint64        // Router.changes, when it last picked members
+	pickedAt  time.Duration // or longAgo, if it is not in use
+	weighedAt time.Duration // when it last took in its leveling
+	ranked    bool          // by the router's membership
 }
 
 // condition is all of a link's state that decides whether it may get queries.
@@ -51,16 +54,15 @@ func (r *Router) reweigh() {
 }
 
 // keptSpreader lists a version's spreader, which it takes from an older list if that has one.
-func (r *Router) keptSpreader(old map[uint64]*spreader, m *config.Model, version *config.ModelVersion) *spreader {
-	target := wire.Target(m.Name, version.Version)
-	s := old[target]
+func (r *Router) keptSpreader(old map[uint64]*spreader, t *track) *spreader {
+	s := old[t.target]
 	if s == nil {
 		now := r.env.Now()
-		s = &spreader{router: r, id: m.Name + "/" + version.Version, target: target, subset: subset{measured: now, periodStart: now}}
-		s.pickedAt = longAgo
+		s = &spreader{router: r, id: t.id, target: t.target, subset: subset{measured: now, periodStart: now}}
+		s.pickedAt, s.weighedAt = longAgo, longAgo
 	}
-	s.dormant = version.Dormant
-	r.versions.byTarget[target] = s
+	s.dormant = t.dormant
+	r.versions.byTarget[t.target] = s
 	if s.pickedAt != longAgo {
 		r.versions.inUse = append(r.versions.inUse, s)
 	}
@@ -73,11 +75,10 @@ func (l *link) readShares(body []byte) error {
 	if err := news.Parse(body); err != nil || l.main != l {
 		return err
 	}
-	old := l.outlets
+	old, byVersion, others := l.outlets, l.byVersion, l.otherVersions
 	if news.Whole || old == nil {
-		l.outlets, l.told = map[uint64]*outlet{}, wire.Share{}
+		l.outlets, l.told = make(map[uint64]*outlet, len(news.List)), wire.Share{}
 		l.byVersion, l.otherVersions = false, 0
-		r.changes++
 	}
 	for _, share := range news.List {
 		switch share.Target {
@@ -85,19 +86,36 @@ func (l *link) readShares(body []byte) error {
 			l.told = share
 		case wire.OtherVersions:
 			l.byVersion, l.otherVersions = true, share.Weight
-			r.changes++
 		default:
 			l.takeShare(share, old[share.Target])
 		}
 	}
+	if old == nil || l.byVersion != byVersion || l.otherVersions != others {
+		r.changes++
+	}
+	if news.Whole {
+		for target := range old {
+			if l.outlets[target] == nil {
+				r.versionMoved(target)
+			}
+		}
+	}
 	return nil
+}
+
+// versionMoved notes that some cell has gained or lost a version. Only that version need look for its cells again.
+func (r *Router) versionMoved(target uint64) {
+	r.moves++
+	if s := r.versions.byTarget[target]; s != nil {
+		s.gathered, s.picked = 0, 0
+	}
 }
 
 // takeShare updates a version's outlet, which is nil if it is new.
 func (l *link) takeShare(share wire.Share, o *outlet) {
 	r := l.router
 	if o == nil || grade(o.weight) != grade(share.Weight) {
-		r.changes++
+		r.versionMoved(share.Target)
 	}
 	if o == nil {
 		o = &outlet{link: l}
@@ -152,7 +170,8 @@ func (s *spreader) gather() {
 		return
 	}
 	for _, l := range links {
-		if l.byVersion && l.outlets[s.target] == nil && l.awakeMember() && s.weightAt(l) > 0 {
+		lacksOutlet := l.byVersion && l.outlets[s.target] == nil
+		if lacksOutlet && l.awakeMember() && s.weightAt(l) > 0 {
 			s.outlets = append(s.outlets, &outlet{link: l, weight: l.otherVersions})
 		}
 	}
@@ -173,11 +192,16 @@ func (s *spreader) refresh() {
 	}
 }
 
-// prepare is refresh for a spreader that is about to get a query. It first picks its members again, once in each tick and
-// after each change.
+// prepare is refresh for a spreader that is about to get a query. It first picks its members again, after each change and
+// when it needs some in other zones.
 func (s *spreader) prepare() {
 	r, now := s.router, s.router.env.Now()
-	due := s.picked != r.changes || now-s.pickedAt >= wire.PingEvery
+	due := s.picked != r.changes
+	if now-s.weighedAt >= wire.PingEvery {
+		s.weighedAt, s.stale = now, true
+		lacksFar := s.subset.excess > 0 && s.subset.neededFar == 0
+		due = due || lacksFar || now-s.pickedAt >= repickEvery
+	}
 	if s.target != 0 && due && !r.closed {
 		s.enlist(now)
 	}
@@ -204,7 +228,7 @@ func (s *spreader) enlist(now time.Duration) {
 	r := s.router
 	if s.pickedAt == longAgo {
 		r.versions.inUse = append(r.versions.inUse, s)
-		s.home = home{measured: now}
+		s.home = home{intake: intakeMeter{reviewed: now}}
 	}
 	if !s.ranked {
 		s.ranked = true

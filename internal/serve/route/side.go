@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 )
 
@@ -49,9 +50,12 @@ func (r *Router) sideFor(chosen *link, q *Query, now time.Duration) *link {
 	band := band{int(math.Log(float64(q.Deadline)) / math.Log(bandRatio)), chosen.isBulk(q)}
 	side := chosen.sideFor(band, q.Deadline, now)
 	spread := r.spreaderFor(q)
-	for i := 0; (side == nil || !side.live) && (q.To == "" || q.To == Random) && i < len(r.links); i++ {
+	live := func(l *link) bool { return l != nil && l.live }
+	for i := 0; !live(side) && q.goesAnywhere() && i < len(r.links); i++ {
 		l := r.links[(i+int(r.attempts/2))%len(r.links)]
-		if ready := l.side(band); spread.uses(l) && l.vouches(q.dated()) && (side == nil || (ready != nil && ready.live)) {
+		ready := l.side(band)
+		improves := side == nil || live(ready)
+		if spread.uses(l) && l.vouches(q.dated()) && improves {
 			side = cmp.Or(l.sideFor(band, q.Deadline, now), side)
 		}
 	}
@@ -80,11 +84,16 @@ func (l *link) sideFor(band band, deadline, now time.Duration) *link {
 		l.sides = append(l.sides, s)
 	}
 	s.neededUntil = now + wire.GiveUpAfter(deadline) + forgetAfter
-	if s.greeted && !s.live && s.open == 0 && l.live {
+	fellSilent := s.greeted && !s.live
+	if fellSilent && s.open == 0 && l.live {
 		s.drop(errSilent) // after a cut, the kernel may be slower to try this one again than it was the main one
 	}
 	s.redial()
-	if s.conn == nil || s.waitingBytes >= maxHeldBytes || (s.backedUp() && !band.bulk) {
+	if s.conn == nil {
+		return nil
+	}
+	full := s.waitingBytes >= memory.Bound(maxHeldBytes) || (s.backedUp() && !band.bulk)
+	if full {
 		return nil
 	}
 	return s

@@ -18,16 +18,19 @@ const (
 // outlet is a dispatcher as one spreader sees it.
 type outlet struct {
 	// A wheel reads the first three of every member for each run, so they share a cache line.
-	link        *link
+	link *link
+	// share is its part of its wheel's products, from 0 to 1. owed is how many products it is behind that part.
 	share, owed float64
 	wheel       *wheel // that it is a member of, or nil
 
+	// weight is what the dispatcher asks for, in products a second, or LastResort or Relaying.
 	weight float64
 	told   wire.Share // what the dispatcher last said of the spreader's machines
 	level
 
-	intake wire.Intake
-	filled float64 // the share of the cell's fair rate that its own intake covers
+	intake  wire.Intake
+	covered float64 // the share of the cell's fair rate that its own intake covers
+	filled  float64 // the same, as far as this router's overflow goes by it
 }
 
 // spreader divides queries among the cells that can score them: those of the router's own zone first, by weight. A router
@@ -61,7 +64,10 @@ func (s *spreader) reweigh() {
 	// Dispatchers outside the subset get queries only while no member can take them.
 	served := slices.ContainsFunc(s.outlets, func(o *outlet) bool { return s.able(o.link) && o.link.awakeMember() && o.weight > LastResort })
 	open := func(l *link) bool {
-		return s.able(l) && (l.awakeMember() || (!served && l.mayBeTried()))
+		if !s.able(l) {
+			return false
+		}
+		return l.awakeMember() || (!served && l.mayBeTried())
 	}
 	s.best = 0
 	for _, o := range s.outlets {
@@ -107,7 +113,8 @@ func (o *outlet) wants() float64 {
 
 // able reports whether the dispatcher could take the spreader's queries now.
 func (s *spreader) able(l *link) bool {
-	return l.usable() && !l.excepted() && (!l.lacksRegistrars() || !s.registrars)
+	available := l.usable() && !l.excepted()
+	return available && (!l.lacksRegistrars() || !s.registrars)
 }
 
 func (l *link) awakeMember() bool { return !l.spare && !l.dormant }

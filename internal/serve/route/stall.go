@@ -62,7 +62,8 @@ func (l *link) stall() {
 	l.stalled = true
 	r.reselect()
 	for _, p := range r.open.slots {
-		if p.link != nil && p.link.main == l && p.holder == wire.UnknownHolder && p.second == nil {
+		sentHere := p.link != nil && p.link.main == l
+		if sentHere && p.holder == wire.UnknownHolder && p.second == nil {
 			r.lookAt(p, r.env.Now())
 		}
 	}

@@ -42,7 +42,8 @@ type subset struct {
 	cellsIn   map[string]int // each of those others
 	excess    float64        // the part of its demand that the router's zone has no room for
 
-	products   float64 // sent lately: each fades with the time constant loadWindow
+	products float64 // sent lately: each fades with the time constant loadWindow
+	// measured is when products was last brought up to date.
 	measured   time.Duration
 	cellWeight float64 // the mean of the members that have one
 	// The width is the greater of the largest that the load has needed since periodStart, and in the period before. The same
@@ -86,8 +87,11 @@ func (s *spreader) pick(least int, take func(*candidate)) {
 	weight, weighted, sound := 0.0, 0, 0
 	fill := func(from *ranking, wanted int) {
 		lacking := float64(min(wanted, from.cells))
-		for _, c := range from.candidates {
-			if lacking <= idleWorth/2 { // thirds don't add up exactly
+		for i, c := range from.candidates {
+			// A small version may be in one cell of fifty.
+			lacksVersion := s.target != 0 && wanted > 0 && sound == 0
+			searching := lacksVersion && i < from.cells
+			if lacking <= idleWorth/2 && !searching { // thirds don't add up exactly
 				return
 			}
 			take(c)
@@ -151,7 +155,8 @@ func (r *Router) admit(c *candidate, now time.Duration) {
 // stranded reports whether members have failed, and none answers. Trying the others a few at a time would then take too
 // long, since each that is frozen holds its place until it is overdue.
 func (r *Router) stranded() bool {
-	return !r.memberLive() && slices.ContainsFunc(r.links, func(l *link) bool { return l.listed && !l.spare && l.everLive })
+	hasAnswered := func(l *link) bool { return l.listed && !l.spare && l.everLive }
+	return !r.memberLive() && slices.ContainsFunc(r.links, hasAnswered)
 }
 
 // worth is how much of a sound member the dispatcher counts for, with that weight.

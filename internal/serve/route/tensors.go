@@ -34,7 +34,8 @@ var errSimulated = errors.New("simulated machines take only a shopper, products 
 // version stands for any.
 func Candidates(served []wire.Model, model *config.Model, version string) []wire.Model {
 	other := func(m wire.Model) bool {
-		return (version != "" && m.Version != version) || (model != nil && !model.RunBy(m))
+		otherVersion := version != "" && m.Version != version
+		return otherVersion || (model != nil && !model.RunBy(m))
 	}
 	if !slices.ContainsFunc(served, other) {
 		return served
@@ -53,7 +54,8 @@ type Choice struct {
 // shoppers' queries leaves it to the heaviest that can. One with no weight only stands in for one with no machine.
 func (c *Choice) Pack(t *Tensors) (Query, error) {
 	q, fitting, err := PackTensors(t, c.Served)
-	if c.Listed == nil || c.Listed.Open() || c.Version != "" || (err == nil && fitting == "") {
+	noChoice := c.Listed == nil || c.Listed.Open() || c.Version != ""
+	if noChoice || (err == nil && fitting == "") {
 		q.ModelVersion = wire.Target(c.Model, cmp.Or(c.Version, fitting))
 		return q, err
 	}

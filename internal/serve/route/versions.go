@@ -16,10 +16,13 @@ import (
 
 // versions is what a router knows of the cluster's models.
 type versions struct {
-	routes     *config.Routes       // nil until a dispatcher has sent some
-	vetted     map[scoring]struct{} // that routes.Answers has passed
-	split      bool
+	routes *config.Routes       // nil until a dispatcher has sent some
+	vetted map[scoring]struct{} // that routes.Answers has passed
+	// split says that machines run several versions, so that each has a spreader.
+	split bool
+	// table finds the version for a query, by the model that it names and its shopper.
 	table      *config.Table[*track]
+	spreaders  []*spreader // by track.index
 	byTarget   map[uint64]*spreader
 	cellModels cellModels
 	inUse      []*spreader // those that have had a query within enlistFor
@@ -42,10 +45,52 @@ var (
 
 // track is one model version, with the others of its model.
 type track struct {
-	own       *spreader
+	index     int    // among all the tracks
+	id        string // as NAME/VERSION
+	target    uint64 // its wire.Target
+	preferred uint64 // its wire.Preferred
 	weight    int
-	preferred uint64    // its wire.Preferred
+	dormant   bool
 	siblings  *[]*track // the heaviest first
+}
+
+// listing is all that follows from some routes alone. It has tracks only while machines run several versions.
+type listing struct {
+	routes *config.Routes
+	table  *config.Table[*track]
+	tracks []*track
+}
+
+var (
+	listings   = decoded[listing]{decode: decodeListing}
+	modelLists = decoded[[]wire.Model]{decode: decodeModels}
+)
+
+func decodeModels(body []byte) (models []wire.Model, err error) {
+	err = json.Unmarshal(body, &models)
+	return slices.Clip(models), err
+}
+
+func decodeListing(body []byte) (listing, error) {
+	l := listing{routes: new(config.Routes)}
+	if err := json.Unmarshal(body, l.routes); err != nil || !l.routes.Split() {
+		return l, err
+	}
+	siblings := map[string]*[]*track{}
+	l.table = config.NewTable(l.routes, func(m *config.Model, v *config.ModelVersion) *track {
+		if siblings[m.Name] == nil {
+			siblings[m.Name] = new([]*track)
+		}
+		t := &track{
+			index: len(l.tracks), id: m.Name + "/" + v.Version, target: wire.Target(m.Name, v.Version),
+			preferred: wire.Preferred(m.Name, v.Version), weight: v.Weight, dormant: v.Dormant, siblings: siblings[m.Name],
+		}
+		l.tracks = append(l.tracks, t)
+		*t.siblings = append(*t.siblings, t)
+		slices.SortStableFunc(*t.siblings, func(a, b *track) int { return b.weight - a.weight })
+		return t
+	})
+	return l, nil
 }
 
 // Routes returns the newest routes that the router has heard, or nil. The caller must not change them.
@@ -55,28 +100,20 @@ func (r *Router) readRoutes(body []byte) error {
 	if len(body) > 0 && bytes.Equal(body, r.routesJSON) {
 		return nil // every dispatcher sends them
 	}
-	routes, v := new(config.Routes), &r.versions
-	if err := json.Unmarshal(body, routes); err != nil {
+	listed, err := listings.of(body)
+	if err != nil {
 		return err
 	}
+	routes, v := listed.routes, &r.versions
 	r.routesJSON = append(r.routesJSON[:0], body...)
 	if v.routes != nil && routes.Version <= v.routes.Version && !config.OtherCluster(routes.Cluster, v.routes.Cluster) {
 		return nil
 	}
-	old, siblings := v.byTarget, map[string]*[]*track{}
-	*v = versions{routes: routes, split: routes.Split(), vetted: map[scoring]struct{}{}}
-	if v.split {
-		v.byTarget = map[uint64]*spreader{}
-		v.table = config.NewTable(routes, func(m *config.Model, version *config.ModelVersion) *track {
-			s := r.keptSpreader(old, m, version)
-			if siblings[m.Name] == nil {
-				siblings[m.Name] = new([]*track)
-			}
-			t := &track{s, version.Weight, wire.Preferred(m.Name, version.Version), siblings[m.Name]}
-			*t.siblings = append(*t.siblings, t)
-			slices.SortStableFunc(*t.siblings, func(a, b *track) int { return b.weight - a.weight })
-			return t
-		})
+	old := v.byTarget
+	*v = versions{routes: routes, split: routes.Split(), table: listed.table, vetted: map[scoring]struct{}{}}
+	v.byTarget = make(map[uint64]*spreader, len(listed.tracks))
+	for _, t := range listed.tracks {
+		v.spreaders = append(v.spreaders, r.keptSpreader(old, t))
 	}
 	r.changes++
 	r.reselect()
@@ -122,12 +159,12 @@ func (v *versions) answers(s scoring) bool {
 func (v *versions) trackFor(q *Query) (t *track, named bool) {
 	t, place, ok := v.table.Find(q.ModelVersion, q.Rows.Shopper)
 	named = place == config.Named
-	if ok && t.own.leadsToMachines() {
+	if ok && v.spreaders[t.index].leadsToMachines() {
 		return t, named
 	}
 	if ok && !named {
 		for _, other := range *t.siblings {
-			if other.own.leadsToMachines() {
+			if v.spreaders[other.index].leadsToMachines() {
 				return other, false
 			}
 		}
@@ -138,7 +175,7 @@ func (v *versions) trackFor(q *Query) (t *track, named bool) {
 func (r *Router) spreaderFor(q *Query) *spreader {
 	if r.versions.split {
 		if t, _ := r.versions.trackFor(q); t != nil {
-			return t.own
+			return r.versions.spreaders[t.index]
 		}
 	}
 	return &r.spread
@@ -180,14 +217,14 @@ func (r *Router) spreaderOf(target uint64) *spreader {
 }
 
 // Changes returns a number that changes whenever the results of Best do.
-func (r *Router) Changes() uint64 { return r.changes }
+func (r *Router) Changes() uint64 { return r.changes + r.moves }
 
 // CellModels returns the versions that machines run in the cells which the router reaches, with some more, in a fixed order.
 // The caller must not change the result.
 func (r *Router) CellModels(more []wire.Model) []wire.Model {
 	last := &r.versions.cellModels
-	if stands := r.versions.split && last.changes == r.changes && slices.Equal(last.more, more); !stands {
-		*last = cellModels{r.changes, slices.Clone(more), r.listCellModels(more)}
+	if stands := r.versions.split && last.changes == r.Changes() && slices.Equal(last.more, more); !stands {
+		*last = cellModels{r.Changes(), slices.Clone(more), r.listCellModels(more)}
 	}
 	return last.all
 }
@@ -219,7 +256,8 @@ func (r *Router) CellFor(target, key uint64) (name string, ok bool) {
 	inUse := 0
 	for _, o := range s.outlets {
 		l := o.link
-		if o.share == 0 && !(l.far && s.able(l) && grade(o.weight) == s.best) {
+		goodButFar := func() bool { return l.far && s.able(l) && grade(o.weight) == s.best }
+		if o.share == 0 && !goodButFar() {
 			continue
 		}
 		inUse++

@@ -26,10 +26,14 @@ const (
 type wheel struct {
 	members []*outlet // those with a share
 
-	run               *outlet
+	// run is the member that gets the present run, or nil.
+	run *outlet
+	// queries counts those in the run, and products those of its products that haven't been charged yet.
 	queries, products int
+	// runEnds is when the run's frames are written. stayEnds is the latest that a slow client may stay with this member.
 	runEnds, stayEnds time.Duration
 
+	// lastSent is when the latest query came, and meanGap a moving average of the time between queries.
 	lastSent, meanGap time.Duration
 	serial            int // queries in a row that found no other open
 }

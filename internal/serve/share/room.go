@@ -8,7 +8,8 @@ const lentPart = 0.75
 // all accounts together hold total, and share is its part by weight.
 func Fits(held, total, limit int64, share float64) bool {
 	lent := lentPart * float64(limit)
-	return total < limit && (float64(total) < lent || share == 1 || float64(held) < share*(float64(limit)-lent))
+	withinShare := share == 1 || float64(held) < share*(float64(limit)-lent)
+	return total < limit && (float64(total) < lent || withinShare)
 }
 
 // Level divides a supply among demands by weight, and returns the most that one unit of weight gets: an account gets

@@ -162,7 +162,10 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 // Borrows reports whether the account is over its share while the pool is short. It and Favors follow Admits.
 // Where the real queue is nearly full, someone will be refused, and less evidence will do.
 func (p *Pool) Borrows(a *Account) bool {
-	return (a.excess.over() && (p.short || p.New)) || (p.crowded && a == p.leader && a.excess.lead >= overLead/2.0)
+	if a.excess.over() && (p.short || p.New) {
+		return true
+	}
+	return p.crowded && a == p.leader && a.excess.lead >= overLead/2.0
 }
 
 // Favors reports whether the account seems to be within its share, and another is further ahead of its own.

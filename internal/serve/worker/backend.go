@@ -23,14 +23,20 @@ type Backend interface {
 }
 
 // Loader is the Backend of a shared machine, which holds several versions. Its Model says only whether they are Real, and each
-// Job names its own. The worker makes one call of Load or Unload at a time. Each must call done once, on the node's goroutine,
-// and never before it returns.
+// Job names its own. The worker makes one call of Load or Unload at a time, but see Worker.Overtake. Each must call done once,
+// on the node's goroutine, and never before it returns.
 type Loader interface {
 	Backend
 	// Load makes a version ready for jobs, and describes it. After an error the version takes no memory.
 	Load(v wire.Wanted, done func(wire.Model, error))
 	// Unload frees the memory of a version that was loaded. None of its jobs is running.
 	Unload(m wire.Model, done func())
+}
+
+// Sweeper is a Loader whose server may hold versions from before the worker started.
+type Sweeper interface {
+	// Sweep unloads the order's Others. It counts as a call of Unload.
+	Sweep(o wire.Order, done func())
 }
 
 var errSize = errors.New("wrong size")

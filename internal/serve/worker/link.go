@@ -79,10 +79,11 @@ func (l *link) wakeAt(at time.Duration) {
 
 func (l *link) timeUp() {
 	now := l.w.env.Now()
+	connected := l.state == attached || l.state == greeting
 	switch wait := l.w.gracePeriod(l.due); {
 	case l.state == attached && now < l.heard+wire.WorkerPatience:
 		l.wakeAt(l.heard + wire.WorkerPatience)
-	case wait > 0 && (l.state == attached || l.state == greeting) && l.extended < maxExtension:
+	case wait > 0 && connected && l.extended < maxExtension:
 		l.extended += wait
 		l.wakeAt(now + wait)
 	case l.state == attached && !l.silent:
@@ -198,7 +199,8 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		w := l.w
 		isNew := r.Supersedes(&w.options.Membership) && len(r.Dispatchers) > 0
 		w.SetMembership(r)
-		if isNew && w.serving == nil && l.state == greeting && w.rank(l.name) > 0 {
+		onlyGreeting := w.serving == nil && l.state == greeting
+		if isNew && onlyGreeting && w.rank(l.name) > 0 {
 			w.drop(l, nil)
 		}
 	case wire.KindOrder:
@@ -207,6 +209,8 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 			return fmt.Errorf("reading its order: %w", err)
 		}
 		l.w.queue.store.follow(o)
+	case wire.KindAskConfig:
+		return l.tellConfig(body)
 	case wire.KindClock:
 		var m wire.Clock
 		if err := m.Parse(body); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
@@ -89,7 +90,7 @@ func (q *queue) add(j *Job) {
 		q.fail(j, j.arrived, j.arrived, fmt.Errorf("%w: %w", ErrRejected, err))
 	case len(q.running) < q.backend.Slots():
 		q.start(j, j.arrived)
-	case q.held > maxHeld:
+	case q.held > memory.Bound(maxHeld):
 		q.fail(j, j.arrived, j.arrived, errFull)
 	default:
 		q.waiting = append(q.waiting, j)

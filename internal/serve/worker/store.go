@@ -11,36 +11,46 @@ import (
 // memorySlack keeps the rounding of a sum from refusing versions that fit exactly.
 const memorySlack = 1e-9
 
+// maxOverdue bounds the loads that run side by side on a machine where all are slow.
+const maxOverdue = 3
+
+// ErrCrashedServer marks the failure of a version that cost the machine its other versions too.
+var ErrCrashedServer = errors.New("the models' server went down while it was working on this version")
+
+// ErrAbsent marks the failure of a version that the machine has no way to load.
+var ErrAbsent = errors.New("the models' server doesn't have it, and loads none on request")
+
 var errNotHeld = errors.New("this machine doesn't hold the batch's model version")
 
 // store has the versions that a machine holds, and makes them match its order. A job runs only on the version that its batch
 // names, and that version stays loaded until the job has ended. The loaded versions never exceed the machine's memory.
 type store struct {
-	loader   Loader // nil unless the machine is shared
-	memoryGB float64
-	inUse    func(key uint64) bool // reports whether a job of that version waits or runs
-	changed  func()
+	loader    Loader // nil unless the machine is shared
+	memoryGB  float64
+	oneServer bool
+	inUse     func(key uint64) bool // reports whether a job of that version waits or runs
+	changed   func()
 
 	order   wire.Order
 	held    []loaded
 	leaving []loaded // these take no new job, and still take memory
 	loading wire.Wanted
+	overdue []wire.Wanted // these are still loading, and take memory, but nothing waits for them
 	failed  []wire.LoadFailure
-	calling bool // a Load or an Unload is under way
+	calling bool // an Unload is under way, or a Load that isn't overdue
 }
 
 type loaded struct {
 	wire.Wanted
-	key   uint64 // as in wire.Batch.Version
-	model wire.Model
+	key        uint64 // as in wire.Batch.Version
+	model      wire.Model
+	cost, tilt float64 // as measured here, or 0
 }
 
 // find returns the version that a batch names.
 func (s *store) find(key uint64) (wire.Model, error) {
-	for i := range s.held {
-		if s.held[i].key == key {
-			return s.held[i].model, nil
-		}
+	if v := s.holding(key); v != nil {
+		return v.model, nil
 	}
 	return wire.Model{}, errNotHeld
 }
@@ -51,8 +61,16 @@ func (s *store) holdings() (h wire.Holdings) {
 	}
 	for _, v := range s.held {
 		h.Held = append(h.Held, v.model)
+		if v.cost == 0 {
+			continue
+		}
+		if h.Costs == nil {
+			h.Costs, h.Tilts = map[string]float64{}, map[string]float64{}
+		}
+		h.Costs[v.String()], h.Tilts[v.String()] = v.cost, v.tilt
 	}
-	h.Order, h.Loading, h.Failed = s.order, s.loading, s.failed
+	h.OneServer = s.oneServer
+	h.Order, h.Loading, h.Overdue, h.Failed = s.order, s.loading, slices.Clone(s.overdue), s.failed
 	return h
 }
 
@@ -61,6 +79,14 @@ func (s *store) follow(o wire.Order) {
 	if s.loader == nil || o.Number <= s.order.Number {
 		return
 	}
+	if sweeper, sweeps := s.loader.(Sweeper); sweeps && s.order.Number == 0 && len(o.Others) > 0 {
+		s.calling = true
+		sweeper.Sweep(o, func() {
+			s.calling = false
+			s.advanceAndReport()
+		})
+	}
+	o.Others = nil // or every report would repeat them
 	s.order = o
 	s.failed = slices.DeleteFunc(slices.Clone(s.failed), func(f wire.LoadFailure) bool { return o.Find(f.Key()) == nil })
 	for _, v := range slices.Clone(s.held) {
@@ -71,12 +97,44 @@ func (s *store) follow(o wire.Order) {
 	s.advanceAndReport()
 }
 
-// lose gives up a version that has broken.
+// holding returns a held version, or nil.
+func (s *store) holding(key uint64) *loaded {
+	for i := range s.held {
+		if s.held[i].key == key {
+			return &s.held[i]
+		}
+	}
+	return nil
+}
+
+// lose gives up a version that has broken, whether or not it is held just now.
 func (s *store) lose(m wire.Model, cause error) {
-	if i := slices.IndexFunc(s.held, func(v loaded) bool { return v.key == m.Key() }); i >= 0 {
-		s.fail(s.held[i].Wanted, cause)
-		s.retire(s.held[i])
+	if v := s.order.Find(m.Key()); v != nil {
+		s.fail(*v, cause)
+	}
+	s.reload(m)
+}
+
+// reload unloads a version, and loads it again unless it has failed.
+func (s *store) reload(m wire.Model) {
+	if v := s.holding(m.Key()); v != nil {
+		s.retire(*v)
+	}
+	s.advanceAndReport()
+}
+
+// overtake stops waiting for a version's load, so that one which hangs doesn't keep the others from loading.
+func (s *store) overtake(v wire.Wanted) {
+	if s.loading == v && len(s.overdue) < maxOverdue {
+		s.calling, s.loading, s.overdue = false, wire.Wanted{}, append(s.overdue, v)
 		s.advanceAndReport()
+	}
+}
+
+func (s *store) setCost(m wire.Model, cost, tilt float64) {
+	if v := s.holding(m.Key()); v != nil {
+		v.cost, v.tilt = cost, tilt
+		s.changed()
 	}
 }
 
@@ -86,8 +144,11 @@ func (s *store) retire(v loaded) {
 }
 
 func (s *store) fail(v wire.Wanted, cause error) {
-	if s.order.Find(v.Key()) != nil {
-		s.failed = append(s.failed, wire.LoadFailure{Wanted: v, Reason: wire.ErrorText(cause.Error())})
+	known := slices.ContainsFunc(s.failed, func(f wire.LoadFailure) bool { return f.Key() == v.Key() })
+	if !known && s.order.Find(v.Key()) != nil {
+		f := wire.LoadFailure{Wanted: v, Reason: wire.ErrorText(cause.Error())}
+		f.Crashed, f.Absent = errors.Is(cause, ErrCrashedServer), errors.Is(cause, ErrAbsent)
+		s.failed = append(s.failed, f)
 	}
 }
 
@@ -124,25 +185,34 @@ func (s *store) loadNext() {
 		free -= v.MemoryGB
 		settled[v.key] = true
 	}
+	for _, v := range s.overdue {
+		free -= v.MemoryGB
+		settled[v.Key()] = true
+	}
 	for _, f := range s.failed {
 		settled[f.Key()] = true
 	}
 	for _, v := range s.order.Versions {
-		switch {
+		switch tooLarge := s.memoryGB > 0 && v.MemoryGB > free+memorySlack; {
 		case settled[v.Key()]:
-		case s.memoryGB > 0 && v.MemoryGB > free+memorySlack:
+		case tooLarge && len(s.overdue) > 0: // it may fit once they have ended
+		case tooLarge:
 			s.fail(v, fmt.Errorf("it needs %.4g GB, and %.4g of the machine's %.4g GB are free", v.MemoryGB, free, s.memoryGB))
 		default:
 			s.calling, s.loading = true, v
-			s.loader.Load(v, s.loadEnded)
+			s.loader.Load(v, func(m wire.Model, err error) { s.loadEnded(v, m, err) })
 			return
 		}
 	}
 }
 
-func (s *store) loadEnded(m wire.Model, err error) {
-	v := loaded{s.loading, s.loading.Key(), m}
-	s.calling, s.loading = false, wire.Wanted{}
+func (s *store) loadEnded(wanted wire.Wanted, m wire.Model, err error) {
+	v := loaded{Wanted: wanted, key: wanted.Key(), model: m}
+	if i := slices.Index(s.overdue, wanted); i >= 0 {
+		s.overdue = slices.Delete(s.overdue, i, i+1)
+	} else {
+		s.calling, s.loading = false, wire.Wanted{}
+	}
 	switch {
 	case err != nil:
 		s.fail(v.Wanted, err)

@@ -32,6 +32,10 @@ type Options struct {
 	// Loader is the Backend again if the machine is shared, and otherwise nil. MemoryGB, unless it is 0, is its room for models.
 	Loader   Loader
 	MemoryGB float64
+	// OneServer is as in wire.Holdings.
+	OneServer bool
+	// Before is what a shared machine last reported, if it has been in the pool before. It goes on with that order and those failures.
+	Before wire.Holdings
 	// LargestBatch, if known, is the most products in a batch.
 	LargestBatch int
 }
@@ -62,7 +66,7 @@ func New(env node.Env, o Options) *Worker {
 	}
 	w := &Worker{env: env, options: o, queue: queue{backend: o.Backend}, reclaimAt: node.Never}
 	w.queue.heldResults.timer = env.NewTimer(func() { w.queue.release(w.queue.heldResults.until) })
-	w.queue.store = store{loader: o.Loader, memoryGB: o.MemoryGB, inUse: w.queue.holds, changed: w.reportHoldings}
+	w.queue.store = store{loader: o.Loader, memoryGB: o.MemoryGB, oneServer: o.OneServer, inUse: w.queue.holds, changed: w.reportHoldings}
 	if o.Loader == nil {
 		w.queue.store.held = []loaded{{model: o.Backend.Model()}}
 	}
@@ -75,6 +79,8 @@ func New(env node.Env, o Options) *Worker {
 	// at once make a quarter of a second's answers late.
 	w.search.wakeAt(env.Now() + time.Duration(o.Seat)*time.Millisecond%time.Second)
 	env.EachTurn(w.doze)
+	w.queue.store.failed = o.Before.Failed
+	w.queue.store.follow(o.Before.Order)
 	return w
 }
 
@@ -133,6 +139,15 @@ func (w *Worker) Holdings() wire.Holdings { return w.queue.store.holdings() }
 
 // Lose says that one of a shared machine's versions has broken. The worker unloads it and reports it as failed, and the others go on.
 func (w *Worker) Lose(m wire.Model, cause error) { w.queue.store.lose(m, cause) }
+
+// Reload says that one of a shared machine's versions can take no more jobs as it is. The worker unloads it, and loads it again.
+func (w *Worker) Reload(m wire.Model) { w.queue.store.reload(m) }
+
+// Overtake says that a version's load is overdue. The worker goes on to other calls of its Loader while that one runs.
+func (w *Worker) Overtake(v wire.Wanted) { w.queue.store.overtake(v) }
+
+// SetCost reports a held version's wire.Wanted.Cost and Tilt, as this machine has measured it.
+func (w *Worker) SetCost(m wire.Model, cost, tilt float64) { w.queue.store.setCost(m, cost, tilt) }
 
 func (w *Worker) reportHoldings() {
 	if w.serving != nil {
@@ -228,6 +243,7 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 		Type: w.options.Type, Model: w.options.Backend.Model(), Own: w.options.Own, LargestBatch: w.options.LargestBatch,
 		Settled: !w.needsDispatcher(), Insist: insist && unattached, Evicted: insist && !unattached && w.serving.evicted,
 		Membership: w.options.Membership.Version, Cluster: w.options.Membership.Cluster, Shared: w.options.Loader != nil,
+		Ordered: w.Holdings().Order.Number > 0,
 	})
 	w.links = append(w.links, l)
 	return l

@@ -116,6 +116,7 @@ func newEndpoints(name string, generation int, shares []share) *endpoint.Cluster
 		gateway := &endpoint.Endpoint{Address: &core.Address{Address: &core.Address_SocketAddress{SocketAddress: socket}}}
 		all.Endpoints = append(all.Endpoints, &endpoint.LocalityLbEndpoints{
 			Locality:            &core.Locality{Region: strconv.Itoa(generation), Zone: s.zone, SubZone: s.name},
+			Priority:            s.priority,
 			LoadBalancingWeight: wrapperspb.UInt32(s.parts),
 			LbEndpoints:         []*endpoint.LbEndpoint{{HostIdentifier: &endpoint.LbEndpoint_Endpoint{Endpoint: gateway}}},
 		})

@@ -27,6 +27,7 @@ type share struct {
 	name, zone string
 	addr       netip.AddrPort
 	parts      uint32 // of wholeShare
+	priority   uint32 // a library uses the share only once all of its cluster with a lower number have failed
 }
 
 // subset returns a caller's shares. The gateways lie on a ring, each as long as its weight. The callers' arcs begin evenly
@@ -51,7 +52,7 @@ func subset(gateways []Gateway, s seat, server string) []share {
 	for _, w := range gateways {
 		covered := overlap(at, w.Weight, start, length) + overlap(at+ring, w.Weight, start, length)
 		if parts := uint32(math.Round(wholeShare * covered / length)); parts > 0 {
-			shares = append(shares, share{w.Name, w.Zone, w.Addr, parts})
+			shares = append(shares, share{name: w.Name, zone: w.Zone, addr: w.Addr, parts: parts})
 		}
 		at += w.Weight
 	}

@@ -219,7 +219,7 @@ func (s *Session) reshare() bool {
 	for _, g := range s.groups {
 		seat := s.server.seatOf(g, s)
 		shares[subsetPrefix+g.target] = subset(view.candidates(g), seat, view.Self)
-		shares[sparesPrefix+g.target] = subset(view.spares(g.zone), seat, view.Self)
+		shares[sparesPrefix+g.target] = view.endWithSelf(subset(view.spares(g.zone), seat, view.Self))
 		for _, own := range shares[subsetPrefix+g.target] {
 			used[own.name] = true
 		}

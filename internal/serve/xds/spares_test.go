@@ -24,3 +24,20 @@ func TestACallersSparesOutlastItsServersZone(t *testing.T) {
 		}
 	})
 }
+
+func TestACallerCanAlwaysTurnToItsServer(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		zone := rapid.SampledFrom([]string{"a", "b", ""})
+		v := viewOf(rapid.SliceOfN(zone, 1, 20).Draw(t, "gateways")...)
+		for i := range v.Gateways {
+			v.Gateways[i].Health = rapid.SampledFrom([]Health{Ready, Silent, NotReady}).Draw(t, "health")
+		}
+		server, callersZone := serverOf(v), zone.Draw(t, "callers")
+		for range rapid.IntRange(1, 10).Draw(t, "count") {
+			spares := sharesUpTo(t, subscribe(t, server, callersZone, endpointsType, sparesPrefix), 1)[sparesPrefix]
+			if spares[v.Self] == 0 {
+				t.Errorf("the spares are %v", spares)
+			}
+		}
+	})
+}

@@ -16,7 +16,7 @@ const weightTolerance = 0.03
 type Health int
 
 // Callers get the gateways of the best health that any has. So a server that is cut off from the others, and isn't ready
-// itself, still sends its callers to them.
+// itself, still sends its callers to them. If they are dead instead, see endWithSelf.
 const (
 	Ready Health = iota
 	Silent
@@ -73,6 +73,18 @@ func (v *View) spares(zone string) []Gateway {
 	gateways = prefer(gateways, func(w Gateway) bool { return w.Zone != serverZone })
 	gateways = prefer(gateways, func(w Gateway) bool { return zone != "" && w.Zone == zone })
 	return weighStandbys(gateways)
+}
+
+// endWithSelf makes the server's own gateway the last of a caller's spares, since it is the only one that the caller is known to
+// reach. Every other may be dead: the server hears of a death late, and prefers silent gateways to itself while it isn't ready.
+// A library that has only dead gateways fails every call.
+func (v *View) endWithSelf(spares []share) []share {
+	i := slices.IndexFunc(v.Gateways, v.isSelf)
+	if i < 0 || slices.ContainsFunc(spares, func(s share) bool { return s.name == v.Self }) {
+		return spares
+	}
+	self := v.Gateways[i]
+	return append(spares, share{name: self.Name, zone: self.Zone, addr: self.Addr, parts: wholeShare, priority: 1})
 }
 
 func (v *View) isSelf(w Gateway) bool { return w.Name == v.Self }

@@ -64,12 +64,17 @@ func decode[M proto.Message](t rapid.TB, b []byte, m M) M {
 }
 
 // sharesOf returns each gateway's part of the load, in each cluster of the response that is due, if one is.
-func sharesOf(t rapid.TB, s *Session) map[string]map[string]float64 {
+func sharesOf(t rapid.TB, s *Session) map[string]map[string]float64 { return sharesUpTo(t, s, 0) }
+
+// sharesUpTo also has the gateways that a caller turns to later, up to a priority.
+func sharesUpTo(t rapid.TB, s *Session, priority uint32) map[string]map[string]float64 {
 	all := map[string]map[string]float64{}
 	for _, r := range decode(t, slices.Concat(s.Poll(start)...), new(discovery.DiscoveryResponse)).GetResources() {
 		list, shares := decode(t, r.GetValue(), new(endpoint.ClusterLoadAssignment)), map[string]float64{}
 		for _, l := range list.GetEndpoints() {
-			shares[l.GetLocality().GetSubZone()] = float64(l.GetLoadBalancingWeight().GetValue()) / wholeShare
+			if l.GetPriority() <= priority {
+				shares[l.GetLocality().GetSubZone()] = float64(l.GetLoadBalancingWeight().GetValue()) / wholeShare
+			}
 		}
 		all[list.GetClusterName()] = shares
 	}

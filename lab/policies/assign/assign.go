@@ -57,7 +57,7 @@ func (a *Solver) shortestPath(cost []float64, source, cols int) int {
 				d, a.dist[col], a.via[col] = through, through, row
 			}
 			// Like machines tie all the time. Preferring a free column ends those searches at once.
-			if d < reached || (d == reached && a.RowOf[col] == Unmatched && a.RowOf[open[nearest]] != Unmatched) {
+			if d < reached || (d == reached && a.freer(col, open[nearest])) {
 				nearest, reached = k, d
 			}
 		}
@@ -70,6 +70,11 @@ func (a *Solver) shortestPath(cost []float64, source, cols int) int {
 		a.ColPrice[col] -= reached - a.dist[col]
 	}
 	return settled[len(settled)-1]
+}
+
+// freer reports whether col is free and other is not.
+func (a *Solver) freer(col, other int) bool {
+	return a.RowOf[col] == Unmatched && a.RowOf[other] != Unmatched
 }
 
 func fill[T any](s []T, n int, v T) []T {

@@ -225,8 +225,9 @@ func (k *kairos) send(now time.Duration, window []waiting, out match.Sink) {
 	}
 	for i := range window {
 		w, costs := &window[i], k.cost[i*slots:][:slots]
+		matched := worthSolving && w.slot != unmatched
 		switch {
-		case worthSolving && w.slot != unmatched && k.slots[w.slot].idle && allowed(costs[w.slot]):
+		case matched && k.slots[w.slot].idle && allowed(costs[w.slot]):
 			k.start(now, &k.slots[w.slot], w, out)
 		case !slices.ContainsFunc(costs, allowed):
 			out.Drop(w.Part)

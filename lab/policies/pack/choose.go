@@ -75,7 +75,10 @@ func (p *Policy) trim(s *slot, c choice) choice {
 		return c
 	}
 	entries, products := p.queue.entries[c.index:], 0
-	for i := 0; i < len(entries) && products < c.size && (i == 0 || !p.options.NoMerge); i++ {
+	for i := 0; i < len(entries) && products < c.size; i++ {
+		if i > 0 && p.options.NoMerge {
+			break
+		}
 		if !entries[i].Query.Ended {
 			products += entries[i].Count
 		}
@@ -118,7 +121,9 @@ func (p *Policy) uncovered(now time.Duration, s *slot, index int, best *fit) int
 		if p.covers(e.deadline, ahead) {
 			continue
 		}
-		if f := s.fitBy(e.deadline); f.size > 0 && (f.rate >= worth || p.traffic.urgent(e.Query)) && (f.size >= e.Count || !p.options.NoSplit) {
+		f := s.fitBy(e.deadline)
+		worthSending := f.size > 0 && (f.rate >= worth || p.traffic.urgent(e.Query))
+		if worthSending && (f.size >= e.Count || !p.options.NoSplit) {
 			return i
 		}
 		ahead -= e.Count

@@ -24,7 +24,10 @@ const (
 )
 
 // coalesces reports whether the variant can size a batch at will, as ending together takes.
-func (o *Options) coalesces() bool { return !o.NoCoalescing && !o.NoMerge && !o.NoSplit && !o.MinCost }
+func (o *Options) coalesces() bool {
+	resizes := !o.NoMerge && !o.NoSplit
+	return !o.NoCoalescing && resizes && !o.MinCost
+}
 
 // urgency follows the shortest deadline. The usual one is a mean, and its flush delay may be all the time that a query has.
 type urgency struct {
@@ -87,7 +90,10 @@ func (s *slot) inPhase(now time.Duration, c choice) choice {
 
 // follow sends the other coalesced batches, as far as there are full batches for it.
 func (p *Policy) follow(now time.Duration, s *seat, batches, reserved int, out match.Sink) {
-	for ; batches > 0 && len(p.queue.entries) > 0 && (s.CooldownUntil() <= s.frees || p.options.NoCooldown); batches-- {
+	for ; batches > 0 && len(p.queue.entries) > 0; batches-- {
+		if s.CooldownUntil() > s.frees && !p.options.NoCooldown {
+			break
+		}
 		slot := s.slot(now)
 		c := p.pick(now, &slot, reserved)
 		if c.size == 0 {

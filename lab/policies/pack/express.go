@@ -168,7 +168,11 @@ func (p *Policy) spendKept(now time.Duration, g *group, reserved int, out match.
 		return false, node.Never
 	}
 	s, exempt := g.cold[0].seat, now+g.express[len(g.express)-1].deadline
-	if p.queue.entries[0].deadline > exempt || s.ready == node.Never || s.InFlight() >= s.Type.Slots || s.CooldownUntil() > now {
+	if p.queue.entries[0].deadline > exempt {
+		return false, node.Never
+	}
+	busy := s.ready == node.Never || s.InFlight() >= s.Type.Slots || s.CooldownUntil() > now
+	if busy {
 		return false, node.Never
 	}
 	slot := s.slot(now)

@@ -104,7 +104,7 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 	g.busy += s.busy
 	ready, busy := s.frees-link.Hop-link.Out-turnSlack(link)-s.FlushDelay/2, s.InFlight() >= s.Type.Slots
 	switch rest := s.CooldownKeeping(g.keptCredit()); {
-	case busy && s.doubt(now) > maxDoubt(link):
+	case busy && s.overrun(now) > maxOverrun(link):
 		// A batch queued behind a noisy one would have to allow for both. It costs less to wait for the result.
 		s.place(&g.cold, node.Never)
 	case rest > s.frees && !o.NoCooldown:
@@ -116,17 +116,17 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 	}
 }
 
-// maxDoubt is the doubt above which a machine gets no batch until its result is back. A link that is quieter than the
+// maxOverrun is the overrun above which a machine gets no batch until its result is back. A link that is quieter than the
 // rehearsed one doesn't lower it, or slots would idle between batches in a pool that was rated with them busy.
-func maxDoubt(l *match.Link) time.Duration {
+func maxOverrun(l *match.Link) time.Duration {
 	return 4 * (2*l.Hop + max(l.Out, match.UsualJitter) + turnSlack(l))
 }
 
-// doubt is how much later than predicted the machine's slot may free.
-func (s *seat) doubt(now time.Duration) time.Duration {
+// overrun is how much later than predicted the machine's slot may free.
+func (s *seat) overrun(now time.Duration) time.Duration {
 	uncertain := s.FreeAt(now) - now
 	if s.group.urgentBatch > 0 {
-		// A long batch stays in doubt up to its end, or short ones would pile up behind it while it overruns.
+		// A long batch may overrun right up to its end, or short ones would pile up behind it while it overruns.
 		uncertain = max(uncertain, s.Ending())
 	}
 	return time.Duration(float64(uncertain) * 3 * s.Noise())

@@ -58,7 +58,7 @@ func (q *queue) take(parts []match.Part, index, size int, o *Options, out match.
 			out.Drop(e.Part)
 			continue
 		}
-		if len(parts) > 0 && (o.NoMerge || (o.NoSplit && e.Count > size)) {
+		if len(parts) > 0 && o.needsOwnBatch(e.Count, size) {
 			break
 		}
 		n := min(size, e.Count)
@@ -71,6 +71,11 @@ func (q *queue) take(parts []match.Part, index, size int, o *Options, out match.
 	}
 	q.entries = slices.Delete(q.entries, index, end)
 	return parts
+}
+
+// needsOwnBatch reports whether count products can't join a batch that has room for so many more.
+func (o *Options) needsOwnBatch(count, room int) bool {
+	return o.NoMerge || (o.NoSplit && count > room)
 }
 
 // dropBefore gives up on the entries at the front that have ended, or whose deadline is earlier than that.

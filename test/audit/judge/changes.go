@@ -28,8 +28,14 @@ func (e *Evidence) changes(r *Report) {
 func (e *Evidence) ordered(kind, machineType string, first, amount int64, at time.Duration) bool {
 	asked := func(f *Fault) bool { return f.Kind == kind && f.Type == machineType && !f.Unsaved }
 	stands := func(sent time.Duration) bool {
-		return !e.anyFault(func(f *Fault) bool { return asked(f) && !f.Unsure && f.At > sent && f.Until < at-e.Slack })
+		overrides := func(f *Fault) bool { return asked(f) && !f.Unsure && f.At > sent }
+		return !e.anyFault(func(f *Fault) bool { return overrides(f) && f.Until < at-e.Slack })
 	}
-	return amount == first && stands(-Never) ||
-		e.anyFault(func(f *Fault) bool { return asked(f) && f.Amount == amount && f.At <= at+e.Slack && stands(f.At) })
+	if amount == first && stands(-Never) {
+		return true
+	}
+	return e.anyFault(func(f *Fault) bool {
+		askedForAmount := asked(f) && f.Amount == amount
+		return askedForAmount && f.At <= at+e.Slack && stands(f.At)
+	})
 }

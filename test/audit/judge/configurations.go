@@ -58,8 +58,10 @@ func sameContent(a, b Version) bool {
 func (e *Evidence) noMajority(from, to time.Duration) bool {
 	down := map[string]bool{}
 	for _, f := range e.Faults {
-		alone := f.cuts("controller") && f.Leader == "" && (f.stops() || 2*len(f.Nodes) <= e.Controllers)
-		if f.Role == "controller" && alone && f.At < from && to < f.Until-time.Second {
+		cutFromAll := f.cuts("controller") && f.Leader == ""
+		alone := cutFromAll && (f.stops() || 2*len(f.Nodes) <= e.Controllers)
+		throughout := f.At < from && to < f.Until-time.Second
+		if f.Role == "controller" && alone && throughout {
 			for _, n := range f.Nodes {
 				down[n] = true
 			}

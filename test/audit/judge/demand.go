@@ -20,16 +20,24 @@ func (e *Evidence) owed() []bool {
 	for i := range owed {
 		at := time.Duration(i) * step
 		begins := func(f *Fault) bool { return f.setsBack() && at <= f.At && f.At < at+step }
-		if e.anyFault(begins) || at >= e.Start && (e.cloudAway(at) || e.dispatchersLimit(at) < e.Demand || !e.affordable(at)) {
+		if e.anyFault(begins) || at >= e.Start && e.demandOutOfReach(at) {
 			from = max(from, at+recovery+e.slowestBoot(at))
 		}
 		// A delay can make the whole pool useless, and no replacement could have served sooner than the quickest type boots.
-		if e.anyFault(func(f *Fault) bool { return begins(f) && f.Kind == "noise" && f.Role == "worker" && f.Delay > 0 }) {
+		if e.anyFault(func(f *Fault) bool { return begins(f) && f.delaysWorkers() }) {
 			from = max(from, at+recovery+quickest)
 		}
 		owed[i] = at > from
 	}
 	return owed
+}
+
+func (e *Evidence) demandOutOfReach(at time.Duration) bool {
+	return e.cloudAway(at) || e.dispatchersLimit(at) < e.Demand || !e.affordable(at)
+}
+
+func (f *Fault) delaysWorkers() bool {
+	return f.Kind == "noise" && f.Role == "worker" && f.Delay > 0
 }
 
 // slowestBoot is that of the machines that were booting at a setback, or were rented in the time to recover from it.
@@ -43,7 +51,8 @@ func (e *Evidence) slowestBoot(at time.Duration) (boot time.Duration) {
 }
 
 func (f *Fault) setsBack() bool {
-	return f.opensWindow() || f.Kind == "reclaim" || f.Kind == "budget" && !f.Unsaved
+	changesBudget := f.Kind == "budget" && !f.Unsaved
+	return f.opensWindow() || f.Kind == "reclaim" || changesBudget
 }
 
 // declaredLimit is one machine's, in queries a second of the declared workload.

@@ -167,7 +167,10 @@ type Fault struct {
 func (f *Fault) stops() bool { return f.Kind == "kill" || f.Kind == "pause" }
 
 func (f *Fault) cuts(role string) bool {
-	return f.stops() || f.Kind == "partition" && (len(f.From) == 0 || slices.Contains(f.From, role))
+	if f.stops() {
+		return true
+	}
+	return f.Kind == "partition" && (len(f.From) == 0 || slices.Contains(f.From, role))
 }
 
 func (f *Fault) cutsClient(name string) bool {
@@ -187,7 +190,8 @@ func (f *Fault) backoff() time.Duration {
 
 // hits reports whether a node is a victim. Noise that names none hits all.
 func (f *Fault) hits(node string) bool {
-	return slices.Contains(f.Nodes, node) || f.Kind == "noise" && f.Role == "" && len(f.Nodes) == 0
+	hitsAll := f.Kind == "noise" && f.Role == "" && len(f.Nodes) == 0
+	return slices.Contains(f.Nodes, node) || hitsAll
 }
 
 // Span is a stretch of time.
@@ -307,7 +311,8 @@ func (r *Report) Failed() bool {
 // Judge checks every clause. It reorders the evidence.
 func Judge(e *Evidence) *Report {
 	r := new(Report)
-	if len(e.Versions) == 0 || len(e.Attempts) == 0 || len(e.Ledger)+len(e.Own) == 0 || len(e.Used) == 0 {
+	noVersions := len(e.Versions) == 0 || len(e.Used) == 0
+	if noVersions || len(e.Attempts) == 0 || len(e.Ledger)+len(e.Own) == 0 {
 		r.Add(Violation, "evidence", "the run has no queries, versions or ledger")
 		return r
 	}

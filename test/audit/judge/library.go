@@ -20,7 +20,8 @@ func (e *Evidence) library(r *Report) {
 		queries++
 		for i := range attempts {
 			c := &attempts[i]
-			if !c.Local || c.Purpose == Probe || c.Outcome == Invalid || c.Purpose == SentBack && c.Outcome == Duplicate {
+			deserved := c.Outcome == Invalid || c.Purpose == SentBack && c.Outcome == Duplicate
+			if !c.Local || c.Purpose == Probe || deserved {
 				continue
 			}
 			switch {
@@ -63,8 +64,8 @@ func (e *Evidence) library(r *Report) {
 // lostDispatcher reports whether the attempt went to the victim of a fault that had only just begun.
 func (e *Evidence) lostDispatcher(c *Attempt) bool {
 	return e.anyFault(func(f *Fault) bool {
-		return f.Role == "dispatcher" && f.cutsClient(c.Via) && slices.Contains(f.Nodes, c.Dispatcher) &&
-			f.during(c.Due-e.Slack-f.backoff(), c.Ended+e.Slack) && c.Due <= f.At+notice(c.Deadline)+e.Slack
+		lost := f.Role == "dispatcher" && f.cutsClient(c.Via) && slices.Contains(f.Nodes, c.Dispatcher)
+		return lost && f.during(c.Due-e.Slack-f.backoff(), c.Ended+e.Slack) && c.Due <= f.At+notice(c.Deadline)+e.Slack
 	})
 }
 
@@ -89,14 +90,18 @@ func (e *Evidence) stranded(c *Attempt, orStalls bool) bool {
 	caused := false // a graceful restart is no cause by itself
 	for node := range away {
 		for i := range e.Faults {
-			if f := &e.Faults[i]; f.Role == "dispatcher" && slices.Contains(f.Nodes, node) && (f.Kind == "restart" || f.cutsClient(c.Via)) {
+			f := &e.Faults[i]
+			isVictim := f.Role == "dispatcher" && slices.Contains(f.Nodes, node)
+			if isVictim && (f.Kind == "restart" || f.cutsClient(c.Via)) {
 				back := min(e.back(f, node), Never-f.backoff()) + f.backoff()
 				add(node, Span{f.At, back})
-				caused = caused || f.Kind != "restart" && f.At <= to && back >= from
+				overlaps := f.At <= to && back >= from
+				caused = caused || f.Kind != "restart" && overlaps
 			}
 		}
 		for _, s := range e.Stalls {
-			if orStalls && s.At <= to && s.Until >= from && e.parts(s, c, node) {
+			overlaps := s.At <= to && s.Until >= from
+			if orStalls && overlaps && e.parts(s, c, node) {
 				add(node, Span{s.At, s.Until})
 				caused = true
 			}
@@ -134,7 +139,10 @@ func (e *Evidence) parts(s Stall, c *Attempt, node string) bool {
 	case s.Peer == "":
 		return witnessed(s.Host, isClient) || witnessed(s.Host, isNode)
 	}
-	return witnessed(s.Host, isNode) && witnessed(s.Peer, isClient) || witnessed(s.Host, isClient) && witnessed(s.Peer, isNode)
+	if witnessed(s.Host, isNode) && witnessed(s.Peer, isClient) {
+		return true
+	}
+	return witnessed(s.Host, isClient) && witnessed(s.Peer, isNode)
 }
 
 // hasWay reports whether, all the while that an attempt was open, its client could reach a dispatcher other than the attempt's,
@@ -146,9 +154,12 @@ func (e *Evidence) hasWay(c *Attempt) bool {
 	for i := range e.Faults {
 		f := &e.Faults[i]
 		for _, node := range f.Nodes {
+			onPath := f.Role == "dispatcher" || f.Role == "registrar"
+			if !onPath || f.At > c.Ended+e.Slack || e.back(f, node) < from-f.backoff() {
+				continue
+			}
 			switch gone := f.Kind == "restart"; {
-			case f.Role != "dispatcher" && f.Role != "registrar" || f.At > c.Ended+e.Slack || e.back(f, node) < from-f.backoff():
-			case f.Role == "dispatcher" && (gone || f.cutsClient(c.Via) || f.cuts("registrar")):
+			case f.Role == "dispatcher" && (gone || f.cutsEitherSide(c.Via)):
 				closed[node], caused = true, caused || !gone
 			case f.Role == "registrar" && (gone || f.cuts("dispatcher")):
 				away[node], caused = true, caused || !gone
@@ -156,13 +167,19 @@ func (e *Evidence) hasWay(c *Attempt) bool {
 		}
 	}
 	for _, s := range e.Stalls {
-		if strings.HasPrefix(s.Node, "registrar") && s.Until >= c.Due && s.At <= c.Ended && e.stood(c, s.Node, c.Due) {
+		overlaps := s.Until >= c.Due && s.At <= c.Ended
+		if strings.HasPrefix(s.Node, "registrar") && overlaps && e.stood(c, s.Node, c.Due) {
 			away[s.Node], caused = true, true
 		}
 	}
 	return !caused || len(away) < 2 && slices.ContainsFunc(e.Used, func(s Sighting) bool {
 		return s.At <= max(from, e.Start) && !closed[s.Node] && !e.stood(c, s.Node, from)
 	})
+}
+
+// cutsEitherSide reports whether the fault parts a dispatcher from a client or from the registrars.
+func (f *Fault) cutsEitherSide(client string) bool {
+	return f.cutsClient(client) || f.cuts("registrar")
 }
 
 // back is when a node was of use again. After a start a dispatcher needs a version, and a registrar must vote.

@@ -73,8 +73,8 @@ func (e *Evidence) ratings(r *Report) {
 			}
 			t, factor := e.machineType(m.Type), e.slowdown(m.Machine, at)
 			able += t.limit(time.Duration(float64(longest)/factor)) / factor / size
-			if m.Booted <= max(e.Start, at-excuse) && inService(states[m.Machine]) && !e.harmed(m.Machine, at-excuse, at) &&
-				(states[m.Machine] != "warned" || e.noticeRuns(m.Machine, at)) {
+			well := m.Booted <= max(e.Start, at-excuse) && inService(states[m.Machine]) && !e.harmed(m.Machine, at-excuse, at)
+			if well && (states[m.Machine] != "warned" || e.noticeRuns(m.Machine, at)) {
 				healthy, count = healthy+t.limit(shortest-e.pathDelay(m.Machine, at))/size, count+1
 			}
 		}
@@ -96,7 +96,9 @@ func minShare(classes []Class, limit float64) float64 {
 	for _, c := range classes {
 		for _, s := range c.Sizes {
 			part := s.Products / (limit * c.Deadline.Seconds())
-			if c.Share > 0 && s.Weight > 0 && (s.Products > largest || s.Products == largest && part < taken) {
+			occurs := c.Share > 0 && s.Weight > 0
+			outranks := s.Products > largest || s.Products == largest && part < taken
+			if occurs && outranks {
 				largest, taken = s.Products, part
 			}
 		}
@@ -122,7 +124,8 @@ func (e *Evidence) noticeRuns(machine string, at time.Duration) bool {
 
 func (e *Evidence) harmed(machine string, from, to time.Duration) bool {
 	return e.anyFault(func(f *Fault) bool {
-		return (f.cuts("dispatcher") || f.Kind == "slow" || f.Kind == "restart") && f.during(from, to) && slices.Contains(f.Nodes, machine)
+		harms := f.cuts("dispatcher") || f.Kind == "slow" || f.Kind == "restart"
+		return harms && f.during(from, to) && slices.Contains(f.Nodes, machine)
 	})
 }
 

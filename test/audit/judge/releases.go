@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -19,11 +20,12 @@ func (e *Evidence) releases(r *Report) {
 	if e.FixedPool {
 		demand = e.servingLimit(e.latest(e.Start))
 	}
-	for i := 1; i < len(e.Versions); i++ {
-		before, v := &e.Versions[i-1], &e.Versions[i]
+	versions := e.versionsWithPools()
+	for i := 1; i < len(versions); i++ {
+		before, v := &versions[i-1], &versions[i]
 		needed, wasCut := min(demand, e.servingLimit(before)), false
-		for k := i; k > 0 && e.Versions[k].At > v.At-overlap; k-- {
-			older, newer := &e.Versions[k-1], &e.Versions[k]
+		for k := i; k > 0 && versions[k].At > v.At-overlap; k-- {
+			older, newer := &versions[k-1], &versions[k]
 			if newer.At > e.Start {
 				needed = min(needed, e.servingLimit(older))
 			}
@@ -34,7 +36,8 @@ func (e *Evidence) releases(r *Report) {
 		}
 		states := v.states()
 		for machine, was := range before.states() {
-			if !inService(was) || inService(states[machine]) || wasCut && !e.fitsAgain(machine, v) {
+			released := inService(was) && !inService(states[machine])
+			if !released || wasCut && !e.fitsAgain(machine, v) {
 				continue
 			}
 			if !e.failed(machine, v.At) && !e.makesRoom(machine, before, v) {
@@ -43,6 +46,21 @@ func (e *Evidence) releases(r *Report) {
 			}
 		}
 	}
+}
+
+// versionsWithPools leaves out the versions between a restore and the cloud's first listing, if that comes in time. A restore takes
+// its pool from the listings, so these versions have no machines, although all go on serving. The first pool is then held to the last.
+func (e *Evidence) versionsWithPools() (versions []Version) {
+	for rest := e.Versions; len(rest) > 0; rest = rest[1:] {
+		if strings.HasPrefix(rest[0].Reason, "restored from") {
+			found := slices.IndexFunc(rest, func(v Version) bool { return len(v.Pool) > 0 })
+			if found > 0 && rest[found].At <= rest[0].At+excuse+e.Lag {
+				rest = rest[found:]
+			}
+		}
+		versions = append(versions, rest[0])
+	}
+	return versions
 }
 
 // fitsAgain reports whether a version, and each that follows it while the pool is fitted to a cut, has room for a machine.
@@ -58,9 +76,11 @@ func (e *Evidence) failed(machine string, at time.Duration) bool {
 	return e.anyFault(func(f *Fault) bool {
 		if f.Kind == "reclaim" {
 			taken := slices.ContainsFunc(e.Ledger, func(m Rental) bool { return m.Machine == machine && m.Ended < at && m.Ended >= f.Until-e.Slack })
-			return f.warns(machine) && f.At <= at+e.Slack && (taken || (at-f.Until).Abs() <= excuse+e.Slack)
+			warned := f.warns(machine) && f.At <= at+e.Slack
+			return warned && (taken || (at-f.Until).Abs() <= excuse+e.Slack)
 		}
-		return (f.cuts("dispatcher") || f.Kind == "restart" || f.Kind == "drain") && f.hits(machine) && f.during(at-excuse, at+e.Slack)
+		removes := f.cuts("dispatcher") || f.Kind == "restart" || f.Kind == "drain"
+		return removes && f.hits(machine) && f.during(at-excuse, at+e.Slack)
 	})
 }
 
@@ -86,7 +106,10 @@ func (e *Evidence) makesRoom(machine string, before, v *Version) bool {
 	if spend+price <= v.Budget {
 		return false
 	}
-	return swapped && before.RatedQPS < e.Demand && e.mostAreWell(before, v.At, &Fault{}) || e.anyFault(func(f *Fault) bool {
+	if swapped && before.RatedQPS < e.Demand && e.mostAreWell(before, v.At, &Fault{}) {
+		return true
+	}
+	return e.anyFault(func(f *Fault) bool {
 		ails := f.during(v.At-overlap, v.At+e.Slack) && (f.warns(machine) || slices.Contains(f.Nodes, machine))
 		return ails && e.mostAreWell(before, min(v.At, f.Until), f)
 	})

@@ -45,7 +45,8 @@ func (e *Evidence) lostMemory(from, to time.Duration) bool {
 			a := absence{Span{max(f.At, from), min(e.back(f, node), to)}, node, f.Kind == "kill" || f.Kind == "restart"}
 			for _, o := range away {
 				overlaps := max(a.From, o.From) < min(a.To, o.To)
-				if overlaps && o.node != node && (a.forgets || o.forgets) {
+				eitherForgets := a.forgets || o.forgets
+				if overlaps && o.node != node && eitherForgets {
 					return true
 				}
 			}
@@ -77,7 +78,10 @@ func (e *Evidence) responses(r *Report) {
 			}
 			for j := range i {
 				o := &attempts[j]
-				if c.responded() && o.responded() && (e.holdsID(c, o) && e.holdsID(o, c) || c.Purpose == SentBack) {
+				if !c.responded() || !o.responded() {
+					continue
+				}
+				if e.holdsID(c, o) && e.holdsID(o, c) || c.Purpose == SentBack {
 					r.Add(Violation, "1.one-response", "%v and %v", o, c)
 				}
 			}
@@ -157,7 +161,8 @@ func (f *Fault) pausesGateway(c *Attempt) bool {
 
 // bystander checks that a good query doesn't fail beside one that the model rejects.
 func (e *Evidence) bystander(r *Report, c *Attempt, rejected []*Attempt) {
-	if c.Purpose != Load || !c.responded() || c.Outcome == Predicted || e.excused(c.Due, c.Ended) {
+	goodQueryFailed := c.Purpose == Load && c.responded() && c.Outcome != Predicted
+	if !goodQueryFailed || e.excused(c.Due, c.Ended) {
 		return
 	}
 	if i := slices.IndexFunc(rejected, func(o *Attempt) bool { return o.Sent <= c.Ended && c.Sent <= o.Ended }); i >= 0 {
@@ -180,8 +185,10 @@ func (e *Evidence) duplicate(r *Report, c *Attempt, attempts []Attempt) {
 		return
 	}
 	for i := range attempts {
+		o := &attempts[i]
 		// The docs allow a duplicate after "unavailable", which counts as a miss.
-		if o := &attempts[i]; o.Outcome.spendsID() || o.Outcome == Unavailable || o.Outcome == Invalid || e.gatewayAway(o, 0) || e.gatewayHit(o, "kill") {
+		mayHaveSpentID := o.Outcome.spendsID() || o.Outcome == Unavailable || o.Outcome == Invalid
+		if mayHaveSpentID || e.gatewayAway(o, 0) || e.gatewayHit(o, "kill") {
 			return
 		}
 	}

@@ -25,7 +25,8 @@ type Flood struct {
 func (e *Evidence) flooding(at time.Duration, tenant string) (qps, products float64, urgent bool) {
 	shortest, _ := deadlines(e.Declared)
 	for _, f := range e.Floods {
-		if f.At < at+step && at < f.At+f.For && (tenant == "" || tenant == f.Tenant) {
+		inStep := f.At < at+step && at < f.At+f.For
+		if inStep && (tenant == "" || tenant == f.Tenant) {
 			qps, products = qps+f.QPS, products+f.QPS*meanSize([]Class{{1, f.Deadline, f.Sizes}})
 			urgent = urgent || f.Deadline < shortest
 		}

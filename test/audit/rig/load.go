@@ -156,7 +156,8 @@ func (l *load) generate() {
 		}
 		q.unnamed = !strings.HasSuffix(via, "stream") && r.Float64() < t.Unnamed // a stream's replies are matched by ID
 		l.offer(q, purpose, via, due, r)
-		if r.Float64() < t.Resent && !q.unnamed && purpose == judge.Load && q.version == "" {
+		mayResend := !q.unnamed && purpose == judge.Load && q.version == ""
+		if r.Float64() < t.Resent && mayResend {
 			for range 1 + r.IntN(3) {
 				l.offer(q, judge.Again, draw(r, t.Interfaces), due+draw(r, resendDelays), r)
 			}
@@ -175,11 +176,13 @@ func (l *load) offer(q *query, purpose judge.Purpose, via string, due time.Durat
 			back := *q
 			back.unnamed, back.alias = false, id
 			l.offer(&back, judge.SentBack, draw(r, interfaces), c.now()+draw(r, sendBackDelays), r)
-		} else if !q.unnamed && purpose == judge.Load && (first.Outcome == judge.Unavailable || first.Outcome == judge.Broken) {
+		} else if !q.unnamed && purpose == judge.Load && invitesRetry(first.Outcome) {
 			l.send(q, judge.Again, via, l.pick(first.Gateway, r), c.now())
 		}
 	})
 }
+
+func invitesRetry(o judge.Outcome) bool { return o == judge.Unavailable || o == judge.Broken }
 
 func (l *load) send(q *query, purpose judge.Purpose, via string, g *gateway, due time.Duration) (judge.Attempt, string) {
 	sent := judge.Attempt{Purpose: purpose, Via: via, Due: due}

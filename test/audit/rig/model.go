@@ -111,7 +111,8 @@ func (m *Model) infer(w http.ResponseWriter, r *http.Request) {
 	}
 	if err != nil || len(shoppers) != len(products) || len(features) != len(products) {
 		// A worker that starts asks, with two copies of its trial's row, whether one shopper will do for all rows.
-		probe := len(shoppers) == 1 && len(products) == 2 && len(features) == 2 && products[0] == products[1] && features[0] == features[1]
+		twoRowsOneShopper := len(shoppers) == 1 && len(products) == 2 && len(features) == 2
+		probe := twoRowsOneShopper && products[0] == products[1] && features[0] == features[1]
 		if r.Context().Err() == nil && !probe {
 			m.cluster.Complain("model", "%s got a batch that it can't read, of %d shoppers, %d products and %d features: %v", m.Name, len(shoppers), len(products), len(features), err)
 		}

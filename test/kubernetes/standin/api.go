@@ -2,7 +2,11 @@ package standin
 
 import (
 	"context"
+	"fmt"
+	"os"
 
+	core "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -12,9 +16,11 @@ import (
 
 // The resources that the stand-ins and the tests use.
 var (
+	Accounts       = schema.GroupVersionResource{Version: "v1", Resource: "serviceaccounts"}
 	Claims         = schema.GroupVersionResource{Version: "v1", Resource: "persistentvolumeclaims"}
 	ConfigMaps     = schema.GroupVersionResource{Version: "v1", Resource: "configmaps"}
 	EndpointSlices = schema.GroupVersionResource{Group: "discovery.k8s.io", Version: "v1", Resource: "endpointslices"}
+	Namespaces     = schema.GroupVersionResource{Version: "v1", Resource: "namespaces"}
 	Nodes          = schema.GroupVersionResource{Version: "v1", Resource: "nodes"}
 	Pods           = schema.GroupVersionResource{Version: "v1", Resource: "pods"}
 	Secrets        = schema.GroupVersionResource{Version: "v1", Resource: "secrets"}
@@ -23,11 +29,11 @@ var (
 )
 
 // API calls the API server by the dynamic client, which builds ten times as fast as the typed one.
-type API struct{ client dynamic.Interface }
+type API struct{ dynamic.Interface }
 
 // Get reads one object.
 func Get[T any](api API, resource schema.GroupVersionResource, namespace, name string) (*T, error) {
-	object, err := api.client.Resource(resource).Namespace(namespace).Get(context.Background(), name, meta.GetOptions{})
+	object, err := api.Resource(resource).Namespace(namespace).Get(context.Background(), name, meta.GetOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +43,7 @@ func Get[T any](api API, resource schema.GroupVersionResource, namespace, name s
 
 // List reads the objects in a namespace, or for "", in all.
 func List[T any](api API, resource schema.GroupVersionResource, namespace string) ([]T, error) {
-	list, err := api.client.Resource(resource).Namespace(namespace).List(context.Background(), meta.ListOptions{})
+	list, err := api.Resource(resource).Namespace(namespace).List(context.Background(), meta.ListOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -51,6 +57,27 @@ func List[T any](api API, resource schema.GroupVersionResource, namespace string
 // Create makes an object that has no namespace.
 func (api API) Create(resource schema.GroupVersionResource, typed any) error {
 	object := &unstructured.Unstructured{Object: must(runtime.DefaultUnstructuredConverter.ToUnstructured(typed))}
-	_, err := api.client.Resource(resource).Create(context.Background(), object, meta.CreateOptions{})
+	_, err := api.Resource(resource).Create(context.Background(), object, meta.CreateOptions{})
 	return err
+}
+
+// Remove takes a Pod out of the API server, as its kubelet does once the containers of one that was deleted have ended.
+func (api API) Remove(pod *core.Pod) {
+	now := meta.DeleteOptions{GracePeriodSeconds: new(int64(0)), Preconditions: &meta.Preconditions{UID: &pod.UID}}
+	err := api.Resource(Pods).Namespace(pod.Namespace).Delete(context.Background(), pod.Name, now)
+	if err != nil && !apierrors.IsNotFound(err) && !apierrors.IsConflict(err) {
+		fmt.Fprintln(os.Stderr, "stand-in:", err)
+	}
+}
+
+// token returns a new token of a service account.
+func (api API) token(namespace, account string) (string, error) {
+	request := &unstructured.Unstructured{Object: map[string]any{"apiVersion": "authentication.k8s.io/v1", "kind": "TokenRequest"}}
+	request.SetName(account)
+	reply, err := api.Resource(Accounts).Namespace(namespace).Create(context.Background(), request, meta.CreateOptions{}, "token")
+	if err != nil {
+		return "", err
+	}
+	token, _, err := unstructured.NestedString(reply.Object, "status", "token")
+	return token, err
 }

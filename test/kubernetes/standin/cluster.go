@@ -18,6 +18,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	core "k8s.io/api/core/v1"
@@ -25,6 +26,7 @@ import (
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/rest"
+	"k8s.io/client-go/util/cert"
 )
 
 const (
@@ -33,7 +35,7 @@ const (
 	serviceCIDR = "10.96.0.0/16"
 	apiServer   = "https://127.0.0.1:6443"
 	kubeletPort = 10250
-	// syncEvery is how often the stand-ins list what the API server holds.
+	// syncEvery is how often the stand-ins look at what the API server holds.
 	syncEvery = 100 * time.Millisecond
 )
 
@@ -43,33 +45,46 @@ var Zones = []string{"zone-a", "zone-b", "zone-c"}
 // Cluster is a running control plane with its nodes. It lasts as long as the process.
 type Cluster struct {
 	API
-	dir     string
-	token   string
-	kubelet *kubelet
+	dir               string
+	token             string
+	kubelet           *kubelet
+	doorCert, doorKey []byte
+
+	mu    sync.Mutex
+	doors map[string]*Door // by namespace
 }
 
-// Start starts a cluster whose files are under dir. The programs of the control plane must be on the path. Like all of this
-// package's set-up, it panics if it fails.
-func Start(dir string, images map[string]Image) *Cluster {
+// Start starts a control plane whose files are under dir, with nodes on which nothing runs yet. Its programs must be on the path.
+// Like all of this package's set-up, it panics if it fails.
+func Start(dir string) *Cluster {
 	if interfaces := must(net.Interfaces()); os.Getpid() != 1 || interfaces[0].Flags&net.FlagUp != 0 {
 		panic("the cluster needs new namespaces of its own: start it by test/kubernetes/run")
 	}
 	ip(0, "link set lo up", "link add bridge0 type bridge", "link set bridge0 address 02:00:00:00:00:01", "addr add "+bridgeIP+"/16 dev bridge0",
 		"link set bridge0 up", "route add local "+serviceCIDR+" dev lo")
-	c := &Cluster{dir: dir, token: rand.Text()}
+	c := &Cluster{dir: dir, token: rand.Text(), doors: map[string]*Door{}}
+	var err error
+	c.doorCert, c.doorKey, err = cert.GenerateSelfSignedCertKey(bridgeIP, nil, nil)
+	check(err)
+	writeFile(filepath.Join(dir, "door.crt"), c.doorCert)
 	c.API = API{dynamic.NewForConfigOrDie(&rest.Config{
-		Host: apiServer, BearerToken: c.token, TLSClientConfig: rest.TLSClientConfig{Insecure: true}, QPS: -1, Timeout: 10 * time.Second,
+		Host: apiServer, BearerToken: c.token, TLSClientConfig: rest.TLSClientConfig{Insecure: true}, QPS: -1, // a timeout would cut the watches too
 	})}
 	c.startControlPlane()
 	for _, zone := range Zones {
 		check(c.Create(Nodes, newNode(zone)))
 	}
-	c.kubelet = newKubelet(c.API, filepath.Join(dir, "pods"), images)
-	go c.kubelet.serve()
-	every(c.kubelet.sync)
-	every(newServices(c.API).sync)
-	every(c.provision)
 	return c
+}
+
+// RunPods starts the stand-ins for all that runs on the nodes.
+func (c *Cluster) RunPods(images map[string]Image) {
+	c.kubelet = newKubelet(c, images)
+	go c.kubelet.serve()
+	Mirror(context.Background(), c.API, Pods, "", c.kubelet.follow)
+	every(newServices(c.API).sync)
+	claims := Mirror[core.PersistentVolumeClaim](context.Background(), c.API, Claims, "", nil)
+	every(func() error { return c.provision(claims()) })
 }
 
 func (c *Cluster) startControlPlane() {
@@ -93,7 +108,7 @@ func (c *Cluster) startControlPlane() {
 	client := "--leader-elect=false --secure-port=0 --kube-api-qps=500 --kube-api-burst=500 --kubeconfig=" + c.Kubeconfig("default")
 	c.run("kube-scheduler", client)
 	// The nodes send no heartbeats, so nothing may judge them by those.
-	c.run("kube-controller-manager", client+` --service-account-private-key-file=sa.key --flex-volume-plugin-dir=flex
+	c.run("kube-controller-manager", client+` --service-account-private-key-file=sa.key --root-ca-file=door.crt --flex-volume-plugin-dir=flex
 		--controllers=*,-node-lifecycle-controller --pvclaimbinder-sync-period=1s`)
 }
 
@@ -135,7 +150,7 @@ func (c *Cluster) Mishaps(namespace string) []string {
 
 func newNode(zone string) *core.Node {
 	name := "node-" + zone
-	size := core.ResourceList{"cpu": resource.MustParse("16"), "memory": resource.MustParse("64Gi"), "pods": resource.MustParse("110")}
+	size := core.ResourceList{"cpu": resource.MustParse("64"), "memory": resource.MustParse("256Gi"), "pods": resource.MustParse("2000")}
 	return &core.Node{
 		TypeMeta:   meta.TypeMeta{APIVersion: "v1", Kind: "Node"},
 		ObjectMeta: meta.ObjectMeta{Name: name, Labels: map[string]string{core.LabelTopologyZone: zone, core.LabelHostname: name}},
@@ -148,8 +163,7 @@ func newNode(zone string) *core.Node {
 }
 
 // provision gives each new claim a volume, which is an empty folder.
-func (c *Cluster) provision() error {
-	claims, err := List[core.PersistentVolumeClaim](c.API, Claims, "")
+func (c *Cluster) provision(claims []*core.PersistentVolumeClaim) error {
 	for _, claim := range claims {
 		dir := filepath.Join(c.dir, "volumes", string(claim.UID))
 		if _, missing := os.Stat(dir); missing == nil {
@@ -168,7 +182,7 @@ func (c *Cluster) provision() error {
 		}
 		check(os.MkdirAll(dir, 0o755))
 	}
-	return err
+	return nil
 }
 
 // every calls sync again and again, on a goroutine of its own.

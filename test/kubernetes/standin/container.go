@@ -16,10 +16,11 @@ import (
 	"syscall"
 	"time"
 
+	batch "k8s.io/api/batch/v1"
 	core "k8s.io/api/core/v1"
 )
 
-// container is one run of a container. One that exits unasked is a mishap, and isn't restarted.
+// container is one run of a container. One that exits unasked isn't restarted, and is a mishap unless it is a Job's.
 type container struct {
 	core.Container
 	pod      *pod
@@ -41,7 +42,12 @@ func startContainer(p *pod, spec core.Container) *container {
 	check(c.process.Start())
 	go func() {
 		err := c.process.Wait()
-		if err != nil || !c.stopping.Load() {
+		expected := c.stopping.Load() || p.Labels[batch.JobNameLabel] != ""
+		if c.runsFirst() {
+			expected = err == nil
+		}
+		stoppedBadly := func() bool { return err != nil && c.stopping.Load() && !p.cutShort.Load() }
+		if !expected || stoppedBadly() {
 			p.kubelet.noteMishap(p, fmt.Sprintf("%s exited: %v", c.Name, err))
 		}
 		c.ready.Store(false)
@@ -49,6 +55,11 @@ func startContainer(p *pod, spec core.Container) *container {
 	}()
 	go c.probe()
 	return c
+}
+
+// runsFirst reports whether it is an init container that must end before the next one starts.
+func (c *container) runsFirst() bool {
+	return c.RestartPolicy == nil && slices.ContainsFunc(c.pod.Spec.InitContainers, func(init core.Container) bool { return init.Name == c.Name })
 }
 
 // jail describes the container's process, and makes its root folder.
@@ -69,6 +80,7 @@ func (c *container) jail() jail {
 	for _, m := range c.VolumeMounts {
 		j.Mounts = append(j.Mounts, mount{From: p.volumeDir(m.Name), To: m.MountPath, ReadOnly: m.ReadOnly})
 	}
+	j.Env = append(j.Env, "KUBERNETES_SERVICE_HOST="+bridgeIP, fmt.Sprint("KUBERNETES_SERVICE_PORT=", p.kubelet.door(p.Namespace).addr.Port))
 	var references []string
 	for _, v := range c.Env {
 		value := c.valueOf(v)
@@ -84,7 +96,7 @@ func (c *container) jail() jail {
 	return j
 }
 
-var labelPath = regexp.MustCompile(`^metadata\.labels\['(.+)'\]$`)
+var keyPath = regexp.MustCompile(`^metadata\.\w+\['(.+)'\]$`)
 
 func (c *container) valueOf(v core.EnvVar) string {
 	p := c.pod
@@ -97,8 +109,10 @@ func (c *container) valueOf(v core.EnvVar) string {
 		return p.Name
 	case from.FieldRef.FieldPath == "status.podIP":
 		return p.ip
+	case strings.HasPrefix(from.FieldRef.FieldPath, "metadata.annotations"):
+		return p.Annotations[keyPath.FindStringSubmatch(from.FieldRef.FieldPath)[1]]
 	default:
-		return p.Labels[labelPath.FindStringSubmatch(from.FieldRef.FieldPath)[1]]
+		return p.Labels[keyPath.FindStringSubmatch(from.FieldRef.FieldPath)[1]]
 	}
 }
 
@@ -148,12 +162,14 @@ func (c *container) passes(probe *core.Probe) bool {
 	return err == nil && response.Body.Close() == nil && response.StatusCode < http.StatusBadRequest
 }
 
-func (c *container) stop(limit time.Time) {
+func (c *container) stop() {
 	c.stopping.Store(true)
-	_ = c.process.Process.Signal(syscall.SIGTERM) // it may have exited
+	if c.pod.grace.Err() == nil {
+		_ = c.process.Process.Signal(syscall.SIGTERM) // it may have exited
+	}
 	select {
 	case <-c.exited:
-	case <-time.After(time.Until(limit)):
+	case <-c.pod.grace.Done():
 		_ = c.process.Process.Kill()
 		<-c.exited
 	}

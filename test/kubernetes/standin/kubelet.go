@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"sync"
+	"time"
 
 	core "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/types"
@@ -13,6 +14,8 @@ import (
 // kubelet runs the pods of every node.
 type kubelet struct {
 	api    API
+	door   func(namespace string) *Door
+	remove func(*core.Pod)
 	dir    string
 	images map[string]Image
 	lastIP netip.Addr // no address is used twice
@@ -22,33 +25,36 @@ type kubelet struct {
 	mishaps map[string][]string // by namespace
 }
 
-func newKubelet(api API, dir string, images map[string]Image) *kubelet {
+func newKubelet(c *Cluster, images map[string]Image) *kubelet {
 	return &kubelet{
-		api: api, dir: dir, images: images, lastIP: netip.MustParseAddr(bridgeIP), pods: map[types.UID]*pod{}, mishaps: map[string][]string{},
+		api: c.API, door: c.Door, remove: c.Remover(), dir: filepath.Join(c.dir, "pods"), images: images,
+		lastIP: netip.MustParseAddr(bridgeIP), pods: map[types.UID]*pod{}, mishaps: map[string][]string{},
 	}
 }
 
-// sync starts each pod that has just been given a node, and stops each that is being deleted.
-func (k *kubelet) sync() error {
-	listed, err := List[core.Pod](k.api, Pods, "")
+// follow starts a pod that has just been given a node, and stops one that is being deleted. A later deletion can shorten the grace period.
+func (k *kubelet) follow(spec *core.Pod, gone bool) {
+	if spec.Spec.NodeName == "" {
+		return
+	}
+	if spec.Annotations[fakeAnnotation] != "" {
+		k.followFake(spec, gone)
+		return
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, spec := range listed {
-		if spec.Spec.NodeName == "" {
-			continue
-		}
-		p := k.pods[spec.UID]
-		if p == nil {
-			k.lastIP = k.lastIP.Next()
-			p = newPod(k, &spec, k.lastIP.String(), filepath.Join(k.dir, spec.Namespace, spec.Name+"."+string(spec.UID)[:4]))
-			k.pods[spec.UID] = p
-			go p.run()
-		}
-		if spec.DeletionTimestamp != nil {
-			p.markDeleted()
-		}
+	p := k.pods[spec.UID]
+	if p == nil {
+		k.lastIP = k.lastIP.Next()
+		p = newPod(k, spec, k.lastIP.String(), filepath.Join(k.dir, spec.Namespace, spec.Name+"."+string(spec.UID)[:4]))
+		k.pods[spec.UID] = p
+		go p.run()
 	}
-	return err
+	if gone {
+		p.deleteWithin(0)
+	} else if grace := spec.DeletionGracePeriodSeconds; grace != nil {
+		p.deleteWithin(time.Duration(*grace) * time.Second)
+	}
 }
 
 // find returns the pod of that name that hasn't ended, or nil.

@@ -1,7 +1,7 @@
 package standin
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,7 +18,8 @@ import (
 // services stands in for the cluster's DNS and for kube-proxy. Both follow the EndpointSlices, and use only ready endpoints.
 // It ignores their hints about zones.
 type services struct {
-	api       API
+	all       func() []*core.Service
+	slices    func() []*discovery.EndpointSlice
 	routes    atomic.Pointer[routes]
 	listening map[string]bool // by a Service's address and port
 }
@@ -29,26 +30,24 @@ type routes struct {
 }
 
 func newServices(api API) *services {
-	s := &services{api: api, listening: map[string]bool{}}
+	s := &services{listening: map[string]bool{}}
+	s.all = Mirror[core.Service](context.Background(), api, Services, "", nil)
+	s.slices = Mirror[discovery.EndpointSlice](context.Background(), api, EndpointSlices, "", nil)
 	s.routes.Store(new(routes))
 	go s.serveNames(must(net.ListenPacket("udp", bridgeIP+":53")))
 	return s
 }
 
 func (s *services) sync() error {
-	all, servicesErr := List[core.Service](s.api, Services, "")
-	slices, slicesErr := List[discovery.EndpointSlice](s.api, EndpointSlices, "")
-	if err := errors.Join(servicesErr, slicesErr); err != nil {
-		return err
-	}
+	all, slices := s.all(), s.slices()
 	r := &routes{names: map[string][]netip.Addr{}, backends: map[string][]string{}}
 	for _, service := range all {
 		if address, err := netip.ParseAddr(service.Spec.ClusterIP); err == nil {
-			r.names[nameOf(&service)] = []netip.Addr{address}
+			r.names[nameOf(service)] = []netip.Addr{address}
 		}
 		for _, slice := range slices {
 			if slice.Namespace == service.Namespace && slice.Labels[discovery.LabelServiceName] == service.Name {
-				r.add(&service, &slice)
+				r.add(service, slice)
 			}
 		}
 	}

@@ -28,6 +28,9 @@ func (p *pod) mountVolumes() error {
 			err = p.project(v.Name, *v.ConfigMap.DefaultMode, source)
 		case v.Projected != nil:
 			err = p.project(v.Name, *v.Projected.DefaultMode, v.Projected.Sources...)
+		case v.EmptyDir != nil:
+			check(os.MkdirAll(p.volumeDir(v.Name), 0o755))
+			p.makeWritable(p.volumeDir(v.Name))
 		default:
 			panic("the stand-in has no such kind of volume: " + v.String())
 		}
@@ -40,6 +43,24 @@ func (p *pod) mountVolumes() error {
 
 // fsGroup owns the pod's volumes. Without one, root does.
 func (p *pod) fsGroup() int { return int(*cmp.Or(p.Spec.SecurityContext.FSGroup, new(int64))) }
+
+func (p *pod) makeWritable(dir string) {
+	check(os.Chown(dir, 0, p.fsGroup()))
+	check(os.Chmod(dir, 0o775))
+}
+
+// Mounted returns the files at the top of the volumes that a pod's main container mounts, by their paths there.
+func (c *Cluster) Mounted(namespace, name string) map[string][]byte {
+	p, files := c.kubelet.find(namespace, name), map[string][]byte{}
+	for _, m := range p.Spec.Containers[0].VolumeMounts {
+		for _, entry := range must(os.ReadDir(p.volumeDir(m.Name))) {
+			if content, err := os.ReadFile(filepath.Join(p.volumeDir(m.Name), entry.Name())); err == nil {
+				files[filepath.Join(m.MountPath, entry.Name())] = content
+			}
+		}
+	}
+	return files
+}
 
 func (p *pod) attach(name, claimName string) error {
 	if _, err := os.Stat(p.volumeDir(name)); err == nil {
@@ -54,8 +75,7 @@ func (p *pod) attach(name, claimName string) error {
 		return err
 	}
 	disk := volume.Spec.HostPath.Path
-	check(os.Chown(disk, 0, p.fsGroup()))
-	check(os.Chmod(disk, 0o775))
+	p.makeWritable(disk)
 	check(os.MkdirAll(filepath.Dir(p.volumeDir(name)), 0o755))
 	return os.Symlink(disk, p.volumeDir(name))
 }
@@ -86,8 +106,17 @@ func (p *pod) project(name string, mode int32, sources ...core.VolumeProjection)
 }
 
 // read returns one source's files, by name.
-func (p *pod) read(source core.VolumeProjection) (map[string][]byte, error) {
-	files := map[string][]byte{}
+func (p *pod) read(source core.VolumeProjection) (files map[string][]byte, err error) {
+	if source.DownwardAPI != nil { // only a service account's volume has one
+		return map[string][]byte{"namespace": []byte(p.Namespace)}, nil
+	}
+	if source.ServiceAccountToken != nil {
+		if p.token == "" {
+			p.token, err = p.kubelet.api.token(p.Namespace, p.Spec.ServiceAccountName)
+		}
+		return map[string][]byte{source.ServiceAccountToken.Path: []byte(p.token)}, err
+	}
+	files = map[string][]byte{}
 	if source.ConfigMap != nil {
 		configMap, err := Get[core.ConfigMap](p.kubelet.api, ConfigMaps, p.Namespace, source.ConfigMap.Name)
 		if err != nil {

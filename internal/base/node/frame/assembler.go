@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/payload"
 )
@@ -107,7 +108,7 @@ func (a *Assembler) fill(data []byte, size int) (rest []byte) {
 // grow moves the body to a larger buffer, and leaves the old one for the caller to release.
 func (a *Assembler) grow(size, needed int) {
 	room := size
-	if total := a.Budget.bytes.Add(int64(size - a.body.Len())); total > MaxTrusted {
+	if total := a.Budget.bytes.Add(int64(size - a.body.Len())); total > memory.Bound[int64](MaxTrusted) {
 		room = min(size, max(2*needed, leastBuffer))
 		a.Budget.bytes.Add(int64(room - size))
 	}

@@ -61,7 +61,8 @@ func (e *Env) deliver() (again bool) {
 	}
 	e.discarded.Clear()
 	e.ends = slices.DeleteFunc(e.ends, func(c *end) bool { return c.closed })
-	return again || slices.ContainsFunc(e.ends, func(c *end) bool { return !c.opened || c.peer.closed || c.in.Len() > 0 })
+	hasNews := func(c *end) bool { return !c.opened || c.peer.closed || c.in.Len() > 0 }
+	return again || slices.ContainsFunc(e.ends, hasNews)
 }
 
 // end is one end of a connection.

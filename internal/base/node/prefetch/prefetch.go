@@ -18,3 +18,9 @@ func Slice[T any](s []T) {
 		lines(unsafe.Pointer(&s[0]), min(maxBytes, uintptr(len(s))*unsafe.Sizeof(s[0])))
 	}
 }
+
+// Outer fetches the T whose first field is at p. It reads nothing, so it doesn't wait for memory as following a pointer would.
+func Outer[T, First any](p *First) {
+	var outer *T
+	lines(unsafe.Pointer(p), min(maxBytes, unsafe.Sizeof(*outer)))
+}

@@ -4,26 +4,32 @@ import { bar, byId, count, drawTable, html, percent, usd, warning } from "./draw
 
 /**
  * @typedef {{version: string, weight: number, goal: number, rated_qps: number, serving: number, usd_per_hour: number,
- *   offered_qps: number, in_time_qps: number, refused_qps: number, rejected_qps: number}} ModelVersion
+ *   bill_share: number, offered_qps: number, refused_qps: number, rejected_qps: number, over_rating?: boolean,
+ *   recent: {queries: number, missed: number, p50_ms: number, p99_ms: number}, copies?: Copies}} ModelVersion
+ * @typedef {{memory_gb: number, held: number, loading?: number, failed?: number, zones?: string[]}} Copies
+ * @typedef {{total_gb: number, used_gb: number}} Memory
  * @typedef {{version: string, phase: string, detail?: string}} Rollout
- * @typedef {{name: string, rollout?: Rollout, versions: ModelVersion[]}} Model
- * @typedef {ModelVersion & {id: string, rollout?: Rollout}} Row
+ * @typedef {{name: string, rank: number, trouble?: string, rollout?: Rollout, versions: ModelVersion[]}} Model
+ * @typedef {ModelVersion & {id: string, rollout?: Rollout, trouble?: string}} Row
  */
 
 /** The share of queries that is promised to be in time. */
 export const promised = 0.99;
+/** A cluster may have 1,000 models. The filter finds any that isn't among the worst. */
+const shownModels = 50;
 
 /** @type {(models: Model[]) => Row[]} */
 const rowsOf = (models) =>
   models.flatMap((m) =>
-    m.versions.map((v) => ({ ...v, id: `${m.name}/${v.version}`, rollout: m.rollout?.version === v.version ? m.rollout : undefined })),
+    m.versions.map((v) => {
+      const id = `${m.name}/${v.version}`;
+      const rollout = m.rollout?.version === v.version ? m.rollout : undefined;
+      return { ...v, id, rollout, trouble: m.trouble?.startsWith(`${id} `) ? m.trouble : undefined };
+    }),
   );
 
-/**
- * A query that the model rejects is the client's error, so it isn't a miss.
- * @type {(v: Row) => number}
- */
-const inTime = (v) => (v.offered_qps > v.rejected_qps ? v.in_time_qps / (v.offered_qps - v.rejected_qps) : 1);
+/** @type {(v: Row) => number} */
+const inTime = (v) => 1 - v.recent.missed / Math.max(1, v.recent.queries);
 /** @type {(v: Row) => number} */
 const excess = (v) => v.offered_qps - v.rated_qps;
 /** @type {(bad: boolean, text: string) => string | Node} */
@@ -45,7 +51,7 @@ function first([worst, ...others], describe) {
  * @returns {string | undefined}
  */
 export function overRating(models) {
-  const over = rowsOf(models).filter((v) => excess(v) > 0);
+  const over = rowsOf(models).filter((v) => v.over_rating);
   over.sort((a, b) => excess(b) - excess(a));
   return first(over, (v) => `${v.id} gets ${count(v.offered_qps)}, and is rated for ${count(v.rated_qps)}`);
 }
@@ -61,24 +67,57 @@ export function underPromise(models) {
   return first(under, (v) => `${v.id} has ${percent(inTime(v))} in time`);
 }
 
+/** @type {(c: Copies) => Node} */
+const copies = (c) =>
+  html("span", "", count(c.held), c.loading ? `, ${count(c.loading)} loading` : "", c.failed ? html("b", "red", `, ${count(c.failed)} failed`) : "");
+
+/** @type {import("./draw.js").Column<Row>[]} */
+const sharedColumns = [
+  { title: "copies", cell: (v) => (v.copies ? copies(v.copies) : "") },
+  { title: "zones", cell: (v) => v.copies?.zones?.join(" ") ?? "" },
+  { title: "GB each", cell: (v) => String(v.copies?.memory_gb ?? "") },
+];
+
+/** @type {import("./draw.js").Column<Row>[]} */
+const ownColumns = [{ title: "serving", cell: (v) => count(v.serving) }];
+
 /**
+ * Draws the worst of the models that match the filter.
  * @param {Model[]} models
- * @returns {void}
+ * @param {Memory | undefined} memory
+ * @returns {Set<string>} their names
  */
-export function drawModels(models) {
-  const rows = rowsOf(models);
-  byId("listed").hidden = rows.length === 0;
-  drawTable("models", rows, [
+export function drawModels(models, memory) {
+  const match = /** @type {HTMLInputElement} */ (byId("model-match")).value.trim();
+  const matching = models.filter((m) => m.name.includes(match)).sort((a, b) => a.rank - b.rank);
+  const shown = matching.slice(0, shownModels);
+  byId("listed").hidden = models.length === 0;
+  byId("model-counts").textContent =
+    `${count(models.length)} in all, ${count(models.filter((m) => m.trouble).length)} in trouble; ${count(shown.length)} shown. ` +
+    (memory ? `Copies take ${count(memory.used_gb)} of ${count(memory.total_gb)} GB. ` : "") +
+    "The share in time, the misses and the latency are for the last 30 s.";
+  drawTable("models", rowsOf(shown), [
     { title: "version", text: true, cell: (v) => v.id },
     { title: "weight", cell: (v) => bar(v.weight) },
     { title: "goal", cell: (v) => percent(v.goal) },
-    { title: "queries/s", cell: (v) => redIf(excess(v) > 0, count(v.offered_qps)) },
-    { title: "in time", cell: (v) => (v.offered_qps > 0 ? redIf(inTime(v) < promised, percent(v.in_time_qps / v.offered_qps)) : "") },
+    { title: "queries/s", cell: (v) => redIf(v.over_rating === true, count(v.offered_qps)) },
+    { title: "rating", cell: (v) => count(v.rated_qps) },
+    { title: "in time", cell: (v) => (v.recent.queries > 0 ? redIf(inTime(v) < promised, percent(inTime(v))) : "") },
+    { title: "missed", cell: (v) => warning(v.recent.missed) },
     { title: "refused/s", cell: (v) => warning(v.refused_qps) },
     { title: "rejected/s", cell: (v) => warning(v.rejected_qps) },
-    { title: "rating", cell: (v) => count(v.rated_qps) },
-    { title: "serving", cell: (v) => count(v.serving) },
+    { title: "median", cell: (v) => (v.recent.p50_ms > 0 ? `${v.recent.p50_ms} ms` : "") },
+    { title: "p99", cell: (v) => (v.recent.p99_ms > 0 ? `${v.recent.p99_ms} ms` : "") },
+    ...(memory ? sharedColumns : ownColumns),
     { title: "an hour", cell: (v) => usd(v.usd_per_hour) },
-    { title: "rollout", text: true, cell: (v) => [v.rollout?.phase, v.rollout?.detail].filter(Boolean).join(": ") },
+    { title: "of bill", cell: (v) => percent(v.bill_share) },
+    { title: "notes", text: true, cell: notes },
   ]);
+  return new Set(shown.map((m) => m.name));
+}
+
+/** @type {(v: Row) => Node} */
+function notes(v) {
+  const rollout = v.rollout?.phase === "done" ? "" : [v.rollout?.phase, v.rollout?.detail].filter(Boolean).join(": ");
+  return html("span", "", v.trouble ? html("p", "red", v.trouble) : "", rollout);
 }

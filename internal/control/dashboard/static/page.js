@@ -10,7 +10,7 @@ import { drawTroubles, drawWorkers } from "./troubles.js";
  * @typedef {Limits & {age_s: number, offered_qps: number, in_time_qps: number, missed_qps: Record<string, number>,
  *   p50_ms: number, p99_ms: number, demand_qps?: number, forecast_qps?: number}} Sample
  * @typedef {{name: string, usd_per_hour: number, machines: number, booting: number, serving: number, warned: number,
- *   throttled: number, speed: number, work_share: number}} MachineType
+ *   throttled: number, speed: number, work_share: number, model?: string}} MachineType
  * @typedef {{name: string, reporting: boolean, version: number, machines: number, offered_qps: number,
  *   waiting: number, in_flight: number}} Dispatcher
  * @typedef {{name: string, state: string, weight: number, share: number, offered_qps: number, in_time_qps: number,
@@ -23,7 +23,8 @@ import { drawTroubles, drawWorkers } from "./troubles.js";
  * @typedef {Limits & import("./troubles.js").Troubles & {controller: {name: string, term: number}, version: number, policy: string,
  *   ledger_usd_per_hour: number, cut_pending: boolean, traffic: Sample, history?: Sample[], types: MachineType[],
  *   all_in: AllIn, zones?: Zone[],
- *   dispatchers: Dispatcher[], models?: Model[], tenants?: Tenant[], versions?: Version[]} & import("./forecast.js").Outlook} Status
+ *   dispatchers: Dispatcher[], models?: Model[], memory?: import("./models.js").Memory,
+ *   tenants?: Tenant[], versions?: Version[]} & import("./forecast.js").Outlook} Status
  */
 
 const pollMs = 1000;
@@ -95,9 +96,10 @@ function drawCharts(status) {
 
 /**
  * @param {Status} status
+ * @param {Set<string>} shownModels The other models' types are left out.
  * @returns {void}
  */
-function drawTables(status) {
+function drawTables(status, shownModels) {
   const tenants = status.tenants ?? [];
   byId("sharing").hidden = tenants.length === 0;
   drawTable("tenants", tenants, [
@@ -120,7 +122,8 @@ function drawTables(status) {
     { title: "dispatchers", cell: (z) => count(z.dispatchers) },
     { title: "rented for", cell: (z) => bar(z.planned_share) },
   ]);
-  drawTable("types", status.types, [
+  const types = status.types.filter((t) => !t.model || shownModels.has(t.model));
+  drawTable("types", types, [
     { title: "type", text: true, cell: (t) => t.name },
     { title: "price", cell: (t) => price(t.usd_per_hour) },
     { title: "in pool", cell: (t) => count(t.machines) },
@@ -164,18 +167,33 @@ async function get(path) {
   return body;
 }
 
+/** A status takes the leader about 30 ms at 1,000 models. So it is used for one more poll for each so many models. */
+const modelsPerPoll = 250;
+/** @type {{status: Status, pollsLeft: number} | undefined} */
+let kept;
+
+/** @returns {Promise<Status>} */
+async function recentStatus() {
+  if (!kept || kept.pollsLeft < 1) {
+    /** @type {Status} */
+    const status = await get("v1/status?history=true");
+    kept = { status, pollsLeft: 1 + (status.models?.length ?? 0) / modelsPerPoll };
+  }
+  kept.pollsLeft--;
+  return kept.status;
+}
+
 /** @returns {Promise<void>} */
 async function poll() {
   const problem = byId("problem");
   try {
-    /** @type {Status} */
-    const status = await get("v1/status?history=true");
+    const status = await recentStatus();
     const { name, term } = status.controller;
     byId("identity").textContent = `version ${status.version} · policy ${status.policy} · led by ${name} in term ${term}`;
     drawCharts(status);
     drawForecast(status, status.history ?? []);
-    drawModels(status.models ?? []);
-    drawTables(status);
+    const shownModels = drawModels(status.models ?? [], status.memory);
+    drawTables(status, shownModels);
     drawTroubles(status);
     const match = /** @type {HTMLInputElement} */ (byId("match")).value.trim();
     drawWorkers(await get(`v1/workers?${new URLSearchParams({ match, limit: String(shownWorkers) })}`));

@@ -185,6 +185,9 @@ func (s *Summary) reasons() []string {
 	if s.request.Pool == nil {
 		text = append([]string{"The mix is the best in whole machines by " + s.Method + "."}, text...)
 	}
+	if n := s.request.Sharing.Models; n > 1 {
+		text = append(text, format("The %d models share the machines. The rating allows for their shorter batches, by each type's curve, and the pool has memory for their copies.", n))
+	}
 	if share := s.request.Reserve; share > 0 {
 		text = append(text, format("It leaves a reserve of %.0f%% for hosts that stall. A running cluster resizes that from the misses that it measures.", 100*share))
 	}

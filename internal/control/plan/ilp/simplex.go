@@ -100,7 +100,15 @@ func (t *tableau) entering(objective int, bland bool) int {
 		if costs[j] > -tolerance || (v == artificial && objective == t.m) {
 			continue
 		}
-		if best < 0 || (bland && v < t.others[best]) || (!bland && costs[j] < costs[best]) {
+		if best < 0 {
+			best = j
+			continue
+		}
+		better := costs[j] < costs[best]
+		if bland {
+			better = v < t.others[best]
+		}
+		if better {
 			best = j
 		}
 	}
@@ -114,7 +122,9 @@ func (t *tableau) leaving(column int) int {
 		if row[column] <= tolerance {
 			continue
 		}
-		if ratio := max(0, row[t.n+1]) / row[column]; best < 0 || ratio < least || (ratio == least && t.basic[i] < t.basic[best]) {
+		ratio := max(0, row[t.n+1]) / row[column]
+		smallest := best < 0 || ratio < least
+		if smallest || (ratio == least && t.basic[i] < t.basic[best]) {
 			best, least = i, ratio
 		}
 	}

@@ -12,16 +12,18 @@ const Allowance = 0.006
 // paperAllowance takes its place for a Cell that is judged ByQueries.
 const paperAllowance = 0.01
 
-// A window is the promise's 10 s. It slides by a tenth of itself.
+// A window is the promise's 10 s, or for a Minor cell, at least as long as windowQueries take to come. It slides by a tenth of itself.
 const (
-	windowSteps = 10
-	windowStep  = time.Second
+	windowSteps   = 10
+	shortestStep  = time.Second
+	windowQueries = 2000
 )
 
 // judge measures the part of a trial between its warm-up and the last queries, whose deadlines outlast it.
 type judge struct {
 	trial    *trial
 	from, to time.Duration
+	step     time.Duration // by which a window slides
 	types    []Usage
 
 	// lost is set once one window has more misses than it may have, however the rest of it goes.
@@ -43,10 +45,13 @@ func (a *tally) productMisses() float64 { return a.missedProducts / max(a.produc
 
 func newJudge(t *trial, qps float64) *judge {
 	end, deadline := t.queries[len(t.queries)-1].Arrived, longestDeadline(t.cell.Workload)
-	j := &judge{trial: t, types: make([]Usage, len(t.cell.Counts))}
+	j := &judge{trial: t, step: shortestStep, types: make([]Usage, len(t.cell.Counts))}
 	j.from, j.to = min(end/3, max(1500*time.Millisecond, 5*deadline)), max(end-deadline, 2*end/3)
+	if t.cell.Minor {
+		j.step = max(shortestStep, seconds(windowQueries/qps)/windowSteps)
+	}
 	// The fifth more covers a window that happens to be offered more than the mean.
-	j.mayMiss = 1.2 * Allowance * qps * t.cell.Workload.MeanSize() * min(j.to-j.from, windowSteps*windowStep).Seconds()
+	j.mayMiss = 1.2 * Allowance * qps * t.cell.Workload.MeanSize() * min(j.to-j.from, windowSteps*j.step).Seconds()
 	return j
 }
 
@@ -71,7 +76,7 @@ func (j *judge) missed(q *query) {
 		return
 	}
 	j.recent, j.recentProducts = append(j.recent, q), j.recentProducts+q.size
-	for j.recent[0].Arrived < q.Arrived-windowSteps*windowStep {
+	for j.recent[0].Arrived < q.Arrived-windowSteps*j.step {
 		j.recent, j.recentProducts = j.recent[1:], j.recentProducts-j.recent[0].size
 	}
 	j.lost = j.lost || float64(j.recentProducts) > j.mayMiss
@@ -85,7 +90,8 @@ func (j *judge) result() Result {
 	groups := make([]tally, quartiles+len(w.Classes))
 	for i := range j.trial.queries {
 		q := &j.trial.queries[i]
-		if q.Arrived < j.from || q.Arrived >= j.to || (!q.Ended && q.Deadline > j.trial.now) {
+		outside := q.Arrived < j.from || q.Arrived >= j.to
+		if outside || (!q.Ended && q.Deadline > j.trial.now) {
 			continue
 		}
 		one := tally{queries: 1, products: float64(q.size)}
@@ -97,9 +103,9 @@ func (j *judge) result() Result {
 		all.add(one)
 		groups[q.quartile].add(one)
 		groups[quartiles+q.class].add(one)
-		step := steps[int((q.Arrived-j.from)/windowStep)]
+		step := steps[int((q.Arrived-j.from)/j.step)]
 		step.add(one)
-		steps[int((q.Arrived-j.from)/windowStep)] = step
+		steps[int((q.Arrived-j.from)/j.step)] = step
 	}
 	r := Result{Misses: all.misses(), ProductMisses: all.productMisses(), WorstWindow: j.worstWindow(steps), Types: j.types}
 	for i := range groups {
@@ -121,7 +127,7 @@ func (j *judge) result() Result {
 }
 
 func (j *judge) worstWindow(steps map[int]tally) float64 {
-	worst, last := 0.0, max(0, int((j.to-j.from)/windowStep)+1-windowSteps)
+	worst, last := 0.0, max(0, int((j.to-j.from)/j.step)+1-windowSteps)
 	for step, t := range steps {
 		if t.missedQueries == 0 {
 			continue

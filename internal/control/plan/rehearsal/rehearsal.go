@@ -40,6 +40,8 @@ type Cell struct {
 	ByQueries bool
 	// SparesOne says that no query may run on every machine at once, as with a real model and no other cell.
 	SparesOne bool
+	// Minor is as in plan.Request.
+	Minor bool
 
 	bare bool // no more is kept back from a deadline than a quiet network takes
 }
@@ -124,13 +126,30 @@ func (c Cell) Lasting(qps float64) float64 {
 		room := make([]query, len(stream))
 		for !newTrial(c, stream, room, share*qps, true).run().Held {
 			share *= step
-			if share < lowest {
-				return 1
+			if share >= lowest {
+				continue
 			}
+			// No rate is safe from every burst, and a low one may still meet far fewer.
+			if c.failures(lowest*qps, trials) < c.failures(qps, trials) {
+				return lowest
+			}
+			return 1
 		}
 	}
 	// That rate may again only just hold. How far it lies under the first shows how slowly the misses fall.
 	return share * math.Sqrt(share)
+}
+
+// failures counts the trials, of so many more, that don't hold at a rate.
+func (c Cell) failures(qps float64, trials int) (failed int) {
+	for range trials {
+		c.Seed++
+		stream := newStream(c)
+		if !newTrial(c, stream, make([]query, len(stream)), qps, true).run().Held {
+			failed++
+		}
+	}
+	return failed
 }
 
 // Keeps reports whether the cell keeps the promise itself at a rate, with nothing left for other luck, in all but one of

@@ -6,8 +6,8 @@ import (
 	"larkspur/internal/serve/match"
 )
 
-// spared does what a dispatcher does so that one query can't crash every model server: it holds back the part that would
-// go to the last machine, until another is free of that query.
+// spared does what a dispatcher does so that one query can't crash every model server: the part that would go to the last
+// machine follows the query's others, or is held until a machine is free of them.
 type spared struct {
 	machines int // in the cell, or 0 if nothing is held back
 	held     []match.Part
@@ -56,4 +56,22 @@ func (t *trial) releaseSpared() {
 		t.policy.Retry(t.now, p)
 		return true
 	})
+}
+
+// sendFollowers queues the held parts, from an index on, behind the rest of their queries where they may be.
+func (t *trial) sendFollowers(from int) {
+	s := &t.spared
+	unsent := slices.DeleteFunc(s.held[from:], func(p match.Part) bool {
+		if s.machines != 2 || !s.sparesOnlyOne(p, t.running) {
+			return false
+		}
+		m := s.on[0]
+		if !m.MayQueue(t.now, p, m.Predict(p.Count), t.cell.Workload.ShortestDeadline()) {
+			return false
+		}
+		t.start(m, []match.Part{p})
+		t.policy.Freed(t.now, m)
+		return true
+	})
+	s.held = s.held[:from+len(unsent)]
 }

@@ -106,7 +106,12 @@ func (t *trial) run() Result {
 
 // Send implements match.Sink.
 func (t *trial) Send(m *match.Machine, parts []match.Part) {
-	parts = t.spared.screen(m, parts, t.running)
+	held := len(t.spared.held)
+	t.start(m, t.spared.screen(m, parts, t.running))
+	t.sendFollowers(held)
+}
+
+func (t *trial) start(m *match.Machine, parts []match.Part) {
 	if len(parts) == 0 {
 		return
 	}

@@ -179,7 +179,10 @@ func classify(err error) error {
 func hadNoEffect(err error) bool {
 	answer, isAnswer := errors.AsType[smithy.APIError](err)
 	response, isResponse := errors.AsType[*awshttp.ResponseError](err)
-	return isAnswer && (isThrottle(answer.ErrorCode()) || (isResponse && response.HTTPStatusCode()/100 == 4))
+	if !isAnswer {
+		return false
+	}
+	return isThrottle(answer.ErrorCode()) || (isResponse && response.HTTPStatusCode()/100 == 4)
 }
 
 func isThrottle(code string) bool {

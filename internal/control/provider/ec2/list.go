@@ -1,6 +1,7 @@
 package ec2
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -62,7 +63,7 @@ func (p *Provider) read(reply *ec2.DescribeInstancesOutput) (instances []provide
 			}
 			price, _ := strconv.ParseUint(tagValue(i.Tags, tagMaxPrice), 10, 40) // 0 if someone removed the tag
 			got := provider.Instance{ID: aws.ToString(i.InstanceId), Token: tagValue(i.Tags, tagToken), MaxPrice: catalog.Money(price), Ended: hasEnded(i.State)}
-			got.Mark = tagValue(i.Tags, tagReleased)
+			got.Mark = cmp.Or(tagValue(i.Tags, tagMark), tagValue(i.Tags, tagReleased))
 			plain, runs := catalog.Untagged(tagValue(i.Tags, tagType))
 			got.Type, got.Runs = plain, catalog.ParseModelID(runs)
 			got.Machine, _ = readMachine(tagValue(i.Tags, tagMachine+got.ID)) // it has none until it is named

@@ -28,3 +28,17 @@ func TestAReleaseLeavesItsMarkOnOneInstance(t *testing.T) {
 		t.Errorf("the marked instances are %+v", marked)
 	}
 }
+
+func TestRunningInstancesCanBeMarked(t *testing.T) {
+	p := newProvider(t, newLoop(t), ec2proxy.StartMoto(t).NewProxy(t, ec2proxy.Options{PageSize: 100}), "running")
+	launched := await(t, func(done func(provider.Outcome, error)) { p.Launch(request("a", 3), node.Never, done) }).Instances
+	p.Sign("shop:v7")
+	await(t, func(done func(struct{}, error)) {
+		p.Mark([]string{launched[0].ID, launched[1].ID}, func(err error) { done(struct{}{}, err) })
+	})
+	listed := await(t, func(done func(provider.Page, error)) { p.List("", done) }).Instances
+	marked := slices.DeleteFunc(listed, func(i provider.Instance) bool { return i.Mark != "shop:v7" || i.Ended })
+	if len(marked) != 2 {
+		t.Errorf("the marked instances are %+v", marked)
+	}
+}

@@ -51,7 +51,7 @@ func (p *Provider) leaveMark(ids []string) {
 		return
 	}
 	p.marked = p.mark
-	in := &ec2.CreateTagsInput{Resources: ids[:1], Tags: []types.Tag{tag(tagReleased, p.mark)}}
+	in := &ec2.CreateTagsInput{Resources: ids[:1], Tags: []types.Tag{tag(tagMark, p.mark)}}
 	go func() {
 		ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
 		defer cancel()
@@ -158,7 +158,7 @@ func (p *Provider) purged(missing []string) (ended []string) {
 	return ended
 }
 
-// Denied implements provider.Doubter.
+// Denied implements provider.DenialTimer.
 func (p *Provider) Denied() map[string]time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -169,7 +169,7 @@ func (p *Provider) Denied() map[string]time.Duration {
 	return denied
 }
 
-// ResumeDenied implements provider.Doubter.
+// ResumeDenied implements provider.DenialTimer.
 func (p *Provider) ResumeDenied(denied map[string]time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

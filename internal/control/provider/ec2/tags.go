@@ -20,7 +20,8 @@ const (
 	tagType        = "larkspur:type"
 	tagMaxPrice    = "larkspur:max-price" // in millionths of a dollar an hour
 	tagDispatchers = "larkspur:dispatchers"
-	tagReleased    = "larkspur:released" // the mark of a release
+	tagMark        = "larkspur:mark"     // as in provider.Instance
+	tagReleased    = "larkspur:released" // where release 0.4.0 left its marks
 	// tagMachine and an instance's ID make the key whose value is that instance's seat and name.
 	tagMachine = "larkspur:machine:"
 )

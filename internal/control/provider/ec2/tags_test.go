@@ -33,7 +33,7 @@ func TestAnInstanceHasRoomForEveryTagBesideTheTemplates20(t *testing.T) {
 		for _, id := range in.Resources {
 			tags[id] += len(in.Tags)
 		}
-		if *in.Tags[0].Key == tagReleased {
+		if *in.Tags[0].Key == tagMark {
 			close(marked)
 		}
 		return nil, nil

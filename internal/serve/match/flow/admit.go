@@ -18,9 +18,11 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	}
 	e := newEntry(match.Part{Query: q, Count: q.Size}, now)
 	p.mix.note(&e)
+	p.noteArrival(now, q)
 	index, ahead := p.queue.place(q.Deadline)
 	p.plan.noteGap(p, q.Arrived)
-	admitted := p.hasRoom(now, &e, index, ahead, p.leeway(now, q)) || (index == 0 && p.express(now, &e) != nil)
+	fits := p.fitted == fitted{q, now, q.Size, p.queue.products} || p.hasRoom(now, &e, index, ahead, p.leeway(now, q))
+	admitted := fits || (index == 0 && p.express(now, &e) != nil)
 	if p.isExpress(now, &e) && e.allowed-p.transit() >= p.quickest {
 		p.expressUntil = now + expressMemory
 	}
@@ -29,6 +31,10 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	}
 	p.noteFavored(q, !admitted || q.Cut > 0)
 	p.plan.noteQuery(q, admitted)
+	refusedExcess := !admitted && q.OverRating
+	if refusedExcess && p.hasRivals() && p.plan.refused > standingShare { // which one burst stays under
+		p.stake.refusingUntil = now + squeezeMemory
+	}
 	if admitted {
 		if q.MayBeCut() {
 			e.trimmable = true
@@ -57,9 +63,11 @@ func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int, leeway f
 		return ahead == 0 // machines may yet come
 	case usable < p.quickest:
 		return !borrows // the deadline is at fault and not the load, so it will end as past its deadline
-	case p.shared:
-		return p.stakeHasRoom(now, e, ahead, leeway)
-	case leeway == 0 && p.hosts.Wariness <= p.hosts.Load && patience < 0.5 && p.queue.products > 0 && e.allowed-(e.deadline-now) > max(p.margin(usable), usable/4)/2:
+	case p.hasRivals() && !p.rivalsLeaveRoom(now, e, ahead, leeway):
+		return false
+	case p.whole:
+		return float64(ahead-p.idleProducts(now)) <= room
+	case leeway == 0 && p.sheds(patience) && p.wasHeldUp(now, e, usable):
 		// In an overload, a query that a stall has held up would take the place of a fresh one. A wary cell prefers that,
 		// since only a fresh one can still be refused at once.
 		return false
@@ -78,6 +86,16 @@ func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int, leeway f
 		return (float64(ahead) <= room || float64(ahead-p.idleProducts(now)) <= room) &&
 			(even || p.plan.holds(p, now, e, index, ahead, usable, leeway) || p.worthTrying(e, usable))
 	}
+}
+
+// sheds reports whether a cell that isn't wary has a queue, and little patience left.
+func (p *Policy) sheds(patience float64) bool {
+	return p.hosts.Wariness <= p.hosts.Load && patience < 0.5 && p.queue.products > 0
+}
+
+func (p *Policy) wasHeldUp(now time.Duration, e *entry, usable time.Duration) bool {
+	age := e.allowed - (e.deadline - now)
+	return age > max(p.margin(usable), usable/4)/2
 }
 
 // held returns how long a slot may be held by the other queries' batches. A flood of urgent ones makes the usual

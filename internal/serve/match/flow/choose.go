@@ -35,12 +35,15 @@ func (p *Policy) batchFor(s *slot, e *entry, backlog int) fit {
 	usable := e.allowed - p.transit()
 	length := match.Scale(p.length(s.group, usable, backlog), 1/s.caution)
 	length = min(length, max(s.left(e.deadline-p.margin(usable)), s.group.efficient, match.Scale(length, minCut)))
-	length = min(length, s.left(e.deadline-match.Scale(usable, minMargin)), s.hold)
+	length = min(length, s.left(e.deadline-match.Scale(usable, minMargin)), s.hold, s.group.hold)
 	return s.group.fit(length, s.left(e.deadline), p.tie)
 }
 
 // choose picks a slot's batch: size products, from an index of the queue on. The size is 0 if none fits.
 func (p *Policy) choose(now time.Duration, s *slot) (index, size int) {
+	if p.whole {
+		return p.chooseWhole(now, s)
+	}
 	// Only products that an earlier Match left waiting are a backlog. The rest have just arrived.
 	backlog := min(p.pressure.backlog, p.queue.products)
 	index, best := p.youngest(s, backlog)
@@ -56,7 +59,7 @@ func (p *Policy) choose(now time.Duration, s *slot) (index, size int) {
 	if size > 0 && (s.group.table.dips || s.PrefersSizes()) {
 		// On such a machine, a batch that the queue can't fill may take longer than the full one.
 		size = s.Fit(max(1, p.queue.count(index, size)))
-		for size > 0 && s.Type.Curve.Time(size) > s.left(e.deadline) {
+		for size > 0 && s.group.Curve.Time(size) > s.left(e.deadline) {
 			size = size * 15 / 16
 		}
 	}
@@ -66,13 +69,14 @@ func (p *Policy) choose(now time.Duration, s *slot) (index, size int) {
 // lastResort returns a larger size for a query that waits alone, if batches of that size would make it late: each round
 // of the slots pays a batch's fixed cost again. One round is then tried, without caution, if it is expected to be in time.
 func (p *Policy) lastResort(s *slot, e *entry, size int) int {
-	round, curve := size*p.slots, s.Type.Curve
-	if p.shared || round == 0 || e.Count <= round || len(p.queue.entries) > 1 || len(p.groups) > 1 {
+	round, curve := size*p.slots, s.group.Curve
+	contended := len(p.queue.entries) > 1 || len(p.groups) > 1
+	if round == 0 || e.Count <= round || contended {
 		return size
 	}
 	rounds, rest, share := (e.Count-1)/round, (e.Count-1)%round/p.slots+1, (e.Count-1)/p.slots+1
 	late := time.Duration(rounds)*curve.Time(size)+curve.Time(rest) > s.left(e.deadline)
-	if late && share <= curve.Max() && s.Predict(share) <= e.deadline-s.opens {
+	if late && share <= curve.Max() && s.takes(share) <= e.deadline-s.opens {
 		return share
 	}
 	return size
@@ -89,7 +93,7 @@ func (p *Policy) youngest(s *slot, backlog int) (index int, best fit) {
 		}
 		index--
 		best, products = f, products+entries[index].Count
-		rate = s.Type.Curve.Rate(min(products, f.size))
+		rate = s.group.Curve.Rate(min(products, f.size))
 	}
 	return index, best
 }
@@ -125,7 +129,7 @@ func (p *Policy) othersFor(now time.Duration, g *group) []slot {
 	others := p.plan.slots[:0]
 	for _, other := range p.groups {
 		switch {
-		case p.shared: // the other type may not hold the version
+		case p.hasRivals(): // they may take that slot first
 		case other.fixedCost >= g.fixedCost:
 		case p.slots <= fewSlots:
 			for m := range other.all {
@@ -177,7 +181,8 @@ func (p *Policy) worthSaving(s *slot, e *entry, f fit) bool {
 		float64(p.queue.products) > rate*usable.Seconds() && 2*rate < p.capacity {
 		return false
 	}
-	if p.slots <= fewSlots || p.large(e) || (p.hostLoad == 0 && p.hosts.Jitter < match.Scale(usable, fillShare)) {
+	hostsCalm := p.hostLoad == 0 && p.hosts.Jitter < match.Scale(usable, fillShare)
+	if p.slots <= fewSlots || p.large(e) || hostsCalm {
 		return true // no stall held it up, and it was admitted for the wait that it has had
 	}
 	fresh := s.group.fit(p.length(s.group, usable, 0), usable, p.tie)
@@ -194,16 +199,12 @@ func (p *Policy) largeEnough(f, usual fit) bool {
 // It waits no longer than the fixed cost that a fuller batch saves, and hardly at all in a cell with little to do.
 // A query that has time for little more than the quickest batch doesn't wait.
 func (p *Policy) fillUntil(g *group, index, size, reserved int) time.Duration {
-	if size == 0 || float64(p.queue.products-reserved) >= fullShare*float64(min(size, g.full.size)+g.appetite()-g.full.size) {
+	if size == 0 || p.whole || float64(p.queue.products-reserved) >= fullShare*float64(min(size, g.full.size)+g.appetite()-g.full.size) {
 		return -node.Never
 	}
 	e := &p.queue.entries[index]
-	if p.shared && p.stake.whole {
-		return -node.Never
-	}
-	if p.shared { // the slot serves other versions meanwhile, so waiting costs it nothing
-		lastStart := e.deadline - p.transit() - 2*g.Curve.Time(min(size, p.queue.products))
-		return min(lastStart, e.queued+match.Scale(e.deadline-e.queued, deferShare*p.pressure.load()))
+	if p.hasRivals() { // the slot serves other versions meanwhile, so waiting costs it nothing
+		return p.deferUntil(g, e, size)
 	}
 	saved := max(retryEvery, p.groups[0].fixedCost, g.fixedCost)
 	return min(e.deadline-p.transit()-2*g.table.quickest, e.queued+min(saved, match.Scale(e.deadline-e.queued, fillShare*p.pressure.load())))

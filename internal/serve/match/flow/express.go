@@ -17,12 +17,16 @@ const expressMemory, expressIdle = 10 * time.Second, 2
 
 func (p *Policy) isExpress(now time.Duration, e *entry) bool {
 	return e.allowed*expressRatio <= p.mix.usual && e.deadline-now-p.transit() <= expressBatches*p.quickest &&
-		e.Query.Standing != match.Borrowing && p.hostLoad == 0 && !p.shared
+		e.Query.Standing != match.Borrowing && p.hostLoad == 0 && !p.hasRivals()
 }
 
 // keepsIdle reports whether an idle machine must stay so, for the next such query. None does in an overload.
 func (p *Policy) keepsIdle(now time.Duration, m *member, e *entry) bool {
-	if now >= p.expressUntil || m.InFlight() > 0 || p.slots <= fewSlots || p.Pressure() > 0.5 || p.isExpress(now, e) {
+	if now >= p.expressUntil || m.InFlight() > 0 {
+		return false
+	}
+	noneToSpare := p.slots <= fewSlots || p.Pressure() > 0.5
+	if noneToSpare || p.isExpress(now, e) {
 		return false
 	}
 	idle := 0
@@ -45,7 +49,7 @@ func (p *Policy) express(now time.Duration, e *entry) (best *member) {
 	var most time.Duration
 	for _, g := range p.groups {
 		for m := range g.all {
-			if m.InFlight() >= g.Slots || e.Count > g.Curve.Max() || !m.CanSpare(now, m.Predict(e.Count)) {
+			if m.InFlight() >= g.Slots || e.Count > g.Curve.Max() || !m.CanSpare(now, m.takes(e.Count)) {
 				continue
 			}
 			s := m.slotAt(now, m.FreeAt(now))

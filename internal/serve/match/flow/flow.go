@@ -2,7 +2,7 @@
 // frees, the policy packs a batch for it, merging small queries and splitting large ones, so that the batch is
 // predicted to finish in time for all of them.
 //
-// Where machines hold several model versions, each version has such a queue, and they share the slots: see shared.go.
+// Where machines hold several model versions, each version has such a policy, and they take turns at the slots: see shared.go.
 //
 // It keeps no estimate of the offered load. Batch length and queue length follow from how busy the machines are, and
 // from whether the queue drains: see pressure.go. journal/two-policies.md compares it with a policy that has one.
@@ -29,24 +29,20 @@ const (
 	maxWaitShare = 0.62
 )
 
-// Policy is the queue of one model version. It implements match.Policy and match.Adaptive.
+// Policy is the queue of one model version, and the machines that hold it. It implements match.Policy and match.Adaptive.
 type Policy struct {
-	*pool
-	queue queue
-	stake *stake // nil unless other versions share the pool
-
-	squeezedUntil map[uint32]time.Duration // by tenant: see short.go
-	mayGive       map[uint32]bool          // the tenants that may have an entry with products to spare
-}
-
-// pool is the machines, and what has been observed of them.
-type pool struct {
-	shared   bool     // see Shared
+	queue    queue
 	groups   []*group // the types that have machines, in the order in which they choose
-	tables   map[*catalog.Type]*table
+	tables   tables
 	pressure pressure
 	mix      mix
 	hosts    match.Hosts
+	stake    stake
+	whole    bool // each query is a batch of its own: see undivided.go
+
+	squeezedUntil map[uint32]time.Duration // by tenant: see short.go
+	fitted        fitted
+	mayGive       map[uint32]bool // the tenants that may have an entry with products to spare
 
 	// review keeps these current.
 	reviewAt  time.Duration
@@ -57,7 +53,7 @@ type pool struct {
 	utmost    float64       // the same at the longest, which is what an overload must exceed
 	slots     int
 	tie       float64 // the share of its best rate that a batch may give up to be larger
-	waitShare float64 // the share of its time that a query may wait before an overload squeezedUntil that
+	waitShare float64 // the share of its time that a query may wait before an overload shortens that
 
 	spare        float64       // see minSpare
 	lendsUntil   time.Duration // see lendingMemory
@@ -71,15 +67,12 @@ type pool struct {
 }
 
 // New returns the policy for one cell.
-func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy { return newPolicy(newPool(w)) }
+func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy { return newPolicy(w, tables{}) }
 
-func newPolicy(machines *pool) *Policy {
-	return &Policy{pool: machines, squeezedUntil: map[uint32]time.Duration{}, mayGive: map[uint32]bool{}}
-}
-
-func newPool(w *catalog.Workload) *pool {
-	return &pool{
-		tables: map[*catalog.Type]*table{}, pressure: newPressure(), mix: newMix(w), plan: plan{lull: math.Inf(1)},
+func newPolicy(w *catalog.Workload, known tables) *Policy {
+	return &Policy{
+		tables: known, pressure: newPressure(), mix: newMix(w), plan: plan{lull: math.Inf(1)},
+		stake: stake{refusingUntil: -node.Never, blocksUntil: -node.Never}, squeezedUntil: map[uint32]time.Duration{}, mayGive: map[uint32]bool{},
 		idle: -1, spare: minSpare, lendsUntil: -node.Never, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
 	}
 }
@@ -87,6 +80,11 @@ func newPool(w *catalog.Workload) *pool {
 // Expect implements match.Adaptive.
 func (p *Policy) Expect(w *catalog.Workload) {
 	p.mix.expect(w)
+	for _, g := range p.groups {
+		for m := range g.all {
+			limitHold(m.Machine)
+		}
+	}
 	p.reviewAt = -node.Never
 }
 
@@ -97,31 +95,30 @@ func (p *Policy) Observe(h match.Hosts) { p.hosts = h }
 func (p *Policy) Hedges() bool { return p.pressure.level < 1 || p.plan.refused < standingShare }
 
 // Add implements match.Policy.
-func (p *Policy) Add(m *match.Machine) {
-	i := slices.IndexFunc(p.groups, func(g *group) bool { return g.Type == m.Type })
+func (p *Policy) Add(m *match.Machine) { p.addAs(m.Type, m) }
+
+func (p *Policy) addAs(profile *catalog.Type, m *match.Machine) {
+	i := slices.IndexFunc(p.groups, func(g *group) bool { return g.Type == profile })
 	if i < 0 {
-		if p.tables[m.Type] == nil {
-			p.tables[m.Type] = newTable(m.Type.Curve)
-		}
-		i, p.groups = len(p.groups), append(p.groups, &group{Type: m.Type, table: p.tables[m.Type]})
+		i, p.groups = len(p.groups), append(p.groups, &group{Type: profile, table: p.tables.of(profile, m.Type)})
 	}
-	p.groups[i].add(m)
+	p.groups[i].add(p, m)
 	p.reviewAt = -node.Never
 }
 
 // Remove implements match.Policy.
 func (p *Policy) Remove(machine *match.Machine) {
-	m, _ := machine.State.(*member)
-	m.remove()
+	p.memberOf(machine).remove()
 	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool { return g.machines() == 0 })
 	p.reviewAt = -node.Never
 }
 
 // Freed implements match.Policy.
 func (p *Policy) Freed(now time.Duration, machine *match.Machine) {
-	m, _ := machine.State.(*member)
-	m.reweigh()
-	m.schedule(now)
+	for m := firstMember(machine); m != nil; m = m.sibling {
+		m.reweigh()
+		m.reschedule(now)
+	}
 }
 
 // Retry implements match.Policy. The part has waited already, so it won't wait for a batch to fill.
@@ -151,7 +148,7 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 }
 
 // lastChance is the time that a query needs even on a machine at twice its profile's speed.
-func (p *pool) lastChance() time.Duration { return 2*p.link.Hop + p.quickest/2 }
+func (p *Policy) lastChance() time.Duration { return 2*p.link.Hop + p.quickest/2 }
 
 // dropHopeless gives up on the queries at the front of the queue that have ended, or have less time left than that.
 func (p *Policy) dropHopeless(now time.Duration, out match.Sink) {
@@ -160,6 +157,9 @@ func (p *Policy) dropHopeless(now time.Duration, out match.Sink) {
 		p.noteFavored(p.queue.entries[i].Query, true)
 	}
 	p.queue.dropBefore(limit, out)
+	if p.whole {
+		p.dropHopelessWhole(now, out)
+	}
 }
 
 // serve gives batches to a group's ready machines. It returns when to look again, and how many of the products that
@@ -178,7 +178,7 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 		}
 		s := m.slot(now)
 		index, size := p.choose(now, &s)
-		switch until := p.fillUntil(g, index, size, reserved); {
+		switch until := max(p.fillUntil(g, index, size, reserved), p.yieldUntil(m, size)); {
 		case now < until:
 			return until, g.appetite()
 		case size > 0:
@@ -206,8 +206,9 @@ func (p *Policy) send(now time.Duration, m *member, index, size int, out match.S
 	for i := range batches {
 		n := size
 		if i > 0 {
-			cut := max(1, min(size, m.Within(start+m.Predict(size)-m.FreeAt(now))+1))
-			if m.Type.Curve.Rate(cut) >= (1-freeLoss)*m.Type.Curve.Rate(size) {
+			left := match.Scale(start+m.takes(size)-m.FreeAt(now), 1/m.Slowness())
+			cut := max(1, min(size, m.group.Curve.Largest(left)+1))
+			if m.group.Curve.Rate(cut) >= (1-freeLoss)*m.group.Curve.Rate(size) {
 				n = cut
 			}
 		}
@@ -215,14 +216,16 @@ func (p *Policy) send(now time.Duration, m *member, index, size int, out match.S
 		if n == 0 {
 			break
 		}
-		p.pressure.noteBatch(n, m.Type.Curve.Time(n).Seconds()*m.group.full.rate)
+		m.noteBatch(now, n)
 		out.Send(m.Machine, p.parts)
 	}
-	m.schedule(now)
+	for other := firstMember(m.Machine); other != nil; other = other.sibling {
+		other.reschedule(now)
+	}
 }
 
 // review moves the pressure, sizes each type's batches for it, and orders the types.
-func (p *pool) review(now time.Duration) {
+func (p *Policy) review(now time.Duration) {
 	p.link = p.typicalLink()
 	p.updatePressure(now)
 	p.mix.update(p.throughput())
@@ -248,16 +251,18 @@ func (p *pool) review(now time.Duration) {
 		}
 	}
 	p.waitShare /= max(1, p.capacity)
+	p.reviewStake()
 	if p.slots > fewSlots {
 		p.waitShare = min(p.waitShare, maxWaitShare)
 	}
 	for _, g := range p.groups {
-		if !p.shared { // a version with two machines needs their slots to free one by one
-			g.coalesce(p.mix.usual, p.mix.shortest(), p.throughput())
+		g.coalesce(p.mix.usual, p.mix.shortest(), p.throughput())
+		if p.hasRivals() { // a version with two machines needs their slots to free one by one
+			g.flushDelay = 0
 		}
 		g.spare = p.mix.shortest() - p.transit() - match.Scale(g.Curve.Time(g.full.size), g.slowness)
 		g.lead = 0
-		if p.slots > fewSlots {
+		if p.slots > fewSlots && !p.hasRivals() {
 			g.lead = match.Scale(p.mix.shortest(), leadShare*p.pressure.patience)
 		}
 	}
@@ -270,7 +275,7 @@ func (p *pool) review(now time.Duration) {
 
 // typicalLink returns the median of a few machines' links. It keeps no memory, since a bad figure here would stop every
 // batch, and so the results that could correct it.
-func (p *pool) typicalLink() match.Link {
+func (p *Policy) typicalLink() match.Link {
 	links := make([]*match.Link, 0, fewSlots)
 	for _, g := range p.groups {
 		for _, h := range [...]members{g.warm, g.cold} {
@@ -287,4 +292,4 @@ func (p *pool) typicalLink() match.Link {
 }
 
 // transit is the part of a query's time that goes on the way to a machine and back. The rest is its usable time.
-func (p *pool) transit() time.Duration { return p.link.Transit() + turnSlack(&p.link) }
+func (p *Policy) transit() time.Duration { return p.link.Transit() + turnSlack(&p.link) }

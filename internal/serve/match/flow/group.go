@@ -29,15 +29,16 @@ type group struct {
 	efficient  time.Duration // the profile's time of the shortest batch that loses under marginLoss
 	spare      time.Duration // what is left of the shortest usable time after a full batch
 	flushDelay time.Duration // how long a result may wait for those of other slots; 0 unless they are coalesced
+	hold       time.Duration // the longest that a batch may take: see briefShare
 	lead       time.Duration // how much earlier than it must a batch is sent
 }
 
 func (g *group) machines() int { return len(g.warm) + len(g.cold) }
 
 // add makes the machine due at once, since it isn't told the time. next schedules it.
-func (g *group) add(machine *match.Machine) {
-	m := &member{Machine: machine, group: g, hold: node.Never}
-	machine.State = m
+func (g *group) add(p *Policy, machine *match.Machine) {
+	m := &member{Machine: machine, policy: p, group: g, hold: node.Never}
+	m.join()
 	m.reweigh()
 	m.place(&g.cold, -node.Never)
 }
@@ -105,7 +106,7 @@ func (g *group) next(now time.Duration) *member {
 		switch {
 		case m.ready == -node.Never:
 			m.schedule(now)
-		case m.ready <= now && !m.vacant && m.overdue(now):
+		case m.ready <= now && m.overdue(now):
 			m.place(&g.cold, node.Never) // until its result comes
 		case m.heap == &g.warm && m.frees < now:
 			m.place(&g.cold, m.ready)

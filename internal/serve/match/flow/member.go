@@ -31,20 +31,24 @@ type member struct {
 	strength float64       // as counted in the group
 	hold     time.Duration // the longest that a batch may take, for the sake of the machine's other versions
 
-	// These are for a shared machine. See Shared.
-	versions    []*Policy
-	vacant      bool
-	vacantSince time.Duration
+	policy  *Policy
+	sibling *member // the same machine's place in its next version's policy, or nil. The machine's State is the first.
 }
 
 func (m *member) remove() {
 	m.leave()
+	m.part()
 	m.group.strength -= m.strength
 }
 
 func (m *member) reweigh() {
 	strength := m.Yield()
 	m.group.strength, m.strength = m.group.strength+strength-m.strength, strength
+}
+
+// takes returns the mean time of one of the version's batches on the machine.
+func (m *member) takes(products int) time.Duration {
+	return match.Scale(m.group.Curve.Time(products), m.Slowness())
 }
 
 // turnSlack covers the dispatcher's own late wake-up when it sends a batch just before a slot frees.
@@ -92,7 +96,7 @@ func (m *member) slot(now time.Duration) slot {
 	s := m.slotAt(now, m.FreeAt(now))
 	if m.InFlight() >= m.Type.Slots {
 		// The running batch's error and the next one's are independent, so they add as squares.
-		next := float64(match.Scale(m.Type.Curve.Time(m.group.full.size), match.CautionSigmas*m.Noise()))
+		next := float64(match.Scale(m.group.Curve.Time(m.group.full.size), match.CautionSigmas*m.Noise()))
 		s.opens += time.Duration(math.Hypot(float64(m.uncertainty()), next) - next)
 	}
 	return s

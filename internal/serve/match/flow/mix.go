@@ -14,8 +14,8 @@ type mix struct {
 	burst float64 // the variance of the products that arrive in some time, over their mean
 	tiers []tier
 
-	longest  time.Duration // of the deadlines that are listed
-	listedAt time.Duration // when the last query came that wasn't patient
+	listedShortest, longest time.Duration // of the deadlines that are listed
+	listedAt                time.Duration // when the last query came that wasn't patient
 
 	usual            time.Duration // the time that the mean product has on arrival
 	products, times  float64       // that arrived since the last review, and the sum of their times
@@ -35,6 +35,7 @@ func newMix(w *catalog.Workload) mix {
 
 func (m *mix) expect(w *catalog.Workload) {
 	m.size, m.tiers, m.longest = w.MeanSize(), newTiers(w), 0
+	m.listedShortest = w.ShortestDeadline()
 	m.burst = (w.GapCV*w.GapCV - 1) * m.size
 	for i := range w.Classes {
 		m.longest = max(m.longest, w.Classes[i].Deadline)

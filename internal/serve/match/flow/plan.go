@@ -88,11 +88,15 @@ func (pl *plan) listSlots(p *Policy, now time.Duration) (running float64) {
 // would those behind it.
 func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, wait time.Duration, leeway float64) bool {
 	running := pl.listSlots(p, now)
-	if p.slots <= fewSlots && pl.overOwed(p, now, e, running) > leeway {
+	if p.hasRivals() {
+		pl.allowForRivals(e.deadline, p.stake.yields)
+	} else if p.slots <= fewSlots && pl.overOwed(p, now, e, running) > leeway {
 		return false
 	}
-	padded := p.padded(*e)
-	e = &padded
+	if cutsAmongRivals := p.hasRivals() && leeway > 0; !cutsAmongRivals { // the cuts leave room already, and must come first
+		padded := p.padded(*e)
+		e = &padded
+	}
 	queued := p.queue.entries
 	if index > maxPlayed || len(queued) > index+maxPlayed {
 		if !p.scoresBy(now, p.queue.products+e.Count, max(e.deadline, queued[len(queued)-1].deadline)) {
@@ -132,14 +136,26 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 			pl.order.sink(0)
 			continue
 		case s.Credit() < warmCredit:
-			s.opens += match.Scale(s.Type.Curve.Time(taken), s.caution/s.Type.SustainedShare()) + s.Link.Out
+			s.opens += match.Scale(s.group.Curve.Time(taken), s.caution/s.Type.SustainedShare()) + s.Link.Out
 		default:
-			s.opens += match.Scale(s.Type.Curve.Time(taken), s.caution)
+			s.opens += match.Scale(s.group.Curve.Time(taken), s.caution)
 		}
 		pl.order[0].at = s.opens
 		pl.order.sink(0)
 	}
 	return true
+}
+
+// allowForRivals has each slot open later, by the work of its machine's other versions.
+func (pl *plan) allowForRivals(deadline time.Duration, yielding bool) {
+	var work time.Duration
+	for i := range pl.slots {
+		s := &pl.slots[i]
+		if i == 0 || s.member != pl.slots[i-1].member {
+			work = match.Scale(s.rivalWork(deadline, yielding), rivalGain)
+		}
+		s.opens += work
+	}
 }
 
 // overOwed returns by how many products a small cell owes too much to take an entry, and keep its queue short in an overload.

@@ -82,12 +82,8 @@ type pressure struct {
 
 func newPressure() pressure { return pressure{level: 0.5, patience: 1, since: -1} }
 
-func (s *pressure) noteBatch(products int, booked float64) {
-	s.sent, s.booked = s.sent+products, s.booked+booked
-}
-
 // noteRush starts a Match, and looks for a sudden load while that many products are queued.
-func (p *pool) noteRush(now time.Duration, queued int) {
+func (p *Policy) noteRush(now time.Duration, queued int) {
 	s := &p.pressure
 	possible := max(1, p.capacity*max(now-s.since, match.Scale(p.mix.usual, rushShare)).Seconds())
 	s.rush = float64(s.sent) / possible
@@ -112,7 +108,7 @@ func (s *pressure) noteBacklog(products int) {
 	s.standing, s.backlog = min(s.standing, products), products
 }
 
-func (p *pool) updatePressure(now time.Duration) {
+func (p *Policy) updatePressure(now time.Duration) {
 	s, span := &p.pressure, (now - p.pressure.since).Seconds()
 	if s.since >= 0 && span < retryEvery.Seconds() {
 		return // machines come and go in crowds, and each asks for a review
@@ -130,8 +126,8 @@ func (p *pool) updatePressure(now time.Duration) {
 			change += min(2, steps*2*max(0, reliefBelow-use))
 		}
 		s.patience = max(minPatience, min(1, s.patience*math.Exp(change)))
-		if p.slots <= fewSlots {
-			s.patience = 1 // see plan.go
+		if p.slots <= fewSlots || p.hasRivals() {
+			s.patience = 1 // see plan.go and stake.go
 		}
 		// No backlog is longer than the longest wait, though it looks so while most machines are out of service.
 		longest := match.Scale(p.mix.usual, p.waitShare) - quickDrain
@@ -146,21 +142,21 @@ func (p *pool) updatePressure(now time.Duration) {
 func (s *pressure) efficiency() float64 { return min(1, max(shortShare, 1-s.busy+s.use)) }
 
 // throughput is the products a second that the cell has scored lately.
-func (p *pool) throughput() float64 { return p.pressure.use * p.capacity }
+func (p *Policy) throughput() float64 { return p.pressure.use * p.capacity }
 
 // margin is the time that a batch should leave its queries, where the hosts stall. Hosts that are short of CPU get little:
 // their stalls are of the cell's own making, and shorter batches would add to them.
-func (p *pool) margin(usable time.Duration) time.Duration {
+func (p *Policy) margin(usable time.Duration) time.Duration {
 	usual := max(match.Scale(usable, p.leastMargin()), min(match.Scale(p.hosts.Jitter, jitterGain), match.Scale(usable, maxMargin+(loadedMargin-maxMargin)*p.hostLoad)))
 	return usual + match.Scale(match.Scale(usable, waryMargin)-usual, p.hosts.Wariness*(1-p.hostLoad))
 }
 
 // length returns a group's batch length for queries with that much usable time, while that many products wait.
-func (p *pool) length(g *group, usable time.Duration, backlog int) time.Duration {
+func (p *Policy) length(g *group, usable time.Duration, backlog int) time.Duration {
 	return p.lengthAt(p.pressure.level, g, usable, backlog)
 }
 
-func (p *pool) lengthAt(level float64, g *group, usable time.Duration, backlog int) time.Duration {
+func (p *Policy) lengthAt(level float64, g *group, usable time.Duration, backlog int) time.Duration {
 	wide := min(match.Scale(p.hosts.Stall, stallGain), match.Scale(usable, wideMargin*(1-p.hostLoad)), usable-match.Scale(g.efficient, g.slowness))
 	long, short := usable-max(p.margin(usable), wide), match.Scale(usable, shortShare)
 	if p.slots > fewSlots {
@@ -173,24 +169,21 @@ func (p *pool) lengthAt(level float64, g *group, usable time.Duration, backlog i
 }
 
 // tieShare is maxTie on loaded hosts, and on quiet ones with capacity to spare. Otherwise it falls to minTie.
-func (p *pool) tieShare() float64 {
+func (p *Policy) tieShare() float64 {
 	return minTie + (maxTie-minTie)*max(p.hostLoad, min(1, 2*(1-p.pressure.level)))
 }
 
 // maxWait returns how long a query with that much usable time may wait for its batch.
-func (p *pool) maxWait(usable time.Duration) time.Duration {
+func (p *Policy) maxWait(usable time.Duration) time.Duration {
 	generous := match.Scale(usable, p.waitShare)
 	least := max(p.pressure.kept, min(generous.Seconds()/2, minBursts*p.mix.burst/max(1, p.capacity)))
 	return min(generous, max(match.Scale(generous, p.pressure.patience), match.Scale(time.Second, min(least, generous.Seconds()))))
 }
 
 // room is the products that the cell scores in that wait.
-func (p *pool) room(usable time.Duration) float64 { return p.capacity * p.maxWait(usable).Seconds() }
+func (p *Policy) room(usable time.Duration) float64 { return p.capacity * p.maxWait(usable).Seconds() }
 
 // Pressure implements match.Adaptive.
 func (p *Policy) Pressure() float64 {
-	if p.shared {
-		return min(1, float64(p.queue.products)/max(1, p.stakeRoom(p.stake.shortest-p.transit())))
-	}
-	return min(1, float64(p.queue.products)/max(1, p.room(p.mix.usual-p.transit())))
+	return min(1, float64(p.queue.products)/max(1, p.ownRoom(p.mix.usual-p.transit())))
 }

@@ -48,7 +48,12 @@ func (q *queue) place(deadline time.Duration) (index, ahead int) {
 func (q *queue) insert(index int, e entry) {
 	n := len(q.entries)
 	inFront := index < n/2
-	if (inFront && cap(q.entries) == cap(q.backing)) || (!inFront && n == cap(q.entries)) {
+	frontFull, backFull := cap(q.entries) == cap(q.backing), n == cap(q.entries)
+	blocked := backFull
+	if inFront {
+		blocked = frontFull
+	}
+	if blocked {
 		q.recentre()
 	}
 	q.products += e.Count
@@ -150,7 +155,7 @@ func (q *queue) dropBefore(deadline time.Duration, out match.Sink) {
 	n := 0
 	for ; n < len(q.entries) && (q.entries[n].deadline < deadline || q.entries[n].Query.Ended); n++ {
 		q.products -= q.entries[n].Count
-		out.Drop(q.entries[n].Part)
+		q.entries[n].giveUp(out)
 	}
 	q.remove(0, n)
 }

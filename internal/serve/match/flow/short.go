@@ -27,7 +27,22 @@ const (
 	// The limits of an overload are higher by leewayRamps for all of a squeezed tenant's queries. The last ramp of that is
 	// kept for those that can give no more.
 	leewayRamps = 2
+	// A version that shares machines may have a short queue only because it goes first. So its portion also follows their crowding,
+	// on a ramp of its own, and it is squeezed once they are crowded. All versions that are over their ratings then give up like shares.
+	crowdStart, crowdRamp, crowded = 0.08, 0.2, 0.2
+	// One whose excess is under crowdedExcess waits until it has no room, since a small cell is often crowded by chance.
+	crowdedExcess = 0.15
+	// Such a version gives up at most excessCuts times its excess over its rating. With no more than the excess, stale queues would
+	// never drain, since their batches are short. With no limit, another's flood would cut one that is only just over.
+	excessCuts = 3
 )
+
+// fitted is the query that Fit has last found room for in full, so that Admit needn't play the queue out again.
+type fitted struct {
+	query        *match.Query
+	at           time.Duration
+	size, queued int
+}
 
 // Fit implements match.Shortener.
 func (p *Policy) Fit(now time.Duration, q *match.Query, rating match.Rating) int {
@@ -38,15 +53,23 @@ func (p *Policy) Fit(now time.Duration, q *match.Query, rating match.Rating) int
 	index, ahead := p.queue.place(q.Deadline)
 	memory := max(p.mix.usual, squeezeMemory)
 	fitsInFull := p.hasRoom(now, &e, index, ahead, 0)
-	if !fitsInFull {
+	if fitsInFull && !rating.Exceeded {
+		p.fitted = fitted{q, now, q.Size, p.queue.products}
+		return q.Size
+	}
+	crowding := p.crowding(e.deadline, rating.Exceeded)
+	if !fitsInFull || (crowding > crowded && rating.Excess > crowdedExcess) {
 		p.squeezedUntil[q.Tenant] = now + memory
-	} else if !rating.Exceeded || !p.squeezed(now, q) {
+	} else if !p.squeezed(now, q) {
 		return q.Size
 	}
 	start, ramp := p.ramp()
 	faded := 1 - float64(p.squeezedUntil[q.Tenant]-now)/float64(memory)
-	portion := 1 + faded - (p.owed(now)-start)/ramp
-	e.Count = q.SizeAt(min(1, max(p.floor(rating), portion)))
+	cut := max((p.owed(now)-start)/ramp, (crowding-crowdStart)/crowdRamp)
+	e.Count = q.SizeAt(min(1, max(p.floor(rating), 1+faded-cut)))
+	if now < p.stake.refusingUntil && rating.Exceeded && crowding > crowdStart/2 {
+		e.Count = q.Least
+	}
 	for !fitsInFull && e.Count > q.Least && !p.hasRoom(now, &e, index, ahead, (leewayRamps-1)*ramp) {
 		e.Count = max(q.Least, e.Count*3/4)
 	}
@@ -60,7 +83,9 @@ func (p *Policy) floor(rating match.Rating) float64 {
 	switch {
 	case !rating.Exceeded:
 		return 1
-	case p.shared || p.slots <= fewSlots:
+	case p.hasRivals():
+		return 1 - excessCuts*rating.Excess
+	case p.slots <= fewSlots:
 		return rating.Portion
 	}
 	return 0
@@ -81,8 +106,8 @@ func (p *Policy) leeway(now time.Duration, q *match.Query) float64 {
 
 // ramp returns the owed products at which cuts start, and over how many more they grow to the whole list.
 func (p *Policy) ramp() (start, ramp float64) {
-	if p.shared {
-		room := max(1, p.stakeRoom(p.stake.shortest-p.transit())) / (startRooms + rampRooms)
+	if p.hasRivals() {
+		room := max(1, p.ownRoom(p.mix.usual-p.transit())) / (startRooms + rampRooms)
 		return startRooms * room, rampRooms * room
 	}
 	work := max(1, p.capacity*(p.mix.usual-p.transit()).Seconds())
@@ -97,10 +122,7 @@ func (p *Policy) ramp() (start, ramp float64) {
 
 // owed returns the products that stand between a new query and a free slot.
 func (p *Policy) owed(now time.Duration) float64 {
-	if p.shared {
-		return float64(p.queue.products - p.stake.vacantProducts(now))
-	}
-	if p.slots <= fewSlots {
+	if p.slots <= fewSlots && !p.hasRivals() {
 		return p.plan.listSlots(p, now) + float64(p.queue.products)
 	}
 	return float64(p.queue.products - p.idleProducts(now))

@@ -8,185 +8,205 @@ import (
 	"larkspur/internal/serve/match"
 )
 
-// These rules keep the versions on shared machines apart. journal/sharing-machines.md has what each gains.
+// These rules keep rivals apart. None applies to a version that has its machines to itself. journal/one-matcher.md has what each gains.
 const (
 	// A batch can't be interrupted, so it takes at most holdShare of the shortest deadline among its machine's versions.
-	holdShare = 0.5
-	// A version with few slots waits long for its next chance. So it counts as more urgent by gapShare of the mean time between the
-	// ends of their batches.
+	holdShare = 0.6
+	// A version with many slots can split its work finely, and one with few must get a slot soon. So where that costs little, the
+	// first keeps its batches to briefShare of its deadline. They may always take briefCosts times their fixed cost.
+	briefShare, briefCosts = 0.4, 8
+	// A version with few slots waits long for its next chance. So it counts as more urgent by gapShare of its gap.
 	gapShare = 0.5
-	// In a busy pool, a batch that isn't full waits for more products for up to deferShare of its first query's time.
-	deferShare = 0.2
+	// On busy machines, a batch that isn't full waits for more products. It waits for up to deferCosts times the fixed cost that
+	// this saves, and up to deferShare of its first query's time.
+	deferCosts, deferShare = 4, 0.35
+	// Machines that are less busy than deferFrom have time for every call, so no batch waits.
+	deferFrom = 0.4
 	// A version takes no more queries while the first that waits has used staleShare of its time. Its batches would otherwise all be
 	// short, to meet their deadlines, just when its machines have no time to spare.
 	staleShare = 0.55
 	// A queue of up to smallBursts may wait for staleSmall longer. Refusing it frees little time, and costs its version a large share.
 	staleSmall, smallBursts = 0.2, 6
-	// A version that is over its rating yields: it goes after any other whose first query has used yieldAfter of its time.
-	yieldAfter = 0.3
-	// Its queue holds what it is served in yieldWait of a query's time, at the rate of about the last sentMemory.
-	yieldWait  = 0.7
-	sentMemory = 100 * time.Millisecond
-	// One large query can take a tiny version over its rating. So a version yields only once it has had, or waits for, yieldBursts.
-	yieldBursts = 3
+	// A version that is over its rating yields: it competes as if its deadline were later, by yieldDelay of one times its excess.
+	// So a flood goes after any rival that is falling behind, and a version that is only just over doesn't starve.
+	yieldDelay = 0.8
+	// Its queue holds what it is served in yieldWait of a query's time, at the rate of about the last sentDeadlines, or minSentMemory.
+	yieldWait, sentDeadlines = 0.7, 1.5
+	minSentMemory            = 100 * time.Millisecond
+	// It takes no more queries at a crowding of yieldCrowd, less floodCrowd times its excess, so that a flood is refused before a version
+	// that is only just over. With more, the rivals' queues all go stale. One whose lists are being cut has until cuttingCrowd.
+	yieldCrowd, floodCrowd, cuttingCrowd = 0.23, 0.1, 0.32
+	// A plan allows rivalGain times the rivals' work that waits, since some that comes later goes first too.
+	rivalGain = 1.6
+	// One large query can take a tiny version over its rating. So a version yields only once it has had, or waits for, yieldBursts,
+	// or its excess is over floodExcess.
+	yieldBursts, floodExcess = 3, 0.6
+	// Nor does it yield while its excess takes under harmlessShare of its machines' time. Among ten rivals, one is always falling
+	// behind, so it would starve for the sake of next to nothing.
+	harmlessShare = 0.05
 )
 
-// stake is a version's part in the shared machines.
+// stake is a version's place among its rivals.
 type stake struct {
-	machines    []*member // that hold it
-	vacant      int       // of those
-	stirred     bool
-	shortest    time.Duration // of its workload's deadlines
-	whole       bool          // each of its queries is a batch of its own
-	size, burst float64       // as in mix
-	yields      bool          // see yieldAfter
-	// fillsUntil is when its batch stops waiting for more products, unless more come first.
-	fillsUntil time.Duration
+	rivals int           // the other versions' members on its machines
+	yields bool          // see yieldDelay
+	delay  time.Duration // by which it does
 
-	reach       float64       // the products a second that its machines would score if they served it alone
-	gap         time.Duration // the mean time between the ends of their batches
-	reachUntil  time.Duration
+	gap         time.Duration // the mean time between the ends of its machines' batches
 	sent        float64       // the products in its batches, each faded over sentMemory
-	blocksUntil time.Duration // when its latest batch that blocks a slot ends: see blocks
 	sentAt      time.Duration
+	blocksUntil time.Duration // when its latest batch that blocks a slot ends: see blocks
+
+	// refusingUntil is squeezeMemory after it last refused a query while it was over its rating. Until then it cuts all that
+	// it may, unless its machines are running out of work.
+	refusingUntil time.Duration
+
+	// These belong to Shared.
+	listed  bool          // as waiting
+	matchAt time.Duration // when it next needs a turn
+	rank    time.Duration // the least has its turn first
 }
 
-// idlest returns the machine that has been vacant for longest.
-func (s *stake) idlest() (best *member) {
-	for _, m := range s.machines {
-		if m.vacant && (best == nil || m.vacantSince < best.vacantSince) {
-			best = m
+// reviewStake follows a review of the groups.
+func (p *Policy) reviewStake() {
+	hasManySlots := p.mix.burst*fewSlots < p.capacity*p.mix.usual.Seconds()
+	batches := 0.0 // a second
+	for _, g := range p.groups {
+		batches += g.rate / float64(max(1, g.full.size))
+		g.hold = node.Never
+		if p.hasRivals() && hasManySlots {
+			g.hold = max(briefCosts*g.fixedCost, match.Scale(p.mix.usual, briefShare))
 		}
 	}
-	return best
+	p.stake.gap = match.Scale(time.Second, 1/max(1, batches))
 }
 
-// noteArrival decides whether the version yields, as a query arrives with that many products waiting.
-func (s *stake) noteArrival(now time.Duration, q *match.Query, waiting int) {
-	s.noteSent(now, 0)
-	s.yields = q.OverRating && s.sent+float64(waiting) > yieldBursts*s.burst
+// noteArrival decides whether the version yields, as a query arrives.
+func (p *Policy) noteArrival(now time.Duration, q *match.Query) {
+	s := &p.stake
+	s.yields, s.delay = false, 0
+	if q.OverRating && p.hasRivals() {
+		p.noteSent(now, 0)
+		taken := s.sent + float64(p.queue.products)
+		beyondChance := taken > yieldBursts*p.mix.burst || q.Excess > floodExcess
+		s.yields = beyondChance && taken*float64(q.Excess) > harmlessShare*p.capacity*p.sentMemory().Seconds()
+	}
+	if s.yields {
+		s.delay = match.Scale(p.mix.longest, yieldDelay*float64(q.Excess))
+	}
 }
 
-func (s *stake) noteSent(now time.Duration, products int) {
-	s.sent = s.sent*math.Exp(-float64(max(0, now-s.sentAt))/float64(sentMemory)) + float64(products)
+// sentMemory follows the deadline, since a model whose batches take half a second would otherwise seem to get none.
+func (p *Policy) sentMemory() time.Duration {
+	return max(minSentMemory, match.Scale(p.mix.usual, sentDeadlines))
+}
+
+func (p *Policy) noteSent(now time.Duration, products int) {
+	s := &p.stake
+	s.sent = s.sent*math.Exp(-float64(max(0, now-s.sentAt))/float64(p.sentMemory())) + float64(products)
 	s.sentAt = now
 }
 
-// limitHold sets how long a batch may hold one of the machine's slots.
-func (m *member) limitHold() {
-	m.hold = node.Never
-	if len(m.versions) < 2 {
-		return
-	}
-	for _, p := range m.versions {
-		m.hold = min(m.hold, match.Scale(p.stake.shortest, holdShare))
-	}
-}
-
-// blocks reports whether a batch would hold a slot for longer than some version's whole deadline, as only a whole query can. A
-// version that yields runs one such batch at a time, or it would take every slot that was free for an instant.
-func (m *member) blocks(products int) bool {
-	return match.Scale(m.Predict(products), holdShare) > m.hold
-}
-
-// precedes reports whether the version's work goes before another's. Both have some.
-func (p *Policy) precedes(now time.Duration, other *Policy) bool {
-	if p.yieldsTo(now, other) {
-		return false
-	}
-	return other.yieldsTo(now, p) || p.due() < other.due()
-}
-
-func (p *Policy) yieldsTo(now time.Duration, other *Policy) bool {
-	return p.stake.yields && !other.stake.yields && other.queue.entries[0].hasUsed(now, yieldAfter)
-}
-
-// hasUsed reports whether that share of the entry's time has gone.
-func (e *entry) hasUsed(now time.Duration, share float64) bool {
-	return e.deadline-now < match.Scale(e.allowed, 1-share)
-}
-
-// due returns the deadline that the version competes with. A whole query can't be cut to fit the time that is left, so it must
-// start that much sooner.
+// due returns the deadline that a version with work competes with. It is earlier by the time that the work needs.
 func (p *Policy) due() time.Duration {
-	p.measureStake()
 	e := &p.queue.entries[0]
-	due := e.deadline - match.Scale(p.stake.gap, gapShare)
-	if p.stake.whole {
+	due := e.deadline + p.stake.delay - match.Scale(p.stake.gap, gapShare)
+	if p.stake.yields { // a flood would otherwise gain by the length of its queue
+		return due
+	}
+	due -= p.timeFor(p.queue.products)
+	if p.whole { // it can't be cut to fit the time that is left
 		due -= p.quickestFor(e.Count)
 	}
 	return due
 }
 
-// measureStake works out the stake's reach and gap, once for each review.
-func (p *Policy) measureStake() {
-	s := p.stake
-	if s.reachUntil != p.reviewAt || p.reviewAt == -node.Never {
-		s.reach, s.reachUntil = 0, p.reviewAt
-		batches := 0.0 // a second
-		for _, m := range s.machines {
-			batch := m.group.full
-			if s.whole {
-				batch.size = max(1, int(s.size))
-				batch.rate = m.Type.Curve.Rate(batch.size)
-			}
-			rate := batch.rate * m.strength * float64(m.Type.Slots) * m.Type.SustainedShare()
-			s.reach += rate
-			batches += rate / float64(max(1, batch.size))
-		}
-		s.gap = match.Scale(time.Second, 1/max(1, batches))
-	}
+// timeFor returns how long the version's machines would take over that many products, if they did nothing else.
+func (p *Policy) timeFor(products int) time.Duration {
+	return match.Scale(time.Second, float64(products)/max(1, p.capacity))
 }
 
-// stakeRoom returns how many of the version's products may wait ahead of a query with that much usable time.
-func (p *Policy) stakeRoom(usable time.Duration) float64 {
-	s := p.stake
-	p.measureStake()
-	room := s.reach * usable.Seconds() * p.waitShare
-	if s.yields {
-		served := s.sent / sentMemory.Seconds() * usable.Seconds() * yieldWait
-		room = min(room, max(served, minBursts*s.burst))
+// deferUntil is fillUntil among rivals. The slot serves them meanwhile, so waiting idles nothing, but the next slot may be two gaps away.
+func (p *Policy) deferUntil(g *group, e *entry, size int) time.Duration {
+	needs := p.transit() + 2*p.stake.gap + p.timeFor(p.queue.products) + g.Curve.Time(min(size, p.queue.products))
+	saved := max(p.groups[0].fixedCost, g.fixedCost)
+	busy := min(1, p.pressure.busy)
+	if busy < deferFrom {
+		return -node.Never
 	}
-	return room
+	wait := min(deferCosts*saved, match.Scale(e.deadline-e.queued, deferShare*busy))
+	return min(e.deadline-needs, e.queued+wait)
 }
 
-// stakeHasRoom is hasRoom on shared machines.
-func (p *Policy) stakeHasRoom(now time.Duration, e *entry, ahead int, leeway float64) bool {
-	usable := e.deadline - now - p.transit()
-	p.measureStake()
-	tooLarge := !p.stake.whole && float64(ahead+e.Count) > p.stake.reach*usable.Seconds()
-	if tooLarge || p.isStale(now, ahead) {
+// blocks reports whether a batch would hold a slot for longer than some rival's whole deadline, as only a whole query can.
+func (m *member) blocks(products int) bool {
+	return match.Scale(m.takes(products), holdShare) > m.hold
+}
+
+// yieldUntil returns when a batch may start at the earliest. A version that yields blocks one slot at a time, or it would take
+// every slot that was free for an instant.
+func (p *Policy) yieldUntil(m *member, size int) time.Duration {
+	if p.stake.yields && size > 0 && m.blocks(size) {
+		return p.stake.blocksUntil
+	}
+	return -node.Never
+}
+
+// ownRoom is room, or less for a version that yields.
+func (p *Policy) ownRoom(usable time.Duration) float64 {
+	if !p.stake.yields {
+		return p.room(usable)
+	}
+	served := p.stake.sent / p.sentMemory().Seconds() * usable.Seconds() * yieldWait
+	return min(p.room(usable), max(served, minBursts*p.mix.burst))
+}
+
+// rivalsLeaveRoom is the part of hasRoom that stands in for patience. A version can't count on all of its machines' time, so it
+// goes by how its queue is really served.
+func (p *Policy) rivalsLeaveRoom(now time.Duration, e *entry, ahead int, leeway float64) bool {
+	if p.isStale(now, ahead, leeway > 0) {
 		return false
 	}
-	room := p.stakeRoom(usable) + leeway
-	if e.Query.Standing == match.Borrowing {
-		room *= borrowedShare
+	if !p.stake.yields {
+		return true
 	}
-	if p.stake.yields && e.Query.Standing != match.Favored {
+	if e.Query.Standing != match.Favored {
+		if p.crowding(e.deadline, true) > p.crowdLimit(e.Query, leeway > 0) {
+			return false
+		}
 		ahead = p.queue.products // all its classes have one limit, or each could shut the others out
 	}
-	return float64(ahead) <= room || float64(ahead-p.stake.vacantProducts(now)) <= room
+	room := p.ownRoom(e.deadline-now-p.transit()) + leeway
+	return float64(ahead) <= room || float64(ahead-p.idleProducts(now)) <= room
 }
 
-// isStale reports whether over one burst of products waits ahead of a query, and has waited too long.
-func (p *Policy) isStale(now time.Duration, ahead int) bool {
-	bursts := float64(ahead) / max(1, p.stake.burst)
-	return bursts > 1 && p.queue.entries[0].hasUsed(now, staleShare+staleSmall*min(1, smallBursts/bursts))
+// crowdLimit returns the crowding at which a query of a version that yields is refused.
+func (p *Policy) crowdLimit(q *match.Query, cutting bool) float64 {
+	if cutting && q.Standing == match.Borrowing { // its share limits it already, and others have yet to be cut
+		return math.Inf(1)
+	}
+	if cutting { // where the version has few slots, one query moves the crowding by more than the ramp
+		return cuttingCrowd + float64(p.timeFor(int(p.mix.burst)))/float64(p.mix.usual)
+	}
+	return yieldCrowd - floodCrowd*float64(q.Excess)
 }
 
-// vacantProducts returns how many products the version's vacant machines will take at the next Match.
-func (s *stake) vacantProducts(now time.Duration) (products int) {
-	if s.vacant == 0 {
+// isStale reports whether over one burst of products waits ahead of a query, and has waited too long. Where lists are being cut,
+// that relieves the queue, so it may wait as long as a small one.
+func (p *Policy) isStale(now time.Duration, ahead int, cutting bool) bool {
+	bursts := float64(ahead) / max(1, p.mix.burst)
+	grace := staleSmall
+	if !cutting {
+		grace *= min(1, smallBursts/bursts)
+	}
+	return bursts > 1 && p.staleness(now) > staleShare+grace
+}
+
+// staleness is the share of its time that the first query in the queue has used.
+func (p *Policy) staleness(now time.Duration) float64 {
+	if len(p.queue.entries) == 0 {
 		return 0
 	}
-	for _, m := range s.machines {
-		batch := m.group.full.size
-		if s.whole {
-			batch = int(s.size)
-		}
-		if m.vacant {
-			products += batch * max(1, m.FreeBy(m.FreeAt(now)))
-		}
-	}
-	return products
+	e := &p.queue.entries[0]
+	return 1 - float64(e.deadline-now)/float64(max(1, e.allowed))
 }

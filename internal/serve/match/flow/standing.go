@@ -18,8 +18,8 @@ const (
 	asideQueries, asideShare = 10, 0.1
 	// A small cell keeps lendingMargin for lendingMemory after a query has borrowed.
 	lendingMargin, lendingMemory = 0.2, time.Second
-	// A plan that is in doubt must hold for up to doubtShare of a deadline's work more.
-	doubtShare = 0.1
+	// A plan that is tight must hold for up to tightShare of a deadline's work more.
+	tightShare = 0.1
 	// Where one query can take every slot, patient products make a batch no longer than yieldShare of a listed query's time.
 	yieldShare = 0.4
 )
@@ -38,7 +38,7 @@ func (p *Policy) noteFavored(q *match.Query, lost bool) {
 
 // leastMargin is a share of the usable time. A flood would have a small cell pack its batches right up to their deadlines,
 // where any stall loses the other tenants' queries too. Its rating leaves it the time for lendingMargin.
-func (p *pool) leastMargin() float64 {
+func (p *Policy) leastMargin() float64 {
 	if p.slots <= fewSlots && p.pressure.since < p.lendsUntil {
 		return lendingMargin
 	}
@@ -68,11 +68,14 @@ func (p *Policy) padded(e entry) entry {
 	switch borrows := e.Query.Standing == match.Borrowing; {
 	case borrows && p.large(&e):
 		e.Count += int(p.spare * min(work, count/minSpare))
-	case borrows || (e.Query.Standing == match.Ordinary && p.slots > fewSlots && p.plan.refused > standingShare):
-		e.Count, e.deadline = e.Count+int(min(count, doubtShare*work)), e.deadline-turnSlack(&p.link)
+	case borrows || (e.Query.Standing == match.Ordinary && p.refusesSteadily()):
+		e.Count, e.deadline = e.Count+int(min(count, tightShare*work)), e.deadline-turnSlack(&p.link)
 	}
 	return e
 }
+
+// refusesSteadily reports whether a pool of more than a few slots refuses more than one burst would explain.
+func (p *Policy) refusesSteadily() bool { return p.slots > fewSlots && p.plan.refused > standingShare }
 
 // guard takes twice the least spare share of their time, or more, from the plan's favored entries, if another tenant's goes ahead of them.
 // A run of urgent ones would otherwise push each right up to its deadline.
@@ -91,7 +94,7 @@ func (p *Policy) guard(e *entry, behind []entry) {
 func (p *Policy) yield(now time.Duration, s *slot, index, size int) int {
 	entries, patient := p.queue.entries, p.mix.patientAfter(now)
 	last := &entries[len(entries)-1]
-	if size == 0 || p.shared || last.deadline <= patient || now > p.mix.listedAt+max(time.Second, p.mix.longest) {
+	if size == 0 || last.deadline <= patient || now > p.mix.listedAt+max(time.Second, p.mix.longest) {
 		return size
 	}
 	usable := p.mix.longest - p.transit()

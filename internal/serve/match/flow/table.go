@@ -24,6 +24,20 @@ type table struct {
 	best, largest [tableSteps + 1]fit
 }
 
+// tables has the table of each type that has been met. All the versions of a cell have one set.
+type tables map[*catalog.Type]*table
+
+// of returns the table of a version's profile on a type. One that is the version's own isn't kept, since it would outlive the version.
+func (known tables) of(profile, t *catalog.Type) *table {
+	if profile != t {
+		return newTable(profile.Curve)
+	}
+	if known[t] == nil {
+		known[t] = newTable(t.Curve)
+	}
+	return known[t]
+}
+
 func newTable(c catalog.Curve) *table {
 	t, longest := &table{quickest: c.Quickest().Time}, time.Duration(0)
 	for _, p := range c {

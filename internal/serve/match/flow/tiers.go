@@ -51,7 +51,7 @@ func (p *Policy) leaveRoom(now time.Duration, s *slot, e *entry, f fit) fit {
 	for _, t := range p.mix.tiers {
 		usable := t.deadline - 2*p.transit() // the client's hops are taken to be like the machines'
 		reach, table := usable/2, s.group.table
-		if e.deadline <= now+t.deadline || s.Predict(min(f.size, p.queue.products)) <= usable ||
+		if e.deadline <= now+t.deadline || s.takes(min(f.size, p.queue.products)) <= usable ||
 			table.within(match.Scale(usable, 1/s.caution), p.tie).size == 0 {
 			continue // it is as short as the tier's own batches, or the machine is of no use to the tier
 		}

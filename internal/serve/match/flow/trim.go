@@ -70,3 +70,12 @@ func (p *Policy) collectGifts(tenant uint32, enough func() bool) (gifts []gift) 
 	}
 	return gifts
 }
+
+// giveUp lets go of an entry that has run out of time. If its caller takes the start that batches have had, that is its answer.
+func (e *entry) giveUp(out match.Sink) {
+	if q := e.Query; e.trimmable && !q.Ended && q.Size-e.Count >= q.Least {
+		q.Trim(e.Count)
+	} else {
+		out.Drop(e.Part)
+	}
+}

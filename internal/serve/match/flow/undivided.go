@@ -22,9 +22,11 @@ func (p pair) queueOf(q *match.Query) guest {
 	return p.divided
 }
 
-func (p pair) Add(m *match.Machine) {
-	p.divided.Add(m)
-	p.whole.Add(m)
+func (p pair) Add(m *match.Machine) { p.AddAs(m.Type, m) }
+
+func (p pair) AddAs(profile *catalog.Type, m *match.Machine) {
+	p.divided.AddAs(profile, m)
+	p.whole.AddAs(profile, m)
 }
 
 func (p pair) Remove(m *match.Machine) {
@@ -46,6 +48,7 @@ func (p pair) Observe(h match.Hosts)                        { p.divided.Observe(
 func (p pair) Admit(now time.Duration, q *match.Query) bool { return p.queueOf(q).Admit(now, q) }
 func (p pair) Retry(now time.Duration, part match.Part)     { p.queueOf(part.Query).Retry(now, part) }
 func (p pair) Pressure() float64                            { return max(p.divided.Pressure(), p.whole.Pressure()) }
+func (p pair) Spare() float64                               { return min(p.divided.Spare(), p.whole.Spare()) }
 func (p pair) Hedges() bool                                 { return p.divided.Hedges() && p.whole.Hedges() }
 
 func (p pair) Fit(now time.Duration, q *match.Query, rating match.Rating) int {
@@ -60,28 +63,35 @@ func (p pair) MakeRoom(now time.Duration, q *match.Query) bool {
 }
 
 // chooseWhole is choose for a queue of whole queries. It picks the first that the slot is sure to finish in time, or else the first
-// that it would finish by its profile. It drops those on its way that no machine would.
-func (p *Policy) chooseWhole(now time.Duration, s *slot, out match.Sink) (index, size int) {
-	for i := 0; i < min(len(p.queue.entries), scanExactly); {
+// that it would finish by its profile.
+func (p *Policy) chooseWhole(now time.Duration, s *slot) (index, size int) {
+	for i := range min(len(p.queue.entries), scanExactly) {
 		e := &p.queue.entries[i]
-		if e.Query.Ended || now+2*p.link.Hop+p.quickestFor(e.Count) > e.deadline {
-			p.queue.drop(i, out)
-			continue
-		}
-		takes := s.Type.Curve.Time(e.Count)
-		if takes <= s.left(e.deadline) {
+		takes := s.group.Curve.Time(e.Count)
+		switch {
+		case e.Query.Ended:
+		case takes <= s.left(e.deadline):
 			return i, e.Count
-		}
-		if size == 0 && s.FreeAt(now)+takes+s.Link.Hop <= e.deadline {
+		case size == 0 && s.FreeAt(now)+takes+s.Link.Hop <= e.deadline:
 			index, size = i, e.Count
 		}
-		i++
 	}
 	return index, size
 }
 
+// dropHopelessWhole gives up on the whole queries near the front that have ended, or that no machine would finish in time.
+func (p *Policy) dropHopelessWhole(now time.Duration, out match.Sink) {
+	for i := 0; i < min(len(p.queue.entries), scanExactly); {
+		if e := &p.queue.entries[i]; e.Query.Ended || now+2*p.link.Hop+p.quickestFor(e.Count) > e.deadline {
+			p.queue.drop(i, out)
+		} else {
+			i++
+		}
+	}
+}
+
 // quickestFor returns the least time that any type's profile gives a batch of that many products.
-func (p *pool) quickestFor(products int) time.Duration {
+func (p *Policy) quickestFor(products int) time.Duration {
 	quickest := node.Never
 	for _, g := range p.groups {
 		quickest = min(quickest, g.Curve.Time(products))

@@ -134,7 +134,7 @@ func (p *policy) hasRoom(now time.Duration, q *match.Query, ahead int) bool {
 	case p.displaces(now, next, q, ahead):
 		p.blocked, p.blockedAt = q.Deadline-q.Arrived, now
 		return false
-	case q.Standing == match.Borrowing || (p.blocked > 0 && now < p.blockedAt+usable && usable > match.Scale(p.blocked, passingRatio)):
+	case q.Standing == match.Borrowing || p.blockedShorter(now, usable):
 		wait = match.Scale(wait, borrowedWait)
 	}
 	if p.isLong(q) {
@@ -143,6 +143,11 @@ func (p *policy) hasRoom(now time.Duration, q *match.Query, ahead int) bool {
 		return choose(now, next, q) != nil
 	}
 	return opens-now+queued <= wait && ends+queued <= q.Deadline
+}
+
+// blockedShorter reports whether a query with far less time than usable was lately refused for want of room.
+func (p *policy) blockedShorter(now, usable time.Duration) bool {
+	return p.blocked > 0 && now < p.blockedAt+usable && usable > match.Scale(p.blocked, passingRatio)
 }
 
 // displaces reports whether a query at that place would leave too little time to one that came with far more than it has.
@@ -191,7 +196,8 @@ func choose(now time.Duration, next []*seat, q *match.Query) *seat {
 		}
 		// A slowdown that was learned on other queries may not hold for this one, and an idle machine loses little by trying.
 		end := s.opens(now) + s.Predict(q.Size) + s.Link.Hop
-		if (end <= q.Deadline || s.InFlight() == 0 && s.bestEnd(now, q.Size) <= q.Deadline) && (likely == nil || end < likelyEnd) {
+		mayBeInTime := end <= q.Deadline || s.InFlight() == 0 && s.bestEnd(now, q.Size) <= q.Deadline
+		if mayBeInTime && (likely == nil || end < likelyEnd) {
 			likely, likelyEnd = s, end
 		}
 	}
@@ -237,7 +243,9 @@ func (p *policy) sendOne(now time.Duration, out match.Sink) bool {
 			break
 		}
 		long := p.isLong(part.Query)
-		if s := choose(now, next, part.Query); s != nil && s.ready <= now && (!long || p.mayStartLong(now)) {
+		s := choose(now, next, part.Query)
+		ready := s != nil && s.ready <= now
+		if ready && (!long || p.mayStartLong(now)) {
 			if long {
 				p.longs.ends = append(p.longs.ends, s.opens(now)+s.Predict(part.Count))
 			}

@@ -36,6 +36,8 @@ type Options struct {
 	MaxRows int
 	// Optional names the inputs that a query may leave out.
 	Optional []string
+	// RawAnswers is as in tensor.Signature.
+	RawAnswers bool
 }
 
 // Codec is for one version of one model. It is safe for concurrent use.
@@ -51,7 +53,7 @@ type Codec struct {
 	ranking  tensor.Part // the inputs of a trial's ranking query, once it is probed
 	resizes  int         // unless it is 0, the model takes a sample that goes whole with any number of rows up to this
 	defaults []string    // the outputs that the model has given a request which named none
-	doubt    error       // why queries must go whole
+	whyWhole error       // why queries must go whole
 	unsure   bool        // a call of the probe failed
 }
 
@@ -68,6 +70,7 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 		m.Inputs[i].Optional = m.Inputs[i].Optional || slices.Contains(o.Optional, m.Inputs[i].Name)
 	}
 	c = &Codec{signature: tensor.Signature{Platform: m.Platform, Inputs: m.Inputs, Outputs: m.Outputs, PerQuery: o.PerQuery}, options: o}
+	c.signature.RawAnswers = o.RawAnswers
 	c.ranker, err = bind(m, o.Names, o.PerQuery)
 	if err == nil && o.Sample != nil && len(m.Outputs) == 0 {
 		c.ranker, err = nil, errors.New("a model that declares no outputs can't both have a sample_file and take ranking queries")
@@ -106,7 +109,8 @@ func (c *Codec) settle() (err error) {
 func (c *Codec) checkOptions() error {
 	s := &c.signature
 	undeclared := func(name string) bool {
-		return len(s.Inputs) > 0 && len(s.Outputs) > 0 && tensor.Lookup(s.Inputs, name) == nil && tensor.Lookup(s.Outputs, name) == nil
+		declaresTensors := len(s.Inputs) > 0 && len(s.Outputs) > 0
+		return declaresTensors && tensor.Lookup(s.Inputs, name) == nil && tensor.Lookup(s.Outputs, name) == nil
 	}
 	for _, name := range s.PerQuery {
 		if undeclared(name) {
@@ -116,7 +120,9 @@ func (c *Codec) checkOptions() error {
 	for _, name := range c.options.PerRow {
 		if name != tensor.Every && undeclared(name) {
 			return fmt.Errorf("per_row names %q, and the model has no such input or output", name)
-		} else if free := s.MayHaveRows(s.Inputs, name) && s.MayHaveRows(s.Outputs, name); slices.Contains(s.PerQuery, name) || (!free && !c.ranker.uses(name)) {
+		}
+		free := s.MayHaveRows(s.Inputs, name) && s.MayHaveRows(s.Outputs, name)
+		if slices.Contains(s.PerQuery, name) || (!free && !c.ranker.uses(name)) {
 			return fmt.Errorf("per_row names %q, so its first dimension must be -1, and per_query mustn't name it", name)
 		}
 	}

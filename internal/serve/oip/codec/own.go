@@ -74,11 +74,16 @@ func (c *Codec) prepare(m *member) error {
 		switch hasRows := s.HasRows(t.Name); {
 		case m.ByRow[i] && (!hasRows || !divisible):
 			return fmt.Errorf("input %.64q was sent by row, and this version of the model needs it whole", t.Name)
-		case hasRows && t.Rows() == 1 && c.repeats(t.Name) && len(t.Raw)*m.Rows <= maxRepeatedBytes:
+		case hasRows && c.mayRepeat(t, m.Rows):
 			*t, m.ByRow[i] = t.Pad(m.Rows), true
 		}
 	}
 	return nil
+}
+
+// mayRepeat reports whether an input is a single row that may be repeated for that many rows.
+func (c *Codec) mayRepeat(t *tensor.Tensor, rows int) bool {
+	return t.Rows() == 1 && c.repeats(t.Name) && len(t.Raw)*rows <= maxRepeatedBytes
 }
 
 // cuttable returns a query that has come whole with the rows that are declared for it, or nil if there are none.
@@ -92,7 +97,10 @@ func (c *Codec) cuttable(p *tensor.Part) *tensor.Part {
 
 // repeats reports whether an input's single row may be repeated. A ranking query's shopper always is.
 func (c *Codec) repeats(input string) bool {
-	return slices.Contains(c.options.Repeat, input) || (input == c.signature.Ranking.Roles[shopper] && c.ranker.uses(input) && !c.signature.Ranking.Whole)
+	if slices.Contains(c.options.Repeat, input) {
+		return true
+	}
+	return input == c.signature.Ranking.Roles[shopper] && c.ranker.uses(input) && !c.signature.Ranking.Whole
 }
 
 // Reshapes reports whether a part that runs by itself would be refused, cut or widened on account of its rows, so that the
@@ -104,13 +112,15 @@ func (c *Codec) Reshapes(part *wire.Rows) (reshapes, byRow bool) {
 	p, err := tensor.ReadPart(part)
 	m := member{Part: p}
 	m.ByRow = slices.Clone(p.ByRow)
-	return err != nil || c.prepare(&m) != nil || !slices.Equal(m.ByRow, p.ByRow) || p.Rows > cmp.Or(c.options.MaxRows, p.Rows), true
+	refused := err != nil || c.prepare(&m) != nil
+	return refused || !slices.Equal(m.ByRow, p.ByRow) || p.Rows > cmp.Or(c.options.MaxRows, p.Rows), true
 }
 
 // mergesWith reports whether two parts are the same request, but for their rows and the outputs that they ask for. The
 // order of the inputs counts too: with content_type=pd it is the order of a table's columns, and some servers read only the first.
 func (m *member) mergesWith(other *member) bool {
-	if m.alone || other.alone || !slices.Equal(m.ByRow, other.ByRow) || !sameOptions(&m.Options, &other.Options) {
+	eitherAlone := m.alone || other.alone
+	if eitherAlone || !slices.Equal(m.ByRow, other.ByRow) || !sameOptions(&m.Options, &other.Options) {
 		return false
 	}
 	for i := range m.Inputs {

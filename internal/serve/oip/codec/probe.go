@@ -51,19 +51,19 @@ func (c *Codec) Probe(largest int, trial wire.Rows, infer Infer) (*Codec, error)
 	}
 	switch {
 	case ranked != nil || (own != nil && c.ranker == nil):
-		c.doubt = fmt.Errorf("a probe disproves per_row: %w", cmp.Or(ranked, own))
+		c.whyWhole = fmt.Errorf("a probe disproves per_row: %w", cmp.Or(ranked, own))
 	case own != nil:
-		c.doubt = fmt.Errorf("a probe disproves per_row for the model's own tensors: %w", own)
+		c.whyWhole = fmt.Errorf("a probe disproves per_row for the model's own tensors: %w", own)
 	case c.Whole():
-		c.doubt = errUndeclared
+		c.whyWhole = errUndeclared
 	}
 	c.unsure, c.ranking = c.unsure || own != nil || ranked != nil, ranking
 	c.findSizes(largest, infer)
 	return c, nil
 }
 
-// Doubt says why the model's usual queries go whole, or others in spite of a declaration, or is nil.
-func (c *Codec) Doubt() error { return c.doubt }
+// WhyWhole says why the model's usual queries go whole, or others in spite of a declaration, or is nil.
+func (c *Codec) WhyWhole() error { return c.whyWhole }
 
 // Unsure reports whether a server that was unwell for a moment could have changed what the probe found.
 func (c *Codec) Unsure() bool { return c.unsure }

@@ -96,11 +96,11 @@ func TestOnlyADeclarationThatNoProbeDisprovesDividesQueries(t *testing.T) {
 	} {
 		for perRow, declared := range map[string]bool{"": false, "features,scores": false, "features,shopper": false, "features,shopper,scores": true, "*": true} {
 			o := Options{MaxRows: 500, PerRow: strings.FieldsFunc(perRow, func(r rune) bool { return r == ',' })}
-			codec, divides, doubt := probed(t, formulaMetadata, o, c.infer), declared && c.independent, "doesn't declare"
+			codec, divides, whyWhole := probed(t, formulaMetadata, o, c.infer), declared && c.independent, "doesn't declare"
 			if declared {
-				doubt = "a probe disproves per_row"
+				whyWhole = "a probe disproves per_row"
 			}
-			if got := codec.Doubt(); (got == nil) != divides || (got != nil && !strings.Contains(got.Error(), doubt)) {
+			if got := codec.WhyWhole(); (got == nil) != divides || (got != nil && !strings.Contains(got.Error(), whyWhole)) {
 				t.Errorf("%s, per_row=%s: the doubt is %v", name, perRow, got)
 			}
 			rows := codec.pack(t, formulaQuery(random, 5, 5))
@@ -131,7 +131,7 @@ func TestAModelThatRefusesTheProbesValuesIsProbedWithItsTrial(t *testing.T) {
 			return c.infer(r)
 		})
 		if codec.Whole() != c.whole || codec.Divides() == c.whole {
-			t.Errorf("%s: whole: %v, for %v", name, codec.Whole(), codec.Doubt())
+			t.Errorf("%s: whole: %v, for %v", name, codec.Whole(), codec.WhyWhole())
 		}
 	}
 }

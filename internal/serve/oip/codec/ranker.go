@@ -101,12 +101,13 @@ func bind(m oip.Metadata, n Names, perQuery []string) (r *ranker, err error) {
 		case in.role == requestBytes: // entriesOf has checked it
 		case in.role != features && (largestID[d.Datatype] == 0 || !oneForEachRow(d.Shape)):
 			return nil, fmt.Errorf("the model's input %q holds IDs, which need one 32 or 64-bit integer for each row, not %s %v", d.Name, d.Datatype, d.Shape)
-		case in.role == features && (!isFloat(d.Datatype) || len(d.Shape) != 2 || d.Shape[1] == 0 || d.Shape[1] > wire.MaxFeatures):
+		case in.role == features && (!isFloat(d.Datatype) || !holdsFeatures(d.Shape)):
 			return nil, fmt.Errorf("the model's input %q must be FP32 or FP64 of shape [-1, 1 to %d], not %s %v", d.Name, wire.MaxFeatures, d.Datatype, d.Shape)
 		case in.role == features:
 			in.width = max(int(d.Shape[1]), AnyWidth)
 		}
-		if (len(d.Shape) > 0 && d.Shape[0] == 1 || slices.Contains(perQuery, d.Name)) && in.role == shopper && len(m.Inputs) > 1 {
+		forWholeQuery := len(d.Shape) > 0 && d.Shape[0] == 1 || slices.Contains(perQuery, d.Name)
+		if forWholeQuery && in.role == shopper && len(m.Inputs) > 1 {
 			r.oneShopper = true
 		} else if len(d.Shape) > 0 && d.Shape[0] > 0 && r.byRow(&in) {
 			r.fixed = int(d.Shape[0])
@@ -130,6 +131,10 @@ func bind(m oip.Metadata, n Names, perQuery []string) (r *ranker, err error) {
 		return nil, fmt.Errorf("the model's output %q must hold one FP32 or FP64 score for each row, not %s %v", d.Name, d.Datatype, d.Shape)
 	}
 	return r, nil
+}
+
+func holdsFeatures(shape []int64) bool {
+	return len(shape) == 2 && shape[1] != 0 && shape[1] <= wire.MaxFeatures
 }
 
 // byRow reports whether an input has a row for each product.
@@ -157,13 +162,17 @@ func (r *ranker) input(with role) (in input) {
 
 // uses reports whether a tensor has a row for each product of a ranking query. The ranker may be nil.
 func (r *ranker) uses(name string) bool {
-	return r != nil && (name == r.output || slices.ContainsFunc(r.inputs, func(in input) bool { return in.Name == name && r.byRow(&in) }))
+	if r == nil {
+		return false
+	}
+	return name == r.output || slices.ContainsFunc(r.inputs, func(in input) bool { return in.Name == name && r.byRow(&in) })
 }
 
 // describe returns the ranker's part of a signature. Its queries go whole unless all of their tensors are declared.
 func (r *ranker) describe(o *Options) (d tensor.Ranking) {
 	undeclared := func(name string) bool { return !tensor.Listed(o.PerRow, name) || slices.Contains(o.PerQuery, name) }
 	d.Roles[len(d.Roles)-1], d.Whole = r.output, undeclared(r.output)
+	d.Width = max(0, r.input(features).width)
 	for _, in := range r.inputs {
 		if in.role <= features {
 			d.Roles[in.role] = in.Name
@@ -171,7 +180,8 @@ func (r *ranker) describe(o *Options) (d tensor.Ranking) {
 		d.Whole = d.Whole || (r.byRow(&in) && undeclared(in.Name))
 	}
 	for _, name := range o.PerQuery { // where the model declares no outputs, any may be the scores
-		d.Whole = d.Whole || (r.output == "" && !slices.Contains(d.Roles[:], name) && name != requestBytesName)
+		mayBeScores := r.output == "" && !slices.Contains(d.Roles[:], name) && name != requestBytesName
+		d.Whole = d.Whole || mayBeScores
 	}
 	return d
 }
@@ -243,9 +253,12 @@ func (b *batch) rank(parts []wire.Rows) error {
 // ranksTogether reports whether a part can share a request with a ranking query's, and reach the model as it would alone.
 func (c *Codec) ranksTogether(a, b *wire.Rows) bool {
 	in := c.featuresInput()
-	return !b.Format.IsColumnar() && (!c.ranker.oneShopper || a.Shopper == b.Shopper) &&
-		(in.width != AnyWidth || a.Format.Features == b.Format.Features) && (in.Datatype != asSent || a.Format.Precision == b.Format.Precision) &&
-		c.ranker.entriesFit(a, b)
+	if b.Format.IsColumnar() || (c.ranker.oneShopper && a.Shopper != b.Shopper) {
+		return false
+	}
+	sameWidth := in.width != AnyWidth || a.Format.Features == b.Format.Features
+	samePrecision := in.Datatype != asSent || a.Format.Precision == b.Format.Precision
+	return sameWidth && samePrecision && c.ranker.entriesFit(a, b)
 }
 
 // rankingInputs returns the model's request for the parts of ranking queries, which all have those parameters.

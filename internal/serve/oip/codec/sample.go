@@ -87,16 +87,25 @@ func (c *Codec) Whole() bool {
 
 // Largest returns the most products that a profile should time, in place of that many. Nothing cuts a whole query to fit.
 func (c *Codec) Largest(products int) int {
-	if !c.Whole() || (c.OwnSample() && c.cuttable(&c.sample) != nil) || (!c.OwnSample() && !c.declared.Ranking.Whole) {
+	if !c.Whole() || !c.sampleGrowsWhole() {
 		return products
 	}
 	return min(products, cmp.Or(c.options.MaxRows, products))
 }
 
+// sampleGrowsWhole reports whether a larger sample reaches the model as more rows of one call.
+func (c *Codec) sampleGrowsWhole() bool {
+	if c.OwnSample() {
+		return c.cuttable(&c.sample) == nil
+	}
+	return c.declared.Ranking.Whole
+}
+
 // GuessesSize reports whether a batch's time depends on the size of its queries, which can't share a request, and no
 // sample request gives that size.
 func (c *Codec) GuessesSize() bool {
-	return c.OwnSample() && c.options.Sample == nil && !c.Whole() && slices.Contains(c.sample.ByRow, false)
+	invented := c.OwnSample() && c.options.Sample == nil
+	return invented && !c.Whole() && slices.Contains(c.sample.ByRow, false)
 }
 
 // Sample returns a batch of that many products, made of copies of the sample request. If that was invented, its row is

@@ -79,7 +79,10 @@ func (w *Weights) Row(i int) *Weights {
 
 // Differ reports whether two sets of weights are known not to be the same. Either may be nil.
 func (w *Weights) Differ(other *Weights) bool {
-	return w != nil && other != nil && reflect.DeepEqual(w.request, other.request) && !alike(w.answer, other.answer)
+	if w == nil || other == nil {
+		return false
+	}
+	return reflect.DeepEqual(w.request, other.request) && !alike(w.answer, other.answer)
 }
 
 // Divides reports whether any query may be split.
@@ -95,7 +98,7 @@ func (c *Codec) KeepTo(w *Weights, cause error, largest int, infer Infer) (*Code
 		kept.signature.Weights = w.hash()
 		return &kept, kept.settle()
 	}
-	kept.signature.Rowwise, kept.signature.Ranking.Whole, kept.doubt, kept.unsure = tensor.Rowwise{}, c.ranker != nil, cause, true
+	kept.signature.Rowwise, kept.signature.Ranking.Whole, kept.whyWhole, kept.unsure = tensor.Rowwise{}, c.ranker != nil, cause, true
 	if err := kept.settle(); err != nil {
 		return nil, err
 	}

@@ -47,7 +47,9 @@ func Start(ctx context.Context, o Options) (_ *tracing.Tracer, stop func(), err 
 		return nil, func() {}, nil
 	}
 	// The SDK would fall back on localhost.
-	if u, err := url.Parse(endpoint); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+	u, err := url.Parse(endpoint)
+	isHTTP := err == nil && (u.Scheme == "http" || u.Scheme == "https")
+	if !isHTTP || u.Host == "" {
 		return nil, nil, errors.New("the OTLP endpoint must be a URL that starts with http:// or https://")
 	}
 	if o.MaxPerSecond < 1 {

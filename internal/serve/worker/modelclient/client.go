@@ -24,12 +24,16 @@ type serverInfo struct {
 
 // Config is what Triton's model configuration adds to the metadata.
 type Config struct {
-	MaxBatch int      // the most rows in one call, or 0 for any number
-	Optional []string // the inputs that a request may leave out
+	MaxBatch int        // the most rows in one call, or 0 for any number
+	Optional []string   // the inputs that a request may leave out
+	Stated   oip.Config // all of it
+	// RawAnswers is as in tensor.Signature. Triton does that, and the protocol has no way to ask.
+	RawAnswers bool
 }
 
 // protocol is REST or gRPC.
 type protocol interface {
+	repository
 	// greet reads the server's description, and adapts later calls to it.
 	greet(ctx context.Context) (serverInfo, error)
 	config(ctx context.Context) (Config, error)
@@ -55,6 +59,14 @@ type Client struct {
 	protocol protocol
 	idPrefix string // of its requests' IDs
 	calls    atomic.Uint64
+}
+
+// limited gives a call a deadline, unless it has one. A load's is far longer than any query's.
+func limited(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, has := ctx.Deadline(); has {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, 2*wire.MaxDeadline)
 }
 
 // Open returns a client for the model at a URL such as http://127.0.0.1:8000/v2/models/ranker. It doesn't connect yet.
@@ -95,7 +107,7 @@ func (c *Client) Forget() { c.protocol.forget() }
 // Until then tensors go as JSON over REST. Call it again after the server may have restarted.
 func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 	server, err := c.protocol.greet(ctx)
-	if err != nil {
+	if err != nil && !isUnknownCall(err) { // a server without that call has no extensions
 		return config, fmt.Errorf("reading the server's metadata: %w", err)
 	}
 	if slices.Contains(server.Extensions, "model_configuration") {
@@ -105,6 +117,7 @@ func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 			return config, fmt.Errorf("reading the model's configuration: %w", err)
 		}
 	}
+	config.RawAnswers = server.Name == "triton"
 	if stated := c.target.maxBatch; config.MaxBatch <= 0 || (stated > 0 && stated < config.MaxBatch) {
 		config.MaxBatch = stated
 	}

@@ -42,6 +42,12 @@ func isRefusal(err error) bool {
 	return ok && (answer.Status/100 == 4 || answer.Status == http.StatusNotImplemented)
 }
 
+// isUnknownCall reports whether the server said that it has no such call.
+func isUnknownCall(err error) bool {
+	answer, ok := errors.AsType[*AnswerError](err)
+	return ok && (answer.Status == http.StatusNotFound || answer.Status == http.StatusNotImplemented)
+}
+
 // UnsentError is the failure of a call that can't have reached the server.
 type UnsentError struct{ error }
 

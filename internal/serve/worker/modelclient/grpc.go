@@ -77,7 +77,7 @@ func (ch *channel) close() { _ = ch.conn.Close() } // it fails only if it is clo
 
 // intercept gives every call its token and a deadline, and gives its failure the form that it has in REST.
 func (ch *channel) intercept(ctx context.Context, method string, in, out any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*wire.MaxDeadline)
+	ctx, cancel := limited(ctx)
 	defer cancel()
 	if value := *ch.authorization.Load(); value != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", value)
@@ -109,7 +109,7 @@ func (ch *channel) greet(ctx context.Context) (serverInfo, error) {
 
 func (ch *channel) config(ctx context.Context) (c Config, err error) {
 	r, err := ch.service.ModelConfig(ctx, &pb.ModelConfigRequest{Name: ch.model, Version: ch.version})
-	c.MaxBatch = int(r.GetConfig().GetMaxBatchSize())
+	c.MaxBatch, c.Stated = int(r.GetConfig().GetMaxBatchSize()), oip.ConfigFromProto(r.GetConfig())
 	for _, in := range r.GetConfig().GetInput() {
 		if in.GetOptional() {
 			c.Optional = append(c.Optional, in.GetName())

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/base/wire"
 )
 
 // readBufferBytes holds the answer to a batch of 1,000 rows, so that it takes one read.
@@ -96,11 +95,15 @@ func (c *caller) call(ctx context.Context, m *message, use func(answer) error) e
 // exchange sends a message and reads its answer. A server may close an idle connection at any time, so a message that gets
 // no answer on a used connection is sent again on another.
 func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a answer, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*wire.MaxDeadline)
+	ctx, cancel := limited(ctx)
 	defer cancel()
-	var connected, stale atomic.Bool
+	var conn atomic.Pointer[socket]
+	var stale atomic.Bool
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:              func(got httptrace.GotConnInfo) { connected.Store(true); stale.Store(got.Reused) },
+		GotConn: func(got httptrace.GotConnInfo) {
+			conn.Store(socketOf(got.Conn))
+			stale.Store(got.Reused)
+		},
 		GotFirstResponseByte: func() { stale.Store(false) },
 	})
 	// The transport would itself send again only a message that it has written whole, or not at all.
@@ -117,11 +120,11 @@ func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a
 			request.Header.Set("Authorization", value)
 		}
 		returned := lend(request, m.body)
-		a, err = read(t, request)
+		a, err = read(t, request, &conn)
 		returned()
 	}
 	switch {
-	case !connected.Load():
+	case conn.Load() == nil:
 		return a, unanswered(cmp.Or(ctx.Err(), err), false)
 	case err != nil:
 		return a, unanswered(cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", io.ErrUnexpectedEOF, err)), true)
@@ -131,12 +134,16 @@ func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a
 	return a, nil
 }
 
-func read(t *http.Transport, request *http.Request) (answer, error) {
+// read makes a request, which by the time of its answer has put its socket in conn.
+func read(t *http.Transport, request *http.Request, conn *atomic.Pointer[socket]) (answer, error) {
 	response, err := t.RoundTrip(request)
 	if err != nil {
 		return answer{}, err
 	}
 	defer response.Body.Close()
+	inAnswer := &conn.Load().inAnswer
+	inAnswer.Store(true)
+	defer inAnswer.Store(false)
 	body := bytes.NewBuffer(make([]byte, 0, bytes.MinRead+min(max(0, response.ContentLength), node.MaxFrame)))
 	_, err = body.ReadFrom(io.LimitReader(response.Body, node.MaxFrame+1))
 	return answer{status: response.StatusCode, header: response.Header, body: body.Bytes()}, err

@@ -26,7 +26,7 @@ func newREST(t *target) *rest { return &rest{caller: newCaller(t), inferPath: t.
 
 func (r *rest) greet(ctx context.Context) (server serverInfo, err error) {
 	err = r.getJSON(ctx, r.root, &server)
-	if err == nil {
+	if err == nil || isUnknownCall(err) {
 		r.binary.Store(slices.Contains(server.Extensions, "binary_tensor_data") || server.Name == openVINO)
 	}
 	return server, err
@@ -40,8 +40,12 @@ func (r *rest) config(ctx context.Context) (c Config, err error) {
 			Optional bool
 		}
 	}
-	err = r.getJSON(ctx, r.path+"/config", &said)
-	c.MaxBatch = said.MaxBatchSize
+	body, err := r.get(ctx, r.path+"/config")
+	if err != nil {
+		return c, err
+	}
+	err = json.Unmarshal(body, &said)
+	c.MaxBatch, c.Stated = said.MaxBatchSize, oip.ConfigFromJSON(body)
 	for _, in := range said.Input {
 		if in.Optional {
 			c.Optional = append(c.Optional, in.Name)
@@ -59,7 +63,8 @@ func (r *rest) describe(ctx context.Context) (m oip.Metadata, err error) {
 func (r *rest) ready(ctx context.Context) error {
 	body, err := r.get(ctx, r.path+"/ready")
 	var said struct{ Ready *bool }
-	if err == nil && json.Unmarshal(body, &said) == nil && said.Ready != nil && !*said.Ready {
+	parsed := err == nil && json.Unmarshal(body, &said) == nil
+	if parsed && said.Ready != nil && !*said.Ready {
 		return errNotReady
 	}
 	return err

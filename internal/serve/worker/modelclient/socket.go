@@ -1,9 +1,11 @@
 package modelclient
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -19,11 +21,28 @@ const maxVectors = 1024
 type socket struct {
 	net.Conn
 	raw syscall.RawConn
+	// inAnswer says that an answer's head has come, and that its body is being read.
+	inAnswer atomic.Bool
 }
 
 func newSocket(c net.Conn) *socket {
 	raw, _ := c.(syscall.Conn).SyscallConn() // TCP and Unix connections have one
-	return &socket{c, raw}
+	return &socket{Conn: c, raw: raw}
+}
+
+// socketOf returns the socket under a connection that a target has dialed.
+func socketOf(c net.Conn) *socket {
+	if secured, ok := c.(*tls.Conn); ok {
+		c = secured.NetConn()
+	}
+	return c.(*socket)
+}
+
+// acknowledge has the kernel acknowledge what has arrived. A server that leaves Nagle's algorithm on, as Python's http.server
+// does, holds an answer's body back until its head is acknowledged, and the kernel would wait 40 ms with that.
+func acknowledge(fd uintptr) {
+	on := int32(1)
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
 }
 
 func (s *socket) Read(b []byte) (n int, err error) {
@@ -35,6 +54,9 @@ func (s *socket) Read(b []byte) (n int, err error) {
 		var got uintptr
 		got, _, errno = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)))
 		n = int(got)
+		if errno == unix.EAGAIN && s.inAnswer.Load() {
+			acknowledge(fd)
+		}
 		return errno != unix.EAGAIN
 	})
 	switch {

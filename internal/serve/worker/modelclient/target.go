@@ -62,7 +62,8 @@ func parseTarget(modelURL string) (*target, error) {
 	scheme, known := schemes[u.Scheme]
 	path := strings.TrimSuffix(u.EscapedPath(), "/")
 	at := strings.LastIndex(path, modelsPath)
-	if !known || at < 0 || scheme.unix != (u.Host == "") || (scheme.unix && at == 0) {
+	badAddress := scheme.unix != (u.Host == "") || (scheme.unix && at == 0)
+	if !known || at < 0 || badAddress {
 		return nil, fmt.Errorf("%q is not a model's URL, such as http://127.0.0.1:8000/v2/models/ranker, "+
 			"grpc://127.0.0.1:8001/v2/models/ranker or http+unix:///run/model.sock/v2/models/ranker", u.Redacted())
 	}
@@ -210,5 +211,6 @@ func (t *target) dial(ctx context.Context) (net.Conn, error) {
 }
 
 func (t *target) exposesToken(to net.Addr) bool {
-	return t.tokenFile != "" && t.tls == nil && t.network == "tcp" && !auth.IsLoopback(to)
+	inTheClear := t.tls == nil && t.network == "tcp"
+	return t.tokenFile != "" && inTheClear && !auth.IsLoopback(to)
 }

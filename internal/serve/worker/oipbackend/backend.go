@@ -30,8 +30,10 @@ type backend struct {
 	calls   context.Context // ends with abandon
 	abandon context.CancelFunc
 
-	env      node.Env
-	broken   func(cause error)
+	env    node.Env
+	broken func(cause error)
+	// ended, if it is set, hears how each job has ended, before broken hears of it.
+	ended    func(j *worker.Job, took time.Duration, err error)
 	cause    error         // why it has ended
 	scoredAt time.Duration // when the server last gave scores
 	suspect  int           // the products of the largest batch that has failed since one as large succeeded
@@ -51,7 +53,10 @@ func (b *backend) busyFor() (left time.Duration) {
 }
 
 // Model implements worker.Backend.
-func (b *backend) Model() wire.Model { return b.version }
+func (b *backend) Model() wire.Model { return b.model.names.declare(b.version) }
+
+// Config implements worker.Configured.
+func (b *backend) Config(wire.Model) string { return string(b.model.config) }
 
 // Slots implements worker.Backend.
 func (b *backend) Slots() int { return b.profile.Slots }
@@ -103,10 +108,13 @@ func (b *backend) Start(j *worker.Job) {
 		} else {
 			b.suspect = max(b.suspect, b.trialAfter(j, err))
 		}
+		j.Started += waited // or the dispatcher would take the machine for a slow one
+		if b.ended != nil {
+			b.ended(j, b.env.Now()-j.Started, err)
+		}
 		if unwell != nil {
 			b.end(unwell)
 		}
-		j.Started += waited // or the dispatcher would take the machine for a slow one
 		j.Finish(b.env.Now(), err)
 	})
 }
@@ -190,7 +198,8 @@ func (b *backend) inSlot(ctx context.Context, call func(*seat) error) error {
 // so it is then run again, alone if that is possible before ctx ends.
 func (b *backend) try(ctx context.Context, seat *seat, products int, busy time.Duration) error {
 	err := b.tryOnce(products, busy)
-	if err != nil && !errors.Is(err, context.DeadlineExceeded) && b.profile.Slots > 1 && (seat.alone(ctx) == nil || seat.one(b.calls) == nil) {
+	mayBeCrowdedOut := err != nil && !errors.Is(err, context.DeadlineExceeded) && b.profile.Slots > 1
+	if mayBeCrowdedOut && (seat.alone(ctx) == nil || seat.one(b.calls) == nil) {
 		return b.tryOnce(products, 0)
 	}
 	return err

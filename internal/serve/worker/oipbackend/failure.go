@@ -75,7 +75,8 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	}
 	// The trial is as large as the batch only where the size may be why it failed, and no smaller batches will show that.
 	trial := min(j.Products, b.profile.Curve.Max())
-	if how == blamed || how == declined || (merged && status == http.StatusInternalServerError) {
+	willBeSplit := merged && status == http.StatusInternalServerError
+	if how == blamed || how == declined || willBeSplit {
 		trial = 1
 	}
 	ctx, cancel := context.WithDeadline(b.calls, due)

@@ -1,7 +1,6 @@
 package oipbackend
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -39,8 +38,6 @@ type Machine struct {
 
 	reclaimAt time.Duration // 0 until it is warned
 	leaving   bool
-	weighedAt time.Duration
-	glances   int           // checks of the weights so far
 	leftAt    time.Duration // when it last began to leave
 	complaint string        // the latest, which isn't logged again
 	stopped   func()
@@ -93,7 +90,7 @@ func (m *Machine) look() {
 	case m.worker == nil:
 		m.join()
 	default:
-		m.watch(m.backend)
+		m.backend.watch(&m.lineage, func() { m.poll.Set(m.env.Now() + pollEvery) })
 	}
 }
 
@@ -113,13 +110,7 @@ func (m *Machine) join() {
 		case m.stopped != nil:
 			b.model.Close()
 		default:
-			m.env.Log().Info("the model is ready", "model", b.version.Name, "version", b.version.Version)
-			if doubt := b.model.Doubt(); doubt != nil {
-				m.env.Log().Warn("queries go whole: they are neither merged nor split", "cause", doubt)
-			}
-			b.env, b.scoredAt = m.env, m.env.Now()
-			b.calls, b.abandon = context.WithCancel(context.Background())
-			m.lineage.latest = cmp.Or(b.model.weights, m.lineage.latest)
+			b.begin(m.env, &m.lineage)
 			b.broken = func(cause error) {
 				if m.backend == b {
 					if errors.Is(cause, errReweighed) {
@@ -157,55 +148,6 @@ func (m *Machine) unstick(b *backend) {
 			}
 		}
 	}, func() { m.poll.Set(m.env.Now() + pollEvery/10) })
-}
-
-// watch asks the server whether it is ready and unchanged. If a batch has failed, or none has been scored lately, it also
-// runs a trial batch.
-func (m *Machine) watch(b *backend) {
-	trial, failed, began, busy := b.suspect, b.suspect > 0, m.env.Now(), b.busyFor()
-	if began-b.scoredAt >= idleAfter && busy == 0 {
-		trial = max(trial, 1)
-	}
-	// Only a batch with part of a query checks the weights, and a drift would be taken for new ones at the next join.
-	weigh := (m.lineage.changedAt == 0 || b.model.Divides()) && m.env.Now()-m.weighedAt >= idleAfter
-	row := m.glances
-	var err, reweighed error
-	m.env.Go(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), pollWait)
-		defer cancel()
-		err = b.model.Ready(ctx)
-		if err == nil {
-			err = b.model.unchanged(ctx)
-		}
-		if err == nil && weigh && b.model.weights != nil {
-			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, row) })
-		}
-		// A busy server may be slow to say how it is, and still score.
-		if errors.Is(err, context.DeadlineExceeded) {
-			err, trial = nil, max(trial, 1)
-		}
-		if err == nil && trial > 0 {
-			err = b.inSlot(b.calls, func(s *seat) error { return b.try(b.calls, s, trial, busy) })
-		}
-	}, func() {
-		m.poll.Set(m.env.Now() + pollEvery)
-		if !failed && errors.Is(err, context.DeadlineExceeded) && (b.scoredAt > began || b.busyFor() > 0) { // a batch has overtaken it
-			err, trial = nil, 0
-		}
-		if weigh {
-			m.weighedAt, m.glances = m.env.Now(), row+1
-		}
-		if changed := errors.Is(reweighed, errReweighed); changed && b.model.Divides() {
-			err = cmp.Or(err, reweighed)
-		} else if changed {
-			m.lineage.noteChange(m.env.Now())
-		}
-		if err != nil {
-			b.end(err)
-		} else if trial > 0 {
-			b.scored(trial)
-		}
-	})
 }
 
 func (m *Machine) complain(what string, cause error) {

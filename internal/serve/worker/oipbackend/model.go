@@ -10,6 +10,7 @@ import (
 	"os"
 	"reflect"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/oip/codec"
@@ -23,6 +24,8 @@ type Names struct {
 	// Version is the model's version, for a server that names none. If it is empty the version is "1", and no
 	// query of such a server is split.
 	Version string
+	// As, unless it is zero, is what the cluster calls a model that has another name on its server. See For.
+	As catalog.ModelID
 }
 
 // Model is one model on one server. It is safe for concurrent use.
@@ -31,6 +34,7 @@ type Model struct {
 	client   *modelclient.Client
 	names    Names
 	metadata oip.Metadata
+	config   oip.Config
 	// weights is nil unless the server names no version, its rows are declared, and its answers show its weights.
 	weights *codec.Weights
 }
@@ -74,6 +78,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names) (_ *
 	if err != nil {
 		return nil, err
 	}
+	m.config, options.RawAnswers = config.Stated, config.RawAnswers
 	options.MaxRows, options.Optional = config.MaxBatch, config.Optional
 	options.Sample, err = readSample(m.client.SampleFile)
 	if err != nil {

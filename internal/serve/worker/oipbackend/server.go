@@ -13,14 +13,22 @@ import (
 	"time"
 )
 
-// StartServer runs a model's server, and every process in its group, until ctx, the server or this process ends, and connects to it. The command's first line of
-// output must be the model's URL. The server may print that before it is ready. If it ends by itself, ended is told why.
-func StartServer(ctx context.Context, command []string, names Names, log io.Writer, ended func(error)) (*Model, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+// process is a model server that this worker has started.
+type process struct {
+	// life ends once the server has exited. Its cause says how.
+	life    context.Context
+	printed chan string // its first line of output
+}
+
+// launch runs a command, and every process in its group, until ctx, the command or this process ends. Unless its first line of
+// output is awaited, that goes to the log with the rest.
+func launch(ctx context.Context, command []string, printsURL bool, log io.Writer) *process {
+	life, end := context.WithCancelCause(context.Background())
+	p := &process{life: life, printed: make(chan string, 1)}
 	output, w, err := os.Pipe()
 	if err != nil {
-		cancel(err)
-		return nil, err
+		end(err)
+		return p
 	}
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = w, log, time.Second
@@ -30,33 +38,71 @@ func StartServer(ctx context.Context, command []string, names Names, log io.Writ
 		runtime.LockOSThread() // the kernel sends Pdeathsig when the thread that started the process ends
 		err := runTethered(cmd)
 		_ = w.Close()
-		if ctx.Err() == nil {
-			if cmd.ProcessState != nil {
-				err = fmt.Errorf("%s", cmd.ProcessState)
-			}
-			err = fmt.Errorf("the model's server %q ended: %w", command, err)
-			cancel(err)
-			ended(err)
+		if cmd.ProcessState != nil {
+			err = fmt.Errorf("%s", cmd.ProcessState)
 		}
+		end(fmt.Errorf("the model's server %q ended: %w", command, err))
 	}()
-	first := make(chan string, 1)
 	go func() {
 		defer output.Close()
 		lines := bufio.NewReader(output)
-		if line, err := lines.ReadString('\n'); err == nil {
-			first <- strings.TrimSpace(line)
+		if printsURL {
+			if line, err := lines.ReadString('\n'); err == nil {
+				p.printed <- strings.TrimSpace(line)
+			}
 		}
 		_, _ = io.Copy(log, lines)
 	}()
+	return p
+}
 
-	var url string
+// during returns a context that also ends when the server does.
+func (p *process) during(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(p.life, func() { cancel(context.Cause(p.life)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// url returns the URL that is known, or else waits for the server to print one.
+func (p *process) url(ctx context.Context, known string) (string, error) {
+	if known != "" {
+		return known, nil
+	}
 	select {
-	case url = <-first:
+	case url := <-p.printed:
+		return url, nil
+	case <-p.life.Done():
+		return "", context.Cause(p.life)
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return "", context.Cause(ctx)
+	}
+}
+
+// StartServer runs a model's server, and every process in its group, until ctx, the server or this process ends, and connects to it. The command's first line of
+// output must be the model's URL. The server may print that before it is ready. If it ends by itself, ended is told why.
+func StartServer(ctx context.Context, command []string, names Names, log io.Writer, ended func(error)) (*Model, error) {
+	return StartServerAt(ctx, command, "", names, log, ended)
+}
+
+// StartServerAt is StartServer for a command that needn't print the model's URL, unless url is empty.
+func StartServerAt(ctx context.Context, command []string, url string, names Names, log io.Writer, ended func(error)) (*Model, error) {
+	p := launch(ctx, command, url == "", log)
+	context.AfterFunc(p.life, func() {
+		if ctx.Err() == nil {
+			ended(context.Cause(p.life))
+		}
+	})
+	running, cancel := p.during(ctx)
+	defer cancel()
+	url, err := p.url(running, url)
+	if err != nil {
+		return nil, err
 	}
 	for complaint := ""; ; {
-		model, err := Connect(ctx, url, names)
+		model, err := Connect(running, url, names)
 		if err == nil {
 			return model, nil
 		}
@@ -64,10 +110,18 @@ func StartServer(ctx context.Context, command []string, names Names, log io.Writ
 			complaint = err.Error()
 			_, _ = fmt.Fprintln(log, "waiting for the model:", complaint)
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+		if err := pause(running, pollEvery); err != nil {
+			return nil, err
 		}
+	}
+}
+
+// pause waits for some time, or returns why ctx has ended.
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }

@@ -104,12 +104,13 @@ type asker func(*oip.Request) ([]oip.Tensor, error)
 // taggerPool returns every way to send a query to a cluster of two taggers.
 func taggerPool(t *testing.T, s *tagger) (*tiny.Cluster, map[string]asker) {
 	t.Parallel()
-	cluster, server := tiny.Start(t, tiny.Options{RealModel: true}), httptest.NewServer(s)
+	const deadline = 10 * tiny.Deadline // a burst of large queries takes seconds under the race detector
+	cluster, server := tiny.Start(t, tiny.Options{RealModel: true, Deadline: deadline}), httptest.NewServer(s)
 	t.Cleanup(server.Close)
 	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
 	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
 	d := cluster.Dispatchers[0]
-	native, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: tiny.Deadline})
+	native, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: deadline})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -289,7 +290,7 @@ func TestMetadataIsTheServersOwn(t *testing.T) {
 	if m, err := service.ModelMetadata(t.Context(), &pb.ModelMetadataRequest{Name: "tagger"}); err != nil || !reflect.DeepEqual(oip.MetadataFromProto(m), taggerMetadata) {
 		t.Errorf("gRPC: got %v, %v", m, err)
 	}
-	if c, err := service.ModelConfig(t.Context(), &pb.ModelConfigRequest{Name: "tagger"}); err != nil || c.GetConfig().GetInput()[0].GetDataType() != pb.DataType_TYPE_STRING {
+	if c, err := service.ModelConfig(t.Context(), &pb.ModelConfigRequest{Name: "tagger"}); err != nil || c.GetConfig().GetMaxBatchSize() != 64 || !c.GetConfig().GetInput()[1].GetOptional() {
 		t.Errorf("the configuration: got %v, %v", c, err)
 	}
 }

@@ -97,7 +97,7 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 			return nil, cmp.Or(err, errors.New("two probes of the model disagree"))
 		}
 	}
-	return &backend{model: model, version: versions[0], profile: profile, trial: trial, slots: newSlots(profile.Slots)}, cmp.Or(versions[0].Check(), known.admit(model))
+	return &backend{model: model, version: versions[0], profile: profile, trial: trial, slots: newSlots(profile.Slots)}, cmp.Or(versions[0].Check(), model.checkNumber(versions[0].Version), known.admit(model))
 }
 
 // reach returns the model on new connections, if its server says that it is ready. That takes no work, so it gets little time.

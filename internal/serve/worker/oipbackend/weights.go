@@ -32,6 +32,8 @@ type lineage struct {
 	latest    *codec.Weights
 	changedAt time.Duration // when the answer last changed while the server ran, or 0
 	drifts    bool
+	weighedAt time.Duration
+	glances   int // checks of the weights so far
 }
 
 // noteChange notes that the answer has changed while the server ran.

@@ -1,0 +1,33 @@
+"""What the examples share. demo.sh puts this folder on Python's path."""
+
+import subprocess
+import sys
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+PATIENCE_SECONDS = 120
+
+
+class Runner(ExitStack):
+    """Runs commands in one folder, and stops those that it has started."""
+
+    def __init__(self, larkspur: Path) -> None:
+        super().__init__()
+        self.larkspur, self.folder = larkspur.resolve(), Path(self.enter_context(tempfile.TemporaryDirectory()))
+
+    def start(self, *command: str | Path) -> subprocess.Popen[str]:
+        print("$", *command, flush=True)
+        process = self.enter_context(subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE, text=True))
+        self.callback(process.terminate)
+        return process
+
+    def announce(self, *command: str | Path) -> str:
+        """Starts a server, and returns its first line."""
+        output = self.start(*command).stdout
+        return (output.readline().strip() if output else "") or sys.exit(f"{command} did not start")
+
+    def run(self, *arguments: str) -> str:
+        process = self.start(self.larkspur, *arguments)
+        output = process.communicate(timeout=PATIENCE_SECONDS)[0]
+        return output if process.returncode == 0 else sys.exit(f"larkspur {arguments[0]} failed")

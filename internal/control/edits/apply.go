@@ -1,0 +1,154 @@
+package edits
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+
+	"larkspur/internal/control/manifest"
+	"larkspur/internal/control/store"
+)
+
+// This file decides what applying a file changes, and apply_edits.go makes those changes. The state remembers the file that was
+// applied last, and the first settings count as one.
+
+// ApplyEdit applies a settings file.
+type ApplyEdit struct {
+	File *manifest.Cluster `json:"file"`
+	// Overwrite names the fields that take the file's value whoever has changed them.
+	Overwrite []string `json:"overwrite,omitempty"`
+}
+
+// Refusal is the error of an apply that would undo something. It wraps ErrConflict.
+type Refusal struct{ manifest.Report }
+
+func (r *Refusal) Error() string { return fmt.Sprintf("%v:\n%s", ErrConflict, r.Explain()) }
+func (*Refusal) Unwrap() error   { return ErrConflict }
+
+// ErrApplied says that a file has been applied already. That is a success, and saves no version.
+var ErrApplied = errors.New("the file is the one that was applied last")
+
+// Unsaved returns the answer to an edit whose draft ended with an error.
+func Unsaved(d *store.Draft, err error) (Outcome, error) {
+	if errors.Is(err, ErrApplied) {
+		return Outcome{d.Base.Version, d.Base.HeldPlan(), d.Report}, nil
+	}
+	return Outcome{}, err
+}
+
+// apply writes into a draft what a file changes, and the file itself.
+//
+// It is a three-way merge of the last file, the running cluster and the new file. A field that the new file leaves as
+// it was keeps whatever a command has set since. So a pipeline that applies one file every hour doesn't undo an
+// emergency budget cut.
+func (ed Editor) apply(d *store.Draft, e *ApplyEdit, base *uint64) error {
+	s, last, now := &d.Base.Settings, &ed.saved.Applied, ed.Time()
+	file := e.File.At(now)
+	if err := checkDefaultModel(s, file); err != nil {
+		return err
+	}
+	aims := askedAims(last.Fields, file, e.Overwrite)
+	live := s.DescribeWith(aims).At(now)
+	target, report := manifest.Merge(manifest.FieldsAt(last.Fields, now), live, file, e.Overwrite)
+	refuseReturns(ed.saved, &report, e)
+	d.Report = &report
+	if len(report.Refused) > 0 {
+		return &Refusal{report}
+	}
+	patch := manifest.Patch(last.Fields, e.File.Fields())
+	if len(patch) == 0 && len(report.Changed) == 0 && file.Revision == s.Revision {
+		report.Repeat = true
+		return ErrApplied
+	}
+	d.Change.Applied, d.EditSettings().Revision = &patch, file.Revision
+	d.Note("a file applied")
+	if len(report.Changed) == 0 {
+		return nil
+	}
+	a := applier{Editor: ed, d: d, target: target, file: file.ModelsByName(), was: live.ModelsByName()}
+	if err := a.run(); err != nil {
+		return err
+	}
+	if base != nil {
+		if err := anySetSince(ed.saved, d.Change.Set, *base); err != nil {
+			return err
+		}
+	}
+	// Edits keep some things that they aren't given, such as a type's instance types. An apply must not then seem to have worked.
+	if _, left := manifest.Merge(live.Fields(), d.Settings().DescribeWith(aims).At(now), target, nil); len(left.Changed) > 0 {
+		stuck := left.Changed[0].Brief()
+		return fmt.Errorf("%s can't be changed from %s to %s in a running cluster", stuck.Field, stuck.Live, stuck.File)
+	}
+	return nil
+}
+
+// checkDefaultModel refuses a file that would send the queries which name no model to another one.
+func checkDefaultModel(s *store.Settings, file *manifest.Cluster) error {
+	if first := &s.Models[0]; !first.Open() && len(file.Models) > 0 && file.Models[0].Name != first.Name {
+		return fmt.Errorf("the cluster's default model is %s, so the file must list that first, and not %s", first.Name, file.Models[0].Name)
+	}
+	return nil
+}
+
+// askedAims returns the weights by which each model is compared with a file. If the leader has rolled back what the last file asked
+// for, no operator has changed anything: that file doesn't start it again, and the next version meets no conflict.
+func askedAims(last manifest.Fields, file *manifest.Cluster, overwrite []string) func(*store.Model) map[string]int {
+	inFile := file.ModelsByName()
+	return func(m *store.Model) map[string]int {
+		aims, abandoned := m.Aims(), m.Abandoned()
+		if m.Rollout.Cause == "" || abandoned == nil || manifest.Covers(overwrite, versionField(m.Name)) {
+			return aims
+		}
+		fileAgrees := inFile[m.Name] != nil && maps.Equal(inFile[m.Name].Weights, aims)
+		if !fileAgrees && manifest.GaveWeights(last, m.Name, abandoned) {
+			return abandoned
+		}
+		return aims
+	}
+}
+
+func versionField(model string) string { return "models." + model + ".version" }
+
+// refuseReturns refuses what would bring back a budget that was cut, a tenant that was revoked, or a rollout that was rolled back.
+// The merge alone allows that once a newer file has agreed to the cut: the older file then looks like one more change. Only a higher
+// revision proves that a file is newer than the last, and so than what was taken back before that one was applied.
+func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
+	file, revision := e.File, s.Settings.Revision
+	if s.Applied.Version == 0 {
+		for i := range r.Refused {
+			r.Refused[i].Why = "no file has been applied yet, so a command may have set it"
+		}
+	}
+	if file.Revision < revision && !manifest.Covers(e.Overwrite, "revision") {
+		latest := fmt.Sprint(revision)
+		r.Refused = append(r.Refused, manifest.Difference{Field: "revision", Last: latest, Live: latest, File: fmt.Sprint(file.Revision), Why: "this file is older"})
+	}
+	highest := s.Limits.Revision // which includes the files that a restore gave up
+	refuse := func(field, what string, takenBackIn uint64) {
+		if takenBackIn > s.Applied.Version {
+			r.Refuse(field, what+" since", e.Overwrite)
+		} else if file.Revision <= highest {
+			r.Refuse(field, fmt.Sprintf("%s, and this file may be from before that (if it isn't, give it 'revision: %d')", what, highest+1), e.Overwrite)
+		}
+	}
+	upgraded := s.Applied.First != 1 // an earlier release kept no former budgets
+	// A restore lets older files in again. One that a later file overtook has a budget that the cluster never had.
+	overtaken := s.Restored > 0 && file.Revision < highest
+	mayBeOld := upgraded || overtaken || s.Limits.MayHaveHad(file.Budget)
+	if file.Budget > s.Limits.Budget.Amount && mayBeOld {
+		refuse("budget_usd_per_hour", "that budget may have been cut", s.Limits.Budget.Version)
+	}
+	for _, t := range file.Tenants {
+		if word := s.Limits.Tenants[t.Name]; word.Revoked {
+			refuse("tenants."+t.Name, "it has been revoked", word.Version)
+		}
+	}
+	inFile := file.ModelsByName()
+	for i := range s.Settings.Models {
+		m := &s.Settings.Models[i]
+		if asked := inFile[m.Name]; asked != nil && maps.Equal(asked.Weights, m.Abandoned()) {
+			refuse(versionField(m.Name), "it has been rolled back", 0)
+			r.RolledBack = append(r.RolledBack, m.Name+"/"+m.Rollout.Version)
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package fleet
+
+import (
+	"time"
+
+	"larkspur/internal/control/store"
+)
+
+// A shared machine may hold some version's only copy in its zone. So one that an operator drains goes on serving until its copies are
+// elsewhere, and Settings.Vacating names it meanwhile. A budget cut has no time for that, and takes the machines that do least harm.
+
+// vacateWithin is how long a drained machine may wait for room elsewhere, beyond the boot of its replacement.
+const vacateWithin = 3 * time.Minute
+
+// VacateDrained drains the machines whose copies have moved. A rented one is replaced as an unwell one is, which also waits for that.
+func (f *Fleet) VacateDrained(d *store.Draft, now time.Duration) {
+	for _, name := range d.Settings().Vacating {
+		m, known := d.Machine(name)
+		if !known {
+			m, known = f.OwnMachine(name)
+		}
+		switch t := d.Settings().Catalog.Find(m.Type); {
+		case !f.presence.Informed(now):
+		case !known || m.Leaving() || t == nil:
+			d.StopVacating(name)
+		case (f.Vacated(m) && m.Own) || f.holdings.VacatingFor(name, now) > t.Boot+vacateWithin:
+			d.Move(m, store.Draining, "drained by the operator")
+			d.StopVacating(name)
+		default:
+			trouble := f.troubles.machines[name]
+			trouble.replace, trouble.inWave = true, true
+			f.troubles.machines[name] = trouble
+		}
+	}
+}
+
+// Vacated reports whether a machine may be released without any version's needing it. If not, it has its copies moved.
+func (f *Fleet) Vacated(m store.Machine) bool {
+	return f.holdings == nil || !f.state.Settings.SharesMachines || f.holdings.Vacate(m.Name, f.env.Now())
+}

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+
+	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/oldformat"
+)
+
+// Replay returns the snapshot and the version that a controller's log leads to. On the way it verifies the hash chain.
+// Its error wraps consensus.ErrDamaged if the log can't be what was saved.
+func Replay(log *consensus.State) ([]byte, Version, error) {
+	s, err := StateOf(log)
+	return s.Snapshot(), s.Version, err
+}
+
+func StateOf(log *consensus.State) (*State, error) {
+	a := &auditor{State: *NewState(), unverified: log.Unverified}
+	a.OnSaved, a.OnUnreadable = a.checkVersion, a.fail
+	a.fail(log.Replay(a))
+	if a.err != nil && log.Unverified {
+		a.err = fmt.Errorf("%w: %w", consensus.ErrDamaged, a.err)
+	}
+	return &a.State, a.err
+}
+
+// auditor is a state that is replayed to be checked. A log of format 1 is unverified, since it has no checksums.
+type auditor struct {
+	State
+	unverified bool
+	err        error // the first
+}
+
+func (a *auditor) fail(err error) { a.err = cmp.Or(a.err, err) }
+
+// Apply implements consensus.StateMachine.
+func (a *auditor) Apply(command []byte) any {
+	if a.unverified {
+		a.fail(oldformat.CheckChange(command, a.Version.Number, a.Version.Budget))
+	}
+	return a.State.Apply(command)
+}
+
+func (a *auditor) checkVersion() {
+	v, n := a.Version, len(a.History)
+	if !a.unverified {
+		return
+	}
+	endsHistory := n > 0 && a.History[n-1] == v
+	if !endsHistory || a.Settings.Budget != v.Budget || a.Rating.QPS != v.RatedQPS {
+		a.fail(fmt.Errorf("version %d doesn't match its own summary", v.Number))
+	}
+}

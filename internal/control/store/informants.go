@@ -1,0 +1,185 @@
+package store
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/limits"
+	"larkspur/internal/control/members"
+	"larkspur/internal/control/oldformat"
+	"larkspur/internal/serve/uplink"
+)
+
+// An informant is whatever knows a version that a restore gave up. There are three kinds: the folder that the restore is written to
+// (Restore), the other controllers' folders (HearFolders), and the dispatchers (at a roll call). The restored state takes over
+// each one's legacy, and goes above its version and epoch, whatever the clock says.
+
+// legacy is what a version leaves to a restore that gives it up.
+type legacy struct {
+	Limits *limits.Limits `json:"limits"`
+	// Later and Inherits are those of the predecessors and of the restoration.
+	Later      []string        `json:"later,omitempty"`
+	Inherits   []string        `json:"inherits,omitempty"`
+	Registrars members.Keepers `json:"registrars,omitzero"`
+	// Generation is that of the controllers which saved the version. See members.State.Generation.
+	Generation uint64 `json:"generation,omitempty"`
+}
+
+func LegacyOf(used *uplink.Used) (l legacy) {
+	_ = json.Unmarshal(used.Limits.Origins, &l) // what can't be read leaves nothing
+	if l.Limits == nil {
+		l.Limits = new(oldformat.LimitsOfLoss(limits.Stamp{Epoch: used.Epoch, Version: used.Version}, used.Limits.Budget, used.Limits.Tenants, used.Limits.Origins))
+	}
+	return l
+}
+
+// HearFolders returns a draft with what other logs know, for a state that has just been restored.
+func (s *State) HearFolders(logs []consensus.Identity) *Draft {
+	d := NewDraft(&s.Config)
+	for _, log := range logs {
+		var known []uplink.Used
+		_ = json.Unmarshal(log.Notes, &known) // an empty folder has none
+		for i := range known {
+			s.HearInformant(d, &known[i])
+		}
+		r := cmp.Or(d.Change.Restoration, &s.Restoration) // which needs no version of its own
+		unknown := slices.DeleteFunc(slices.Clone(log.Restores), func(id uint64) bool { return slices.Contains(r.Restores, id) })
+		r.Restores = append(unknown, r.Restores...)
+		if config.OtherCluster(log.Cluster, s.Cluster) {
+			r.Replaces = append(r.Replaces, log.Cluster)
+			s.goAbove(d, &uplink.Used{Epoch: log.Epoch})
+		}
+	}
+	return d
+}
+
+// HearInformant writes into a draft what must be kept of a version, if it is one that the restore gave up.
+func (s *State) HearInformant(d *Draft, used *uplink.Used) {
+	if s.SavedByReplaced(used) {
+		d.outnumber(used)
+		return
+	}
+	if config.OtherCluster(used.Cluster, s.Cluster) || s.Has(used) || s.Restoration.Epoch == 0 {
+		return
+	}
+	s.goAbove(d, used)
+	// An epoch has one history, so other content under one of its numbers was never saved.
+	if used.Limits == nil || (used.Epoch > 0 && s.InEra(used.Epoch, used.Version)) {
+		return
+	}
+	left := LegacyOf(used)
+	s.keepLimits(d, *left.Limits)
+	if s.Restoration.Unheard {
+		d.keepTypes(used.Limits.Types.Apply(nil))
+		s.keepRegistrars(d, left.Registrars)
+	}
+	was := *cmp.Or(d.Change.Predecessors, &s.Predecessors)
+	if is := was.WithLater(left.Later); !slices.Equal(is.Later, was.Later) {
+		d.Change.Predecessors = &is
+		d.Note("clusters that came later under this one's tag stay uncounted")
+	}
+	for _, cluster := range left.Inherits {
+		if known := cmp.Or(d.Change.Restoration, &s.Restoration).Inherits; !slices.Contains(known, cluster) {
+			s.EditRestoration(d).Inherits = append(slices.Clone(known), cluster)
+			d.Note("the machines of cluster %s stay this one's", cluster)
+		}
+	}
+}
+
+// keepLimits merges an informant's limits into a draft, and revokes what they call for. The leader makes the cut (KeepCut).
+func (s *State) keepLimits(d *Draft, heard limits.Limits) {
+	// What an operator has set since the restore is the later word, even if the restore's clock was behind.
+	setSince := func(word limits.Stamp) bool { return word.Version > s.Restored && s.InEra(word.Epoch, word.Version) }
+	if setSince(s.Limits.Budget.Stamp) {
+		heard.Budget = s.Limits.Budget
+	}
+	maps.DeleteFunc(heard.Tenants, func(name string, _ limits.Access) bool { return setSince(s.Limits.Tenants[name].Stamp) })
+
+	was := *cmp.Or(d.Change.Limits, &s.Limits)
+	is := was
+	is.Merge(heard)
+	if slices.Equal(Encode(is), Encode(was)) {
+		return
+	}
+	d.Change.Limits = &is
+	if cut := is.Budget; cut != was.Budget && cut.Amount < s.Settings.Budget {
+		d.Note("the budget stays cut to $%.2f an hour, as in version %d", cut.Amount.USD(), cut.Version)
+	}
+	if tenants, notes := is.Enforce(d.Settings().Tenants); len(notes) > 0 {
+		d.EditSettings().Tenants, d.Notes = tenants, append(d.Notes, notes...)
+	}
+	if d.Empty() {
+		d.Note("the limits that the restore gave up are remembered, in case a later backup is restored")
+	}
+}
+
+// keepRegistrars writes an informant's registrars into a draft, if they are the latest that the restore has heard of. The backup's
+// may have been replaced and still run. They lack the IDs that were won since, and would grant them again.
+func (s *State) keepRegistrars(d *Draft, heard members.Keepers) {
+	if heard.Number <= cmp.Or(d.Change.Restoration, &s.Restoration).Lineup {
+		return
+	}
+	s.EditRestoration(d).Lineup = heard.Number
+	lists := d.Settings().MemberLists().WithKeepers(heard)
+	if given := s.Restoration.GivenRegistrars; lists.YieldTo(given) {
+		lists = lists.WithRegistrars(given)
+	}
+	d.EditSettings().SetMemberLists(lists)
+	d.Note("the registrars stay %s", strings.Join(lists.Registrars, ", "))
+}
+
+// HearRegistrars writes into a draft what the registrars themselves have told a restore.
+func (s *State) HearRegistrars(d *Draft, end members.TrailEnd) {
+	s.keepRegistrars(d, end.Latest)
+	if dismissed := d.Settings().Members.Dismissed; end.Led && len(dismissed) > 0 {
+		d.EditSettings().Members.Dismissed = nil
+		d.Note("registrars %s are left to the leader that they still have", strings.Join(dismissed, ", "))
+	}
+}
+
+// keepTypes adds to a draft the types that an informant has and the backup lacks. They are retiring, so machines of theirs are rated
+// and serve until they have been replaced, and no more are rented.
+func (d *Draft) keepTypes(types []catalog.Type) {
+	for _, t := range types {
+		s := *d.Settings()
+		tag := catalog.TagOf(t.Name)
+		// The machines of a version that the backup lacks too are rated as those of one that it has.
+		model := catalog.ParseModelID(tag).Model
+		if m := s.Model(model); m != nil && !slices.Contains(m.Tags(), tag) {
+			tag = m.Heaviest().Tag
+		} else if s.OpenTo(model) {
+			tag = ""
+		}
+		t.Name = catalog.Tagged(PlainType(t.Name), tag)
+		if s.Catalog.Find(t.Name) != nil || len(s.Catalog.TypesOf(tag)) == 0 {
+			continue
+		}
+		s.AddRetiring(t)
+		if s.Check() == nil {
+			*d.EditSettings() = s
+			d.Note("%s isn't in the backup, and stays until any machines of it have been replaced", t.Name)
+		}
+	}
+}
+
+// goAbove makes a draft's number and epoch higher than those of a version that was given up.
+func (s *State) goAbove(d *Draft, used *uplink.Used) {
+	ch := &d.Change
+	if r := cmp.Or(ch.Restoration, &s.Restoration); used.Version < r.Version && used.Epoch < r.Epoch {
+		return
+	}
+	if used.Version >= ch.Base+ch.Skip {
+		ch.Skip = used.Version - ch.Base + SkippedVersions // later ones may have been saved that no informant has
+	}
+	epoch := max(s.Epoch, ch.Epoch, used.Epoch) + 1
+	ch.Lineage = s.Lineage
+	r := s.EditRestoration(d)
+	ch.Epoch, r.Epoch, r.Version = epoch, epoch, ch.Base+ch.Skip+1
+	d.Note("numbered above a version that the restore gave up")
+}

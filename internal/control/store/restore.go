@@ -1,0 +1,154 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"larkspur/internal/control/consensus"
+	"larkspur/internal/serve/uplink"
+)
+
+// A restore brings back a backup's settings, and gives up the versions since. The pool comes from the cloud's listings
+// (package rebuild), and budget cuts and revocations from whatever still knows a later version (informants.go).
+
+// restoration is what the state keeps of its latest restore.
+type restoration struct {
+	// Epoch and Version are above those of every version that is known to have been given up.
+	Epoch   uint64 `json:"epoch"`
+	Version uint64 `json:"version"`
+	// Unheard says that the dispatchers haven't had their roll call yet.
+	Unheard bool `json:"unheard,omitempty"`
+	// See consensus.Identity.
+	Restores []uint64 `json:"restores,omitempty"`
+	Replaces []string `json:"replaces,omitempty"` // once for each folder
+	// Inherits names the clusters that lost most of their folders to a restore of this one. Their machines are this one's now.
+	Inherits []string `json:"inherits,omitempty"`
+	// Lineup is the number of the latest lineup of registrars that the source or an informant had. GivenRegistrars are those in the
+	// restored controller's flags.
+	Lineup          uint64   `json:"lineup,omitempty"`
+	GivenRegistrars []string `json:"given_registrars,omitempty"`
+}
+
+// Restored is the start of a restored cluster.
+type Restored struct {
+	Snapshot []byte
+	Version  Version
+	// Kept names the cut and the revocations that the folder knew of, and the source didn't.
+	Kept []string
+	// OtherCluster says that the folder was another cluster's than the source.
+	OtherCluster bool
+}
+
+// Restore turns a snapshot into the start of a restored cluster. folder is a snapshot of the log that it will replace.
+//
+// The lost controllers may have saved any number of versions since the source. A margin wouldn't do, as restoring one backup twice
+// would then use the same numbers twice. So the version jumps to the time in milliseconds, which rises faster than versions do.
+func Restore(source, folder []byte, now time.Time) (r Restored, err error) {
+	s, err := Open(source)
+	if err != nil {
+		return r, err
+	}
+	own, err := Open(folder)
+	if err != nil {
+		return r, err
+	}
+	r.OtherCluster = own.Version.Number > 0 && own.NamedLineage().Cluster != s.NamedLineage().Cluster
+	if err := s.Renumber(Millis(now), uint64(now.UnixNano())); err != nil {
+		return r, err
+	}
+	d := s.HearFolders([]consensus.Identity{own.Identity()})
+	err = s.SaveDraft(d)
+	r.Snapshot, r.Version, r.Kept = s.Snapshot(), s.Version, d.Notes
+	return r, err
+}
+
+// Open returns a state that belongs to no controller.
+func Open(snapshot []byte) (*State, error) {
+	s := NewState()
+	return s, s.Restore(snapshot)
+}
+
+// Renumber saves the version of a restore. It has no rented machines and no requests, and a halt ends.
+func (s *State) Renumber(version, id uint64) error {
+	version = max(version, s.Version.Number+1)
+	ch := Change{
+		Format: LatestFormat, Base: s.Version.Number, Skip: version - s.Version.Number - 1, Lineage: s.NamedLineage(),
+		Reason: fmt.Sprintf("restored from version %d", s.Version.Number), Membership: &s.Membership, Retired: s.Retired, CutUnmet: s.CutPending(),
+		Set: []string{BudgetSetting, DemandSetting, InTimeSetting, ProtocolSetting, CatalogSetting, WorkloadSetting},
+	}
+	for _, m := range s.Settings.Models {
+		if m.Open() {
+			continue
+		}
+		ch.Set = append(ch.Set, ModelSetting+m.Name, DemandSetting+ForModel+m.Name, CatalogSetting+ForModel+m.Name, WorkloadSetting+ForModel+m.Name)
+	}
+	for _, m := range s.All() {
+		if !m.Own {
+			ch.Remove = append(ch.Remove, m.Name)
+		}
+	}
+	ch.Epoch = max(version, s.Epoch+1)
+	ch.Restoration = &restoration{
+		Epoch: ch.Epoch, Version: version, Unheard: true, Lineup: s.Settings.Members.Handover.Number,
+		Restores: append(slices.Clone(s.Restoration.Restores), id), Inherits: s.Restoration.Inherits,
+	}
+	s.setRequests(nil)
+	s.Waits = Waits{}
+	s.Restored, s.Loss, s.Rebuilding = version, nil, true
+	err, _ := s.Apply(Encode(ch.packed(&s.Config))).(error)
+	return err
+}
+
+// SaveDraft saves a draft in a state that belongs to no controller, unless there is nothing in it.
+func (s *State) SaveDraft(d *Draft) error {
+	if d.Empty() {
+		return nil
+	}
+	d.Change.Format = LatestFormat
+	err, _ := s.Apply(Encode(d.Finish().packed(&s.Config))).(error)
+	return err
+}
+
+// Identity tells the other controllers whose the state is, and what it knows as an informant.
+func (s *State) Identity() consensus.Identity {
+	var known []uplink.Used
+	var used uplink.Used
+	if s.Version.Number > 0 {
+		used = uplink.UsedOf(s.Published())
+		used.Cluster = s.NamedLineage().Cluster
+		known = append(known, used)
+	}
+	if s.Loss != nil {
+		known = append(known, s.Loss.Used)
+	}
+	return consensus.Identity{
+		Cluster: s.Cluster, Becomes: used.Cluster, Epoch: s.Epoch, Restores: s.Restoration.Restores, Replaces: s.Restoration.Replaces, Notes: Encode(known),
+	}
+}
+
+// GivenUp reports whether the latest restore was meant to lose a version that the history lacks.
+func (s *State) GivenUp(used *uplink.Used) bool {
+	return s.Restoration.Unheard || used.Epoch < s.Restoration.Epoch
+}
+
+// EditRestoration returns a restoration that is the draft's own.
+func (s *State) EditRestoration(d *Draft) *restoration {
+	if d.Change.Restoration == nil {
+		d.Change.Restoration = new(s.Restoration)
+	}
+	return d.Change.Restoration
+}
+
+// OwesCut reports whether the leader has yet to cut the budget to the operator's latest word, after a restore.
+func (c *Config) OwesCut() bool { return c.Limits.Budget.Amount < c.Settings.Budget }
+
+// KeepCut writes that cut into a draft, and reports whether it has.
+func (d *Draft) KeepCut() bool {
+	if !d.Base.OwesCut() {
+		return false
+	}
+	d.EditSettings().Budget = d.Base.Limits.Budget.Amount
+	d.Note("budget set to $%.2f an hour, as it was before the restore", d.Settings().Budget.USD())
+	return true
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+	"larkspur/internal/control/members"
+	"larkspur/internal/control/plan"
+	"larkspur/internal/control/reserve"
+	"larkspur/internal/control/rollout"
+)
+
+// AddRetiring lists a type whose machines may go on serving, and of which no more are rented.
+func (s *Settings) AddRetiring(t catalog.Type) {
+	s.Catalog.SetTypes(catalog.TagOf(t.Name), append(s.Catalog.TypesOf(catalog.TagOf(t.Name)), t))
+	s.Retiring = append(slices.Clip(s.Retiring), t.Name)
+}
+
+// Settings are what a cluster is asked to do. Their slices and maps are never changed in place.
+type Settings struct {
+	// Budget is the most that all the pools together may cost for an hour.
+	Budget catalog.Money `json:"budget"`
+	// Catalog has every pool's types, each under its pool's tag.
+	Catalog catalog.Catalog `json:"catalog"`
+	// Traffic is the default model's, or the one pool's if the models share machines.
+	Traffic
+	// Policy names the dispatchers' matching policy. The ratings are rehearsed with the same one.
+	Policy string `json:"policy"`
+	// Protocol is how most queries arrive, which decides what a dispatcher is assumed to carry.
+	Protocol catalog.Protocol `json:"protocol,omitempty"`
+	// InTime is the share of queries in time to aim for, or 0 for the default. Read it with InTimeTarget.
+	InTime float64 `json:"in_time,omitempty"`
+	// Pool, if set, is rented instead of the planner's choice.
+	Pool       plan.Pool     `json:"pool,omitempty"`
+	Registrars []string      `json:"registrars"` // addresses
+	Members    members.State `json:"members,omitzero"`
+	// Speeds holds the measured capacity of each type that differs from its profile, as a multiple of it.
+	Speeds map[string]float64 `json:"speeds,omitempty"`
+	// ClientZones has the share of the load that each zone is rented for. It starts as declared, and then follows what the leader measures.
+	ClientZones catalog.ZoneShares `json:"client_zones,omitempty"`
+	// InsureZone is as in plan.Request.
+	InsureZone bool `json:"insure_zone,omitempty"`
+	// Retiring names the types that the operator's catalog lacks, and that Catalog keeps until their machines have gone.
+	Retiring []string `json:"retiring,omitempty"`
+	// RealModel says that a real model has joined or been described, so no simulated machine is rented, rated or given batches.
+	RealModel bool           `json:"real_model,omitempty"`
+	Tenants   config.Tenants `json:"tenants,omitempty"`
+	// Revision is that of the file that was applied last. See package edits.
+	Revision uint64 `json:"revision,omitempty"`
+	// Vacating names the shared machines that an operator has drained, and whose copies are still being moved.
+	Vacating []string `json:"vacating,omitempty"`
+	// SharedQPS is the demand that the models with a Share have in common. See shares.go.
+	SharedQPS float64 `json:"shared_qps,omitempty"`
+	// SharesMachines says that all the models are on one pool. See sharing.go.
+	SharesMachines bool `json:"shares_machines,omitempty"`
+	// Models has the default model first. First settings may list none, and then get an open one. See models.go.
+	Models []Model `json:"models,omitempty"`
+}
+
+// MemberLists returns the part of the settings that package members works on.
+func (s *Settings) MemberLists() members.Lists {
+	return members.Lists{Registrars: s.Registrars, State: s.Members}
+}
+
+func (s *Settings) SetMemberLists(l members.Lists) { s.Registrars, s.Members = l.Registrars, l.State }
+
+// Listed returns first settings with their list of models. If they name none, that has one open model.
+func (s Settings) Listed() Settings {
+	if len(s.Models) == 0 {
+		s.Models = []Model{rollout.NewOpen("", &s.Catalog)}
+	}
+	return s
+}
+
+// Check rejects settings that nothing can be planned from.
+func (s *Settings) Check() error {
+	if s.Budget < 0 {
+		return errors.New("the budget is negative")
+	}
+	if err := s.checkSharing(); err != nil {
+		return err
+	}
+	for i := range s.Models {
+		if err := s.checkModel(&s.Models[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Settings) checkModel(m *Model) error {
+	if len(s.Models) > 1 && s.TrafficOf(m).DemandQPS == 0 && !m.Heaviest().Retired {
+		return fmt.Errorf("models share the budget by their demands, so %s needs a rate, or 'auto' with a rate to start from", m.Name)
+	}
+	for i := range m.Versions {
+		v := &m.Versions[i]
+		if !m.WantsMachines(v) {
+			continue
+		}
+		if err := new(s.PoolSettings(m, v.Tag)).Check(); err != nil && m.Open() {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", m.ID(v), err)
+		}
+	}
+	return nil
+}
+
+// EndSimulation ends the use of simulated machines, for good. Their scores are made up, so they can't stand in for a real model.
+func (d *Draft) EndSimulation(why string) {
+	if d.Settings().RealModel {
+		return
+	}
+	d.EditSettings().RealModel = true
+	d.Note("%s, so simulated machines are no longer used", why)
+	for _, m := range d.Find(func(m Machine) bool { return m.InPool() && !m.Leaving() && d.Settings().simulates(m.Type) }) {
+		d.Move(m, Draining, "simulated")
+	}
+}
+
+// simulates reports whether a type's rented machines are simulated, as they are unless it says where their model is.
+func (s *Settings) simulates(machineType string) bool {
+	t := s.Catalog.Find(machineType)
+	return t == nil || !t.HasServer()
+}
+
+// OpenTo reports whether the cluster takes any version of a model.
+func (s *Settings) OpenTo(model string) bool {
+	m := s.Model("")
+	return m.Open() && model == cmp.Or(m.Name, s.Catalog.First().Model)
+}
+
+// InTimeTarget returns the share of queries in time that the reserve aims for.
+func (s *Settings) InTimeTarget() float64 { return s.AsPool().InTimeTarget() }
+
+// ReserveState returns the default model's reserve.
+func (s *Settings) ReserveState() reserve.State { return s.AsPool().ReserveState() }

@@ -1,0 +1,104 @@
+package oipbackend
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/wire"
+)
+
+const (
+	// A version is timed by the quickest of so many batches.
+	timings = 3
+	// Its large batch is the largest that takes under about timedFor, since other versions' queries wait for it.
+	timedFor = 20 * time.Millisecond
+
+	// Its cost then follows about its last costBatches batches. One counts for at most costOutlier times what was expected of
+	// it, so that a stall of the host changes little.
+	costBatches, costOutlier = 200, 3
+	// A cost is reported again once it has moved by costDrift of itself, and at most every costEvery.
+	costDrift, costEvery = 0.1, time.Second
+)
+
+// costMeter measures a version's wire.Wanted.Cost and Tilt. Trial batches give both, and real ones then correct the cost.
+type costMeter struct {
+	curve      catalog.Curve // the catalog's, with the tilt
+	cost, tilt float64
+	usual      float64 // the mean seconds of a batch, by curve
+	reported   float64
+	reportedAt time.Duration
+}
+
+// measure times a version's smallest batch, and a large one.
+func (b *backend) measure(ctx context.Context) (costMeter, error) {
+	const growth = 4
+	curve := b.profile.Curve
+	small, err := b.time(ctx, 1)
+	large := small
+	for size := 1; err == nil && size < curve.Max() && large.Time < small.Time+timedFor/growth; {
+		size = min(growth*size, curve.Max())
+		large, err = b.time(ctx, size)
+	}
+	c := costMeter{}
+	c.cost, c.tilt = curve.Fit(small, large)
+	c.curve = curve.Costing(1, c.tilt)
+	return c, err
+}
+
+// time times a batch of about that many products.
+func (b *backend) time(ctx context.Context, products int) (catalog.Point, error) {
+	p, err := b.timeRows(ctx, b.randomRows(products))
+	if err != nil { // the model may take only some values
+		return b.timeRows(ctx, b.trial.rows(products, b.model))
+	}
+	return p, nil
+}
+
+func (b *backend) timeRows(ctx context.Context, parts []wire.Rows) (p catalog.Point, err error) {
+	for i := range parts {
+		p.Products += parts[i].Count
+	}
+	p.Time = wire.MaxDeadline
+	for i := 0; i < timings && err == nil; i++ {
+		err = b.inSlot(ctx, func(*seat) error {
+			began := time.Now()
+			_, _, err := b.model.score(ctx, parts, wire.Trace{}, false)
+			p.Time = min(p.Time, time.Since(began))
+			return err
+		})
+	}
+	return p, err
+}
+
+// randomRows returns a batch like those that `larkspur profile` times. Trees score copies of one row several times as fast as that.
+func (b *backend) randomRows(products int) []wire.Rows {
+	parts := b.trial.rows(products, b.model)
+	if b.model.OwnSample() {
+		return parts
+	}
+	rows, random := &parts[0], rand.New(rand.NewPCG(1, 1))
+	rows.Features = nil
+	for range rows.Count * int(rows.Format.Features) {
+		rows.Features = rows.Format.Precision.Append(rows.Features, random.NormFloat64())
+	}
+	return parts
+}
+
+// add takes the time of a real batch. Long batches count for more.
+func (c *costMeter) add(products int, took time.Duration) {
+	profiled := c.curve.Time(products).Seconds()
+	if c.usual == 0 {
+		c.usual = profiled
+	}
+	c.usual += (profiled - c.usual) / costBatches
+	seen := min(took.Seconds()/profiled, costOutlier*c.cost)
+	c.cost += (seen - c.cost) * profiled / c.usual / costBatches
+}
+
+// hasNews reports whether the cost is worth another report.
+func (c *costMeter) hasNews(now time.Duration) bool {
+	return now-c.reportedAt >= costEvery && math.Abs(c.cost-c.reported) > costDrift*c.reported
+}

@@ -1,0 +1,71 @@
+package oipbackend
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"larkspur/internal/base/node"
+)
+
+// begin makes a backend that has qualified ready for jobs.
+func (b *backend) begin(env node.Env, known *lineage) {
+	log := env.Log().With("model", b.Model().Name, "version", b.Model().Version)
+	log.Info("the model is ready")
+	if whyWhole := b.model.WhyWhole(); whyWhole != nil {
+		log.Warn("queries go whole: they are neither merged nor split", "cause", whyWhole)
+	}
+	b.env, b.scoredAt = env, env.Now()
+	b.calls, b.abandon = context.WithCancel(context.Background())
+	known.latest = cmp.Or(b.model.weights, known.latest)
+}
+
+// watch asks the server whether it is ready and unchanged. If a batch has failed, or none has been scored lately, it also
+// runs a trial batch. It then calls done, and ends the backend if anything was wrong.
+func (b *backend) watch(known *lineage, done func()) {
+	trial, failed, began, busy := b.suspect, b.suspect > 0, b.env.Now(), b.busyFor()
+	if began-b.scoredAt >= idleAfter && busy == 0 {
+		trial = max(trial, 1)
+	}
+	// Only a batch with part of a query checks the weights, and a drift would be taken for new ones at the next join.
+	weigh := (known.changedAt == 0 || b.model.Divides()) && b.env.Now()-known.weighedAt >= idleAfter
+	row := known.glances
+	var err, reweighed error
+	b.env.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), pollWait)
+		defer cancel()
+		err = b.model.Ready(ctx)
+		if err == nil {
+			err = b.model.unchanged(ctx)
+		}
+		if err == nil && weigh && b.model.weights != nil {
+			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, row) })
+		}
+		// A busy server may be slow to say how it is, and still score.
+		if errors.Is(err, context.DeadlineExceeded) {
+			err, trial = nil, max(trial, 1)
+		}
+		if err == nil && trial > 0 {
+			err = b.inSlot(b.calls, func(s *seat) error { return b.try(b.calls, s, trial, busy) })
+		}
+	}, func() {
+		done()
+		timedOut := !failed && errors.Is(err, context.DeadlineExceeded)
+		if timedOut && (b.scoredAt > began || b.busyFor() > 0) { // a batch has overtaken it
+			err, trial = nil, 0
+		}
+		if weigh {
+			known.weighedAt, known.glances = b.env.Now(), row+1
+		}
+		if changed := errors.Is(reweighed, errReweighed); changed && b.model.Divides() {
+			err = cmp.Or(err, reweighed)
+		} else if changed {
+			known.noteChange(b.env.Now())
+		}
+		if err != nil {
+			b.end(err)
+		} else if trial > 0 {
+			b.scored(trial)
+		}
+	})
+}

@@ -1,0 +1,65 @@
+package mocktriton
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"larkspur/internal/serve/oip"
+)
+
+type object = map[string]any
+
+func (s *Server) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v2", func(w http.ResponseWriter, _ *http.Request) {
+		answer(w, object{"name": "triton", "extensions": extensions}, nil)
+	})
+	mux.HandleFunc("POST /v2/repository/index", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.Index(), nil) })
+	mux.HandleFunc("POST /v2/repository/models/{model}/{action}", func(w http.ResponseWriter, r *http.Request) {
+		var request struct{ Parameters struct{ Config string } }
+		_ = json.NewDecoder(r.Body).Decode(&request) // the body may be empty
+		answer(w, nil, s.control(r.PathValue("action") == "load", r.PathValue("model"), request.Parameters.Config))
+	})
+	onModel := func(method, suffix string, handle func(http.ResponseWriter, *http.Request, *served)) {
+		for _, path := range []string{"/v2/models/{model}", "/v2/models/{model}/versions/{version}"} {
+			mux.HandleFunc(method+" "+path+suffix, func(w http.ResponseWriter, r *http.Request) {
+				if v, err := s.find(r.PathValue("model"), r.PathValue("version")); err != nil {
+					answer(w, nil, err)
+				} else {
+					handle(w, r, &v)
+				}
+			})
+		}
+	}
+	onModel(http.MethodGet, "", func(w http.ResponseWriter, _ *http.Request, v *served) { answer(w, v.metadata(), nil) })
+	onModel(http.MethodGet, "/ready", func(http.ResponseWriter, *http.Request, *served) {})
+	onModel(http.MethodGet, "/config", func(w http.ResponseWriter, _ *http.Request, v *served) { answer(w, v.config, nil) })
+	onModel(http.MethodPost, "/infer", s.inferREST)
+	return mux
+}
+
+// answer gives every error the status 400, as Triton long did.
+func answer(w http.ResponseWriter, body any, err error) {
+	if err != nil {
+		w.WriteHeader(http.StatusBadRequest)
+		body = object{"error": err.Error()}
+	}
+	if body != nil {
+		_ = json.NewEncoder(w).Encode(body) // it fails only if the client has gone
+	}
+}
+
+func (s *Server) inferREST(w http.ResponseWriter, r *http.Request, v *served) {
+	body, _ := io.ReadAll(r.Body) // a short one doesn't parse
+	request, err := oip.ReadRequest(r.Header, body)
+	var response *oip.Response
+	if err == nil {
+		response, err = s.infer(v, request)
+	}
+	if err != nil {
+		answer(w, nil, err)
+		return
+	}
+	_, _ = w.Write(response.Write(w.Header(), request.Binary)) // as above
+}

@@ -1,0 +1,129 @@
+package mocktriton
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/oip"
+)
+
+var extensions = []string{"model_repository", "model_configuration", "binary_tensor_data"}
+
+// Options describe a server.
+type Options struct {
+	Repository Repository
+	// Fixed refuses its clients' loads and unloads, as Triton does without --model-control-mode=explicit.
+	Fixed bool
+	// Crash is what a fault does to the server. By default the server closes.
+	Crash func()
+	// HTTP and GRPC are its addresses. By default they are free ports on loopback.
+	HTTP, GRPC string
+}
+
+// Server is a running server. It starts with nothing loaded, and its Options have the addresses that it has got.
+type Server struct {
+	Options
+	// Close ends the server at once, and may be called again.
+	Close  func()
+	closed chan struct{}
+
+	mu     sync.Mutex
+	models map[string]*model
+}
+
+// Start runs a server.
+func Start(o Options) (*Server, error) {
+	// On 127.0.0.1, any connection could take the port of a server that is down, which then couldn't start again.
+	anyPort := fmt.Sprintf("127.%d.%d.1:0", 1+rand.IntN(254), rand.IntN(256))
+	forHTTP, err := net.Listen("tcp", cmp.Or(o.HTTP, anyPort))
+	if err != nil {
+		return nil, err
+	}
+	forGRPC, err := net.Listen("tcp", cmp.Or(o.GRPC, anyPort))
+	if err != nil {
+		return nil, errors.Join(err, forHTTP.Close())
+	}
+	o.HTTP, o.GRPC = forHTTP.Addr().String(), forGRPC.Addr().String()
+	s := &Server{Options: o, closed: make(chan struct{}), models: map[string]*model{}}
+	rest := &http.Server{Handler: s.routes(), ReadHeaderTimeout: time.Minute}
+	rpc := grpc.NewServer(grpc.UnknownServiceHandler(s.serveGRPC), grpc.MaxRecvMsgSize(wire.MaxRowBytes))
+	s.Close = sync.OnceFunc(func() {
+		_ = rest.Close() // it fails only if the listener is closed already
+		rpc.Stop()
+		close(s.closed)
+	})
+	go func() { _ = rest.Serve(forHTTP) }() // each ends with Close
+	go func() { _ = rpc.Serve(forGRPC) }()
+	return s, nil
+}
+
+// Closed is closed once the server has ended.
+func (s *Server) Closed() <-chan struct{} { return s.closed }
+
+func (s *Server) crash() {
+	if s.Crash != nil {
+		s.Crash()
+	}
+	s.Close()
+}
+
+// served is one version that is ready.
+type served struct {
+	Weights
+	name, version string
+	config        Config
+	versions      []string // that the metadata lists
+}
+
+var errUnknown = errors.New("request for unknown model")
+
+// find returns a version of a model, or the newest if version is empty.
+func (s *Server) find(name, version string) (served, error) {
+	m := s.model(name)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	found := served{name: name, config: m.config}
+	for _, n := range slices.Sorted(maps.Keys(m.ready)) {
+		if v := strconv.Itoa(n); version == "" || version == v {
+			found.Weights, found.version, found.versions = m.ready[n], v, append(found.versions, v)
+		}
+	}
+	if found.version == "" {
+		return found, fmt.Errorf("%w: '%s' version %q is not found", errUnknown, name, version)
+	}
+	found.Input, found.Width = cmp.Or(found.Input, "features"), cmp.Or(found.Width, 2)
+	return found, nil
+}
+
+func (s *Server) infer(v *served, r *oip.Request) (*oip.Response, error) {
+	hasInput := len(r.Inputs) == 1 && r.Inputs[0].Name == v.Input && r.Inputs[0].Datatype == oip.Float32
+	if !hasInput || !slices.Equal(r.Inputs[0].Shape[1:], []int64{int64(v.Width)}) {
+		return nil, errors.New("the request is not as the metadata says")
+	}
+	const leastReal = 100
+	scores := oip.Tensor{Name: "scores", Datatype: oip.Float32, Shape: r.Inputs[0].Shape[:1]}
+	for row := range slices.Chunk(r.Inputs[0].Raw, v.Width*wire.FP32.Bytes()) {
+		first := float32(wire.FP32.Value(row))
+		if first > leastReal && v.Fault == CrashesOnQueries {
+			s.crash()
+		}
+		if first > leastReal && v.Fault == HangsOnQueries {
+			<-s.closed
+		}
+		scores.Raw = wire.FP32.Append(scores.Raw, float64(first+v.Offset+v.config.Bias))
+	}
+	time.Sleep(v.PerCall + time.Duration(scores.Shape[0])*v.PerProduct)
+	return &oip.Response{ID: r.ID, Model: v.name, Version: v.version, Outputs: []oip.Tensor{scores}}, nil
+}

@@ -1,0 +1,21 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/lab/long"
+	"larkspur/lab/scenario"
+)
+
+func TestSharedSlowMachinesInManyCellsHoldTheirRating(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	s := readScaled(t, "../../scenarios/market.yaml", 0.1)
+	s.Load, s.Events = scenario.Load{{QPS: 30000}, {At: 11 * time.Second, QPS: 30000}}, nil
+	s.Dispatchers = 8 // as its plan has
+	_, r := playShop(t, s, 200)
+	for _, v := range r.Violations {
+		t.Error(v)
+	}
+}

@@ -1,0 +1,5 @@
+name: shared
+model: images
+real: true
+types:
+  - {name: cpu, usd_per_hour: 0.05, slots: 4, memory_gb: 8, curve: [[1, 100], [8, 120]], noise_cv: 0.1}
