@@ -12,13 +12,10 @@ import (
 	"larkspur/lab/record"
 )
 
-// released holds records that release ea6c255 wrote with `larkspur sim NAME.yaml --record NAME.record`.
-// That release's `larkspur check faults.record --json` wrote faults.json.
-const released = "testdata/ea6c255"
-
-func checkReleased(t *testing.T, name string) *Result {
+// checkReleased judges a record that a release wrote with `larkspur sim NAME.yaml --record NAME.record`.
+func checkReleased(t *testing.T, release, name string) *Result {
 	t.Helper()
-	file, err := os.Open(filepath.Join(released, name+".record"))
+	file, err := os.Open(filepath.Join("testdata", release, name+".record"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,7 +33,14 @@ func checkReleased(t *testing.T, name string) *Result {
 }
 
 func TestAReleasedRecordGivesItsOldResult(t *testing.T) {
-	text, err := os.ReadFile(filepath.Join(released, "faults.json"))
+	for _, release := range []string{"ea6c255", "6f59a2f6"} {
+		t.Run(release, func(t *testing.T) { wantOldResult(t, release) })
+	}
+}
+
+// The release's `larkspur check faults.record --json` wrote faults.json.
+func wantOldResult(t *testing.T, release string) {
+	text, err := os.ReadFile(filepath.Join("testdata", release, "faults.json"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +48,7 @@ func TestAReleasedRecordGivesItsOldResult(t *testing.T) {
 	if err := json.Unmarshal(text, &want); err != nil {
 		t.Fatal(err)
 	}
-	got := fields(t, checkReleased(t, "faults"))
+	got := fields(t, checkReleased(t, release, "faults"))
 	// A sample has since gained its misses, and finer percentiles.
 	for _, sample := range slices.Concat(got["series"].([]any), want["series"].([]any)) {
 		for _, name := range []string{"missed", "p50_ms", "p99_ms", "p999_ms"} {
@@ -60,7 +64,7 @@ func TestAReleasedRecordGivesItsOldResult(t *testing.T) {
 
 func TestTheReleasesOwnFaultsAreFound(t *testing.T) {
 	for name, clause := range map[string]check.Clause{"tiny-burst": check.Released, "raise-then-cut": check.LatestChange} {
-		got := checkReleased(t, name).Violations
+		got := checkReleased(t, "ea6c255", name).Violations
 		if !slices.ContainsFunc(got, func(v check.Violation) bool { return v.Clause == clause }) {
 			t.Errorf("%s: got %v, want %s", name, got, clause)
 		}

@@ -104,3 +104,45 @@ func TestALogAndBackupsOfFormat5OpenWhole(t *testing.T) {
 		}
 	}
 }
+
+// 6f59a2f6 wrote these. Each run added three tenants, rolled version 2 out, and took the early backup on a budget of $5. It then
+// revoked a tenant, replaced another's token and cut to $3. The run without shared machines restored that backup. Each then added a
+// model, rolled version 3 out to 40%, set a price, and cut to $2.50.
+func TestLogsAndBackupsOfFormat6OpenWhole(t *testing.T) {
+	for _, name := range []string{"format6", "format6-shared"} {
+		s := newStored(t, name)
+		final, early := backupIn(s, name+".backup"), backupIn(s, name+"-early.backup")
+		parse := func(snapshot []byte) (fields map[string]any) {
+			s.must(json.Unmarshal(snapshot, &fields))
+			delete(fields, "format")
+			return fields
+		}
+		backup, err := store.Open(final)
+		s.must(err)
+		opened := [][]byte{backup.Snapshot()}
+		for range 2 { // the second run reads what the first has rewritten
+			s.run()
+			for _, c := range s.controllers {
+				opened = append(opened, c.Snapshot())
+			}
+		}
+		for _, snapshot := range opened {
+			if !holds(parse(snapshot), parse(final)) {
+				t.Fatalf("%s was opened as\n%s\nand the release had\n%s", name, snapshot, final)
+			}
+		}
+
+		start, err := store.Restore(early, final, time.UnixMilli(1<<42))
+		s.must(err)
+		restored, err := store.Open(start.Snapshot)
+		s.must(err)
+		var tenants []string
+		for _, x := range restored.Settings.Tenants {
+			tenants = append(tenants, fmt.Sprint(x.Name, " ", x.TokenHash != ""))
+		}
+		if cut := restored.Limits.Budget.Amount; cut != catalog.FromUSD(2.5) || restored.Format() != 7 ||
+			!slices.Equal(tenants, []string{"default false", "kept true", "rotated false"}) {
+			t.Errorf("%s: the early backup gave format %d, a cut to $%.2f and the tenants %q", name, restored.Format(), cut.USD(), tenants)
+		}
+	}
+}
