@@ -122,12 +122,18 @@ func (l *Loop) dial(creds *auth.Credentials, addr string, role node.Role, ticket
 	return c
 }
 
-// handOver posts take, and makes sure that the socket is closed if the loop ends first.
+// handOver posts take once the lobby has a place, and makes sure that the socket is closed if the loop ends first.
 func (l *Loop) handOver(k *link, take func()) {
 	l.mu.Lock()
 	l.arrivals[k] = struct{}{}
 	l.mu.Unlock()
+	select {
+	case l.turnstile.lobby <- struct{}{}:
+	case <-l.ctx.Done():
+		return
+	}
 	l.Post(func() {
+		<-l.turnstile.lobby // whatever takes this place is posted to a later turn
 		l.mu.Lock()
 		delete(l.arrivals, k)
 		l.mu.Unlock()

@@ -2,6 +2,8 @@ package netloop
 
 import "larkspur/internal/base/node"
 
+const ArrivalsPerTurn = arrivalsPerTurn
+
 // AskForStrands has a worker's connection count as busy at its first read, so that a test needn't be quick.
 func (*Loop) AskForStrands(c node.Conn) {
 	*c.(*conn).mayBraid = inflowMeter{began: node.Never, bytes: braidBytes}

@@ -12,13 +12,19 @@ import (
 // longer by the time that this took, up to maxCredit, so that a busy loop leaves handshakes half of the time.
 const passFor, maxCredit = time.Millisecond, 3 * time.Millisecond
 
-// turnstile holds the passes that are free, each as the time that it has been used for, less its credit.
-type turnstile chan time.Duration
+// arrivalsPerTurn bounds the new connections that one turn gives to the role. Passes don't: handshakes that wake together keep in
+// step, and their last step is so short that hundreds end on one pass, each with work for the loop.
+const arrivalsPerTurn = 32
+
+type turnstile struct {
+	passes chan time.Duration // those that are free, each as the time that it has been used for, less its credit
+	lobby  chan struct{}      // has an entry for each connection that is posted to the loop
+}
 
 func newTurnstile() turnstile {
-	t := make(turnstile, max(1, runtime.GOMAXPROCS(0)/2))
-	for range cap(t) {
-		t <- 0
+	t := turnstile{make(chan time.Duration, max(1, runtime.GOMAXPROCS(0)/2)), make(chan struct{}, arrivalsPerTurn)}
+	for range cap(t.passes) {
+		t.passes <- 0
 	}
 	return t
 }
@@ -34,7 +40,7 @@ type pass struct {
 // take returns without a pass once the time is up, so that the handshake can end.
 func (p *pass) take() {
 	select {
-	case used := <-p.loop.turnstile:
+	case used := <-p.loop.turnstile.passes:
 		p.held, p.since = true, p.loop.Now()-used
 	case <-p.done:
 	}
@@ -47,10 +53,10 @@ func (p *pass) give() {
 	l, used := p.loop, p.loop.Now()-p.since
 	p.held = false
 	if used < passFor {
-		l.turnstile <- used
+		l.turnstile.passes <- used
 	} else {
 		given := l.Now()
-		l.Post(func() { l.turnstile <- -min(l.Now()-given, maxCredit) })
+		l.Post(func() { l.turnstile.passes <- -min(l.Now()-given, maxCredit) })
 	}
 }
 

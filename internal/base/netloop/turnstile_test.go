@@ -38,7 +38,7 @@ func TestHandshakesThatWakeTogetherLeaveTheLoopItsTurns(t *testing.T) {
 	listener.Heal(1)
 	select {
 	case n := <-most:
-		if n > count/2 {
+		if n > netloop.ArrivalsPerTurn {
 			t.Errorf("%d of %d handshakes ended between two turns", n, count)
 		}
 	case <-time.After(time.Minute):
