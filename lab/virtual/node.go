@@ -1,8 +1,10 @@
 package virtual
 
 import (
+	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -21,7 +23,7 @@ type Node struct {
 	wakeUp alarm.Alarm // in the lane's queue
 	inbox  []packet
 	posted []func()
-	hooks  []func()
+	hooks  node.Hooks
 	dirty  []*conn // to write at the end of this turn
 	writes uint64
 
@@ -89,7 +91,7 @@ func (n *Node) Rand() *rand.Rand { return n.rand }
 func (n *Node) Log() *slog.Logger { return n.log }
 
 // EachTurn implements node.Env.
-func (n *Node) EachTurn(hook func()) { n.hooks = append(n.hooks, hook) }
+func (n *Node) EachTurn(hook func()) (remove func()) { return n.hooks.Add(hook) }
 
 // SetPace keeps the starts of two turns at least this far apart, like netloop's Pace option.
 func (n *Node) SetPace(pace time.Duration) { n.pace = pace }
@@ -218,10 +220,10 @@ func (n *Node) handle() {
 	if len(n.posted) > 0 {
 		posted := n.posted
 		n.posted = nil
-		n.callAll(posted)
+		n.callAll(slices.Values(posted))
 	}
 	n.timers.FireDue(n.Now())
-	n.callAll(n.hooks)
+	n.callAll(n.hooks.All)
 }
 
 func (n *Node) endTurn() {
@@ -230,8 +232,8 @@ func (n *Node) endTurn() {
 	n.sleep()
 }
 
-func (n *Node) callAll(fns []func()) {
-	for _, fn := range fns {
+func (n *Node) callAll(fns iter.Seq[func()]) {
+	for fn := range fns {
 		if !n.dead {
 			fn()
 		}

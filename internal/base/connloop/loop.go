@@ -36,7 +36,7 @@ type Loop struct {
 	start    time.Time
 	rand     *rand.Rand
 	timers   alarm.Queue
-	hooks    []func()
+	hooks    node.Hooks
 	conns    []*conn
 	stopping bool
 
@@ -78,7 +78,7 @@ func (l *Loop) Rand() *rand.Rand { return l.rand }
 func (l *Loop) Log() *slog.Logger { return l.log }
 
 // EachTurn implements node.Env.
-func (l *Loop) EachTurn(hook func()) { l.hooks = append(l.hooks, hook) }
+func (l *Loop) EachTurn(hook func()) (remove func()) { return l.hooks.Add(hook) }
 
 // NewTimer implements node.Env.
 func (l *Loop) NewTimer(fire func()) node.Timer { return l.timers.NewTimer(fire) }
@@ -161,7 +161,7 @@ func (l *Loop) turn() {
 		fn()
 	}
 	l.timers.FireDue(began)
-	for _, hook := range l.hooks {
+	for hook := range l.hooks.All {
 		hook()
 	}
 	l.conns = slices.DeleteFunc(l.conns, func(c *conn) bool { return c.closed })

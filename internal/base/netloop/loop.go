@@ -91,7 +91,7 @@ type Loop struct {
 	poller *poller
 	timers alarm.Queue
 	// hooks are those of EachTurn.
-	hooks []func()
+	hooks node.Hooks
 	conns table
 	// dirty lists the connections to write at the end of this turn.
 	dirty  []*conn
@@ -196,7 +196,7 @@ func (l *Loop) Stats() Stats {
 }
 
 // EachTurn implements node.Env.
-func (l *Loop) EachTurn(hook func()) { l.hooks = append(l.hooks, hook) }
+func (l *Loop) EachTurn(hook func()) (remove func()) { return l.hooks.Add(hook) }
 
 // NewTimer implements node.Env.
 func (l *Loop) NewTimer(fire func()) node.Timer { return l.timers.NewTimer(fire) }
@@ -298,7 +298,7 @@ func (l *Loop) finishTurn(began time.Duration, idle bool) {
 	if !l.stalled {
 		l.timers.FireDue(now)
 	}
-	for _, hook := range l.hooks {
+	for hook := range l.hooks.All {
 		hook()
 	}
 	for _, c := range l.dirty {

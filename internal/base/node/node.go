@@ -55,8 +55,8 @@ type Env interface {
 	Log() *slog.Logger
 	// NewTimer returns a stopped timer that calls fire.
 	NewTimer(fire func()) Timer
-	// EachTurn adds a hook that runs at the end of every turn.
-	EachTurn(hook func())
+	// EachTurn adds a hook that runs at the end of every turn, until it is removed.
+	EachTurn(hook func()) (remove func())
 	// Listen accepts connections, and returns the bound address. Once a peer has proved who it is, accept returns the
 	// connection's handler, whose Opened is called next, or nil to turn the peer away.
 	Listen(addr string, accept func(Conn) Handler) (string, error)

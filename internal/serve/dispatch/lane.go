@@ -70,7 +70,7 @@ func (vs *versions) runLane(now time.Duration) {
 			vs.Retry(now, p)
 		case len(q.version.machines) == 0: // it starts again on another version, or in another cell
 			q.version.stranded = append(q.version.stranded, p)
-			vs.keep(q.version)
+			vs.wake(q.version)
 		case q.suspected():
 			suspects = append(suspects, p)
 		case !q.sendRetry(now, p):

@@ -93,7 +93,8 @@ func (p *queryPool) put(q *query) {
 	q.party.Open--
 	q.dropRows()
 	q.dropAnswer()
-	q.client, q.version, q.model, q.hasScore, q.hedged = nil, nil, nil, nil, false
+	q.leaveVersion()
+	q.client, q.model, q.hasScore, q.hedged = nil, nil, nil, false
 	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
 	p.free = append(p.free, q)
 }

@@ -18,6 +18,9 @@ import (
 
 // version is the part of a cell that runs one version of the model. It has a policy of its own, which knows no other
 // machines, so no split, retry or hedge can mix two versions' scores in one answer.
+//
+// It is listed for as long as it has a machine or a query. So a machine that leaves and comes back joins the very version that
+// the queries of its open batches have.
 type version struct {
 	match.Policy
 	model     wire.Model
@@ -36,8 +39,9 @@ type version struct {
 	debut     *debut
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
-	booked float64
-	queued bool // its policy may hold parts
+	booked  float64
+	queries int  // that it has taken, and that anything still refers to
+	queued  bool // its policy may hold parts
 	// stranded holds the parts that were waiting when its last machine left. See moveStranded.
 	stranded []match.Part
 }
@@ -122,14 +126,6 @@ func (vs *versions) wake(v *version) {
 	if !v.awake {
 		v.awake, vs.awake = true, append(vs.awake, v)
 	}
-}
-
-// keep lists a version again, if it was forgotten while one of its batches was open, and wakes it.
-func (vs *versions) keep(v *version) {
-	if len(v.machines) == 0 && !slices.Contains(vs.list, v) {
-		vs.list = append(vs.list, v)
-	}
-	vs.wake(v)
 }
 
 func (vs *versions) workloadOf(v *version) *catalog.Workload {
@@ -289,7 +285,17 @@ func (vs *versions) Admit(now time.Duration, mq *match.Query) bool {
 	return false
 }
 
+// leaveVersion undoes take's reference.
+func (q *query) leaveVersion() {
+	if q.version != nil {
+		q.version.queries--
+		q.version = nil
+	}
+}
+
 func (v *version) take(q *query) {
+	q.leaveVersion()
+	v.queries++
 	q.version, v.queued = v, true
 	q.d.policy.wake(v)
 	v.booked += float64(q.Size) / v.capacity
@@ -339,7 +345,7 @@ func (vs *versions) Retry(now time.Duration, p match.Part) {
 	}
 	v := owner(p).version
 	owner(p).unlimited = true // the part has lost time already
-	vs.keep(v)
+	vs.wake(v)
 	v.queued = true
 	v.Retry(now, p)
 }
@@ -395,7 +401,7 @@ func (vs *versions) moveStranded(now time.Duration) {
 	}
 }
 
-func (v *version) isEmpty() bool { return len(v.machines)+len(v.stranded) == 0 }
+func (v *version) isEmpty() bool { return len(v.machines)+v.queries == 0 }
 
 // recall moves every part from the version's policy to stranded. A policy lets go only of queries that have ended, so
 // they are marked as such for the moment.

@@ -57,6 +57,7 @@ type Worker struct {
 	nextWarning time.Duration
 	stopping    bool
 	stopped     func()
+	stopDozing  func()
 }
 
 // New starts a worker.
@@ -78,7 +79,7 @@ func New(env node.Env, o Options) *Worker {
 	// Each seat starts a millisecond after the last. Machines that were rented together boot together, and 900 handshakes
 	// at once make a quarter of a second's answers late.
 	w.search.wakeAt(env.Now() + time.Duration(o.Seat)*time.Millisecond%time.Second)
-	env.EachTurn(w.doze)
+	w.stopDozing = env.EachTurn(w.doze)
 	w.queue.store.failed = o.Before.Failed
 	w.queue.store.follow(o.Before.Order)
 	return w
@@ -181,6 +182,7 @@ func (w *Worker) Stop(done func()) {
 func (w *Worker) stopIfIdle() {
 	if done := w.stopped; done != nil && len(w.links) == 0 {
 		w.stopped = nil
+		w.stopDozing() // or the node would keep the worker for ever
 		done()
 	}
 }
