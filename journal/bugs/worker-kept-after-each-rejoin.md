@@ -6,4 +6,4 @@
 
 **Fix.** `EachTurn` returns the function that removes the hook, and a worker calls it once it has stopped. The three event loops share one list type, `node.Hooks`. Every other hook lives as long as its process.
 
-**Test.** `TestANodeKeepsNothingOfAWorkerThatHasStopped`.
+**Test.** `TestANodeDoesNotPileUpWorkersThatHaveStopped`.

@@ -1,10 +1,8 @@
 package virtual
 
 import (
-	"iter"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -220,10 +218,14 @@ func (n *Node) handle() {
 	if len(n.posted) > 0 {
 		posted := n.posted
 		n.posted = nil
-		n.callAll(slices.Values(posted))
+		for _, fn := range posted {
+			n.call(fn)
+		}
 	}
 	n.timers.FireDue(n.Now())
-	n.callAll(n.hooks.All)
+	for hook := range n.hooks.All {
+		n.call(hook)
+	}
 }
 
 func (n *Node) endTurn() {
@@ -232,11 +234,9 @@ func (n *Node) endTurn() {
 	n.sleep()
 }
 
-func (n *Node) callAll(fns iter.Seq[func()]) {
-	for fn := range fns {
-		if !n.dead {
-			fn()
-		}
+func (n *Node) call(fn func()) {
+	if !n.dead {
+		fn()
 	}
 }
 
