@@ -133,7 +133,7 @@ func TestSnapshotsHoldEverything(t *testing.T) {
 	renumbered, err = renumber(c.Snapshot(), 1)
 	r.must(errors.Join(err, restored.Restore(renumbered)))
 	r.expect(restored.Version.Number > c.Config().Version.Number, "a backup was renumbered downwards")
-	err = restored.Restore([]byte(`{"format":7}`))
+	err = restored.Restore([]byte(`{"format":8}`))
 	r.expect(err != nil && strings.Contains(err.Error(), "format 7"), "a later format gave %v", err)
 }
 
