@@ -36,6 +36,11 @@ func (m *Member) Approach(wanted []string) (waitsFor string) {
 		return "the controllers to save a step"
 	case learner.ID != 0 && !slices.Contains(wanted, learner.Addr):
 		return m.remove(r, learner)
+	case learner.ID != 0 && !m.keepsUp(learner):
+		return learner.Addr + " to copy the log"
+	case learner.ID != 0 && unwanted.ID != 0 && !m.keepsUp(unwanted):
+		// A dead voter leaves first. Beside it, the newcomer would be needed for a majority, and after a restart would wait for it.
+		return m.remove(r, unwanted)
 	case learner.ID != 0:
 		return m.promote(r, learner)
 	case missing >= 0:
@@ -49,13 +54,15 @@ func (m *Member) Approach(wanted []string) (waitsFor string) {
 	return ""
 }
 
-// promote makes a learner a voter, once it has nearly all of the log. A voter that lacked it would raise the size of a
+// keepsUp reports whether a member takes part, and has nearly all of the log. A voter that doesn't raises the size of a
 // majority without helping to make one.
+func (m *Member) keepsUp(p Peer) bool {
+	has := m.raft.Status().Progress[p.ID].Match
+	return has >= m.Roster().Index && has+caughtUpWithin >= m.stored.Commit && m.takesPart(p.Addr)
+}
+
+// promote makes a learner a voter.
 func (m *Member) promote(r Roster, learner Peer) (waitsFor string) {
-	has := m.raft.Status().Progress[learner.ID].Match
-	if has < r.Index || has+caughtUpWithin < m.stored.Commit || !m.takesPart(learner.Addr) {
-		return learner.Addr + " to copy the log"
-	}
 	r.Peers = slices.Clone(r.Peers)
 	r.Peers[slices.Index(r.Peers, learner)].Learner = false
 	return m.change(rosterChange{pb.ConfChangeAddNode, learner.ID, r})

@@ -93,6 +93,8 @@ func (e electorate) mostlyRecovering() bool {
 	return slices.ContainsFunc(e.voters, func(s survey) bool { return s.majority(isRecovering) })
 }
 
+func isSilent(a *answer) bool { return a == nil }
+
 func isEmpty(a *answer) bool { return a.Empty }
 
 // lossTerm is the highest survey.lossTerm of any roster.

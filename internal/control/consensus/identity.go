@@ -16,6 +16,8 @@ type Identity struct {
 	Becomes string `json:"becomes,omitempty"`
 	// Epoch starts at the time of the founding, and rises with each restore.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Restored is 0, or what the log's indexes jumped to, at the least, at its latest restore.
+	Restored uint64 `json:"restored,omitempty"`
 	// Restores identifies the restores that the log has been through or has overruled, the latest last.
 	Restores []uint64 `json:"restores,omitempty"`
 	// Replaces names the clusters whose disks were there at the latest restore, and so are to be overwritten.

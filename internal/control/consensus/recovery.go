@@ -223,10 +223,10 @@ func (r *recovery) obstacle(s survey, e electorate) string {
 // hears from all that its flags name, and leaves any others the time to dial it.
 func (r *recovery) loneObstacle(s survey, e electorate) string {
 	best := s.best()
-	if !e.alone() || best.Empty() || best.Founding {
+	if !e.alone() || !e.has(r.m.about.Addr) || best.Empty() || best.Founding {
 		return ""
 	}
-	if silent := r.names(func(a *answer) bool { return a == nil }); silent != "" {
+	if silent := r.namesAmong(r.flagged(), isSilent); silent != "" {
 		return "waiting to hear from " + silent + ". If this is still the only controller, list no other in its --controllers"
 	}
 	if r.m.env.Now()-r.started < loneWait {
@@ -248,9 +248,15 @@ func (r *recovery) restartObstacle(cluster string, s survey, e electorate) strin
 }
 
 // names lists the addresses of the members whose answers match.
-func (r *recovery) names(match func(*answer) bool) string {
+func (r *recovery) names(match func(*answer) bool) string { return r.namesAmong(r.answers, match) }
+
+// flagged returns the answers of the members in Options.Peers, without those that only a log or a peer has named.
+func (r *recovery) flagged() survey { return r.answers[:len(r.m.opts.Peers)] }
+
+// namesAmong is like names, for the first few answers.
+func (r *recovery) namesAmong(s survey, match func(*answer) bool) string {
 	var names []string
-	for peer, a := range r.answers {
+	for peer, a := range s {
 		if match(a) {
 			names = append(names, r.addrs[peer])
 		}

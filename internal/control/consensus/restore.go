@@ -36,6 +36,7 @@ func (r *recovery) overrules(a *answer) bool {
 }
 
 // finishRestore finishes the restore on this member's disk, if there is one. Until then it says what it waits for.
+// That is only ever a member in its flags: those that the others' old logs name may be gone for good.
 func (r *recovery) finishRestore() (obstacle string, err error) {
 	m, s := r.m, r.answers
 	if !r.disk.Restoring {
@@ -45,14 +46,17 @@ func (r *recovery) finishRestore() (obstacle string, err error) {
 		r.disk.Restoring = false
 		return "", nil
 	}
-	if running := r.names(func(a *answer) bool { return a != nil && !a.Recovering }); running != "" {
+	if running := r.namesAmong(r.flagged(), func(a *answer) bool { return a != nil && !a.Recovering }); running != "" {
 		return "this controller was restored, and waits for " + running + " to be restarted", nil
 	}
-	if !s.complete() {
-		return "waiting to hear from " + r.names(func(a *answer) bool { return a == nil }), nil
+	if silent := r.namesAmong(r.flagged(), isSilent); silent != "" {
+		return "waiting to hear from " + silent, nil
 	}
 	epoch, others := r.disk.Term, []Identity(nil)
 	for peer, a := range s {
+		if a == nil {
+			continue
+		}
 		later := a.Term > r.disk.Term || a.Term == r.disk.Term && peer < m.opts.Index
 		if a.Restoring && later {
 			return "waiting for " + r.addrs[peer] + ", which was restored later", nil

@@ -46,9 +46,17 @@ func (k *link) leave() {
 
 // turnAway tells the dispatcher where else to try, and closes the link.
 func (k *link) turnAway() {
-	uplink.SendNotLeader(k.conn, k.controller.member.Referral())
+	uplink.SendNotLeader(k.conn, k.controller.referral())
 	k.conn.Close()
 	k.leave()
+}
+
+// referral returns the controllers' addresses if a dispatcher's flags may lack some: after a change of them, or a restore.
+func (c *Controller) referral() []string {
+	if c.state.Restored > 0 {
+		return c.member.Roster().Addrs()
+	}
+	return c.member.Referral()
 }
 
 // Frame implements node.Handler. A summary counts only once the dispatcher has been sent a snapshot.

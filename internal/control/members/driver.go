@@ -2,6 +2,7 @@ package members
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,6 +41,9 @@ type Driver struct {
 	lineup config.Lineup
 	since  uint64
 	spread bool
+	// controllers is where the saved version has dispatchers look for the leader, and controllersSince is a version that says so.
+	controllers      []string
+	controllersSince uint64
 	// waitsFor says what holds up the change that is under way.
 	waitsFor string
 }
@@ -72,6 +76,9 @@ func (d *Driver) Saved() {
 		return
 	}
 	l := d.cluster.Lists()
+	if addrs := l.ControllerAddrs(); !slices.Equal(addrs, d.controllers) {
+		d.controllers, d.controllersSince = addrs, d.cluster.Version()
+	}
 	isNew := d.since == 0 || l.Handover.Number != d.lineup.Number
 	if isNew {
 		d.lineup, d.since, d.spread = l.lineup(), d.cluster.Version(), false
@@ -95,7 +102,7 @@ func (d *Driver) Step() (next Lists, note string) {
 	}
 	switch {
 	case l.NextControllers != nil:
-		d.waitsFor = d.member.Approach(l.NextControllers)
+		d.waitsFor = d.approachControllers(l)
 	case l.Handover.Step != "":
 		d.waitsFor = d.handoverWaitsFor()
 	case l.Succession.Untold:

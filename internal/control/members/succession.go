@@ -1,5 +1,10 @@
 package members
 
+import (
+	"slices"
+	"strings"
+)
+
 // Succession is the latest change of the controllers. It isn't complete until all that a Restart may ask know of it, and
 // the cloud too, which alone outlasts a restart of every node.
 type Succession struct {
@@ -12,6 +17,18 @@ type Succession struct {
 
 // Generation rises whenever the cluster may have got other controllers: by a change of them, or by a restore.
 func (s State) Generation() uint64 { return max(s.Succession.Lineup, s.Handover.Restored) }
+
+// approachControllers takes a step towards the next controllers, and returns what that waits for. The operator stops a controller
+// that has been removed, so none leaves until half of the dispatchers know those that stay. They tell the other half.
+func (d *Driver) approachControllers(l Lists) (waitsFor string) {
+	present, voters := namesOf(d.cluster.Dispatchers()), d.member.Roster().Voters()
+	behind := d.mostBehind(PastMembership{Names: present, Size: len(present), Until: d.controllersSince})
+	removes := slices.ContainsFunc(without(l.Controllers, l.NextControllers), func(addr string) bool { return slices.Contains(voters, addr) })
+	if removes && len(behind) > 0 {
+		return strings.Join(behind, ", ") + " to hear of it"
+	}
+	return d.member.Approach(l.NextControllers)
+}
 
 // succeeded returns the lists once the log has the next controllers.
 func (l Lists) succeeded(epoch uint64) Lists {
