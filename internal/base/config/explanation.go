@@ -30,8 +30,8 @@ type Explanation struct {
 	// Batches lists the first few of its BatchCount batches.
 	Batches []ExplainedBatch `json:"calls"`
 
-	Space      Space `json:"-"` // of its key
-	BatchCount int   `json:"call_count"`
+	Sender     uint32 `json:"-"` // of its tenant
+	BatchCount int    `json:"call_count"`
 }
 
 // ExplainedBatch is one batch that held some of a query's products.

@@ -27,15 +27,13 @@ type Tenant struct {
 	Weight float64 `json:"weight"`
 	// TokenHash is the auth.Hash of its token. It is empty until a token is issued, and for DefaultTenant.
 	TokenHash string `json:"token_sha256,omitempty"`
-	// Salt keeps its query IDs apart from other tenants'. It is set with the first token. A caller who knows it can
-	// make IDs with the keys of DefaultTenant's, which only Space then tells apart. So none is shown a key that has it.
+	// Salt gives it its Sender. It is set with the first token.
 	Salt uint64 `json:"salt,omitempty"`
 	// Revoked is set only on DefaultTenant. Any other tenant that is revoked leaves the list.
 	Revoked bool `json:"revoked,omitempty"`
 }
 
-// Issue gives the tenant the token with that hash, in place of any that it had. Its salt stays, so an ID that is sent
-// with the old token and again with the new one gets one response.
+// Issue gives the tenant the token with that hash, in place of any that it had. Its salt stays, and so do its accounts.
 func (t *Tenant) Issue(tokenHash string) {
 	t.TokenHash = tokenHash
 	if t.Salt == 0 {
@@ -49,25 +47,8 @@ func (t *Tenant) IssueSecretly(tokenHash string) {
 	t.TokenHash = tokenHash
 }
 
-// Key returns the key under which the cluster knows one of the tenant's query IDs, given its wire.Key.
-func (t *Tenant) Key(key uint64) uint64 { return key ^ t.Salt }
-
 // Sender is the tenant's wire.Query.Sender.
 func (t *Tenant) Sender() uint32 { return uint32(t.Salt >> 33) }
-
-// Space is kept beside each of the tenant's keys, so that they meet no other tenant's. It is 0 where no tenants are declared.
-func (t *Tenant) Space() Space {
-	if t == nil || t.Name == "" {
-		return 0
-	}
-	return Space(t.Sender()) | 1<<31
-}
-
-// Space says whose a key is. 0 stands for anyone.
-type Space uint32
-
-// Meets reports whether equal keys in the two spaces may be the same ID.
-func (s Space) Meets(other Space) bool { return s == other || s == 0 || other == 0 }
 
 var tenantName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 

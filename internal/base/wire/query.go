@@ -12,6 +12,7 @@ import (
 type Query struct {
 	Tag     uint64        // the client's handle, echoed in the reply
 	Key     uint64        // of the query's ID
+	Digest  Digest        // likewise
 	Attempt uint32        // tells it from other queries with that ID. It is even, unless SecondAttempt is added
 	Due     time.Duration // when its deadline started to run, on the client's clock
 	// Sent is the earliest that its caller may have sent it, on the same clock. Its ID is judged by this, so no hop moves it
@@ -42,7 +43,7 @@ type Query struct {
 // The registrars grant the ID to one attempt at most, so only one dispatcher responds.
 const SecondAttempt = 1
 
-const queryHeader = 49
+const queryHeader = 49 + len(Digest{})
 
 // The flags in a query's header.
 const (
@@ -72,6 +73,7 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	le.PutUint64(b[38:], q.ModelVersion)
 	le.PutUint16(b[46:], uint16(q.Least))
 	b[48] = byte(q.Spill)
+	copy(b[49:], q.Digest[:])
 	if hasSent {
 		b[37] |= queryHasSent
 		putTime(b[queryHeader:], q.Sent)
@@ -98,7 +100,7 @@ func (q *Query) Parse(b []byte, later ...[]byte) error {
 	if q.Reserved && q.Attempt&SecondAttempt != 0 && q.Attempt != SecondAttempt {
 		q.Sender, q.Attempt = q.Attempt>>1, 0
 	}
-	q.Spill = Spill(b[48])
+	q.Spill, q.Digest = Spill(b[48]), Digest(b[49:])
 	if q.Spill > MaxSpill && q.Spill != Guest {
 		return ErrMalformed
 	}

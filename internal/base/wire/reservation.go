@@ -81,6 +81,7 @@ func (m *Renewed) Parse(b []byte) error {
 // ID window after Asked, and no second response can follow. Times are on the client's clock.
 type Reservation struct {
 	Key     uint64
+	Digest  Digest
 	Attempt uint32
 	Asked   time.Duration
 	By      time.Duration // when the verdict is of no more use
@@ -88,7 +89,7 @@ type Reservation struct {
 	Renews  bool          // the client has won the ID, and holds it until By
 }
 
-const reservationBytes, verdictBytes = 37, 13
+const reservationBytes, verdictBytes = 37 + len(Digest{}), 13
 
 // Send writes the reservation.
 func (m *Reservation) Send(c node.Conn) {
@@ -99,6 +100,7 @@ func (m *Reservation) Send(c node.Conn) {
 	putTime(b[20:], m.By)
 	putTime(b[28:], m.Sent)
 	b[36] = flag(m.Renews)
+	copy(b[37:], m.Digest[:])
 }
 
 // Parse reads a reservation.
@@ -106,7 +108,7 @@ func (m *Reservation) Parse(b []byte) error {
 	if len(b) != reservationBytes || b[36] > 1 {
 		return ErrMalformed
 	}
-	*m = Reservation{le.Uint64(b), le.Uint32(b[8:]), getTime(b[12:]), getTime(b[20:]), getTime(b[28:]), b[36] != 0}
+	*m = Reservation{le.Uint64(b), Digest(b[37:]), le.Uint32(b[8:]), getTime(b[12:]), getTime(b[20:]), getTime(b[28:]), b[36] != 0}
 	return nil
 }
 

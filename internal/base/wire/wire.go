@@ -66,7 +66,7 @@ var ErrMalformed = errors.New("malformed frame")
 
 var le = binary.LittleEndian
 
-// Key is the 64-bit form of a query ID, which is all that the cluster keeps of it.
+// Key is the short form of a query ID, by which traces know it. Two IDs may share one, so it never decides what is a duplicate.
 func Key(id string) uint64 { return xxhash.Sum64String(id) }
 
 func putTime(b []byte, t time.Duration) { le.PutUint64(b, uint64(t)) }

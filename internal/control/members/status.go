@@ -55,3 +55,13 @@ func (d *Driver) Registrars(seen []telemetry.Registrar) []telemetry.Registrar {
 	}
 	return all
 }
+
+// Room returns how many IDs a second the smallest registrar can take, as it last said. It is 0 until one has been heard.
+func (d *Driver) Room() (least float64) {
+	for _, addr := range d.lineup.Voters() {
+		if c := d.contact(addr); c != nil && c.account.Room > 0 && (least == 0 || c.account.Room < least) {
+			least = c.account.Room
+		}
+	}
+	return least
+}

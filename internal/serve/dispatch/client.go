@@ -247,9 +247,6 @@ func (c *client) query(now time.Duration, body []byte, later [][]byte) {
 		party.Count(now, false, true)
 		c.turnAway(q.Tag, notNow(&q), "this dispatcher holds as many queries as it can")
 	default:
-		if !q.Reserved { // or else the gateway has done this
-			q.Key = party.Key(q.Key)
-		}
 		d.noteOffered(c, &q, a.track)
 		c.countOrigin(q.Rows.Count)
 		// The client's clock tells how long the query has been on its way, in a buffer or behind a pause.

@@ -33,16 +33,16 @@ func (q *query) reserve(now time.Duration, in *wire.Query) {
 	q.idState = idState{reserving: !in.Reserved && !in.Generated}
 	if q.reserving {
 		q.needsGrant, q.moved = true, in.Attempt&wire.SecondAttempt != 0
-		q.d.reserver.Reserve(q.client.request(in.Key, q.party, in.Attempt, in.Sent, q.reserveBy(now)), &q.grant, q.handle)
+		q.d.reserver.Reserve(q.client.request(in.Key, in.Digest, q.party, in.Attempt, in.Sent, q.reserveBy(now)), &q.grant, q.handle)
 	}
 }
 
-// request returns what to ask the registrars for one of the client's queries, given its salted hash, and the earliest that it may
+// request returns what to ask the registrars for one of the client's queries, given its ID, and the earliest that it may
 // have been sent on the client's clock.
-func (c *client) request(hash uint64, of *share.Party, attempt uint32, sent, by time.Duration) registrar.Request {
+func (c *client) request(key uint64, digest wire.Digest, of *share.Party, attempt uint32, sent, by time.Duration) registrar.Request {
 	c.lastReserved = c.heard
 	sentAfter := min(c.heard, c.local(sent)) - wire.MaxFirstTrip
-	return registrar.Request{Key: registrar.KeyOf(hash, of.Tenant), Attempt: attempt, SentAfter: sentAfter, By: by, Stock: c.proxy}
+	return registrar.Request{Key: registrar.KeyOf(of.Tenant, key, digest), Attempt: attempt, SentAfter: sentAfter, By: by, Stock: c.proxy}
 }
 
 // fromBeforeSleep reports whether this host has slept for long since the connection opened. What the client sent meanwhile
@@ -174,11 +174,11 @@ func (c *client) reserve(m wire.Reservation) {
 		c.tellTime(m.Asked)
 		(&wire.Verdict{Attempt: m.Attempt, Holder: holders[v], Asked: m.Asked}).Send(c.conn)
 	}
-	if c.d.snapshot == nil || !c.skew.Known() {
+	if c.d.snapshot == nil || !c.skew.Known() || c.party.Revoked() {
 		tell(registrar.Unknown)
 		return
 	}
-	c.d.reserver.ReserveForClient(c.request(c.party.Key(m.Key), c.party, m.Attempt, m.Sent, c.local(m.By)-c.hop), m.Renews, tell)
+	c.d.reserver.ReserveForClient(c.request(m.Key, m.Digest, c.party, m.Attempt, m.Sent, c.local(m.By)-c.hop), m.Renews, tell)
 }
 
 // tellTime answers a frame that the client stamped at asked.

@@ -31,7 +31,7 @@ type trace struct {
 	id                           [16]byte // of the caller's distributed trace, if any
 	key, version                 uint64
 	deadline, received, answered micros
-	space                        config.Space
+	sender                       uint32
 	products, batchCount         uint16
 	scored                       uint16 // as in wire.Reply
 	cause                        cause
@@ -87,7 +87,7 @@ func (r *traces) at(i int) *trace {
 
 func (r *traces) add(q *query, now time.Duration) {
 	t := &q.trace
-	t.version, t.products, t.cause, t.space = q.d.snapshot.Version, uint16(q.Listed()), q.cause, q.party.Tenant.Space()
+	t.version, t.products, t.cause, t.sender = q.d.snapshot.Version, uint16(q.Listed()), q.cause, q.party.Sender()
 	t.scored = uint16(q.scoredIfShort())
 	t.deadline, t.answered = toMicros(q.limit), toMicros(now-q.Arrived)
 	t.hops, q.timing.traced = q.hops(t.answered-q.timing.ready), r.count
@@ -127,7 +127,7 @@ func (d *Dispatcher) Explain(key uint64) []config.Explanation {
 func (d *Dispatcher) explain(t *trace) config.Explanation {
 	why := causes[t.cause]
 	e := config.Explanation{
-		Key: config.FormatKey(t.key), Space: t.space, Recorded: t.recorded,
+		Key: config.FormatKey(t.key), Sender: t.sender, Recorded: t.recorded,
 		Dispatcher: d.env.Self().Name, Version: t.version, Products: int(t.products), Deadline: t.deadline.duration(),
 		Received: t.received.duration(), Answered: t.answered.duration(),
 		Outcome: why.outcome.String(), Cause: string(why.text), BatchCount: int(t.batchCount),

@@ -46,9 +46,6 @@ func (p *pool) divert(j *Job) bool {
 	if p.detour.Backend == nil || !p.router.SeesRegistrars() {
 		return false
 	}
-	if j.tenant != nil { // the dispatcher that gets it salts its key, by its token
-		j.Query.Key = j.tenant.Key(j.Query.Key)
-	}
 	p.detour.needed = p.env.Now()
 	p.detour.Start(j)
 	return true

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/pipe"
 	"larkspur/internal/base/node/prefetch"
@@ -153,7 +154,7 @@ func (p *pool) Start(job *Job) {
 	if !j.won {
 		// A query that is late already still gets a short try, so that it can be refused.
 		wait := max(route.GiveUpReservedAfter(q.Deadline), p.env.Now()-q.Due+q.Deadline/4)
-		request := registrar.Request{Key: j.tenant.spaced(q.Key), Attempt: p.env.Rand().Uint32(), SentAfter: q.Sent, By: q.Due + wait, Stock: true}
+		request := registrar.Request{Key: registrar.KeyOf(j.tenant.declared(), q.Key, q.Digest), Attempt: p.env.Rand().Uint32(), SentAfter: q.Sent, By: q.Due + wait, Stock: true}
 		p.reserver.WritesAtOnce = len(p.jobs) > 1 // a lone query's batch goes first, since it has the longer way
 		p.reserver.Reserve(request, &j.hold, q.Handle)
 	}
@@ -315,10 +316,10 @@ func (p *pool) finish(j *pooled) {
 	job.forwarder.finish(job)
 }
 
-// spaced returns the registrars' key for one of the tenant's salted hashes.
-func (t *tenant) spaced(hash uint64) registrar.Key {
+// declared may be called on nil.
+func (t *tenant) declared() *config.Tenant {
 	if t == nil {
-		return registrar.Key{Hash: hash}
+		return nil
 	}
-	return registrar.KeyOf(hash, &t.Tenant)
+	return &t.Tenant
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -100,8 +99,6 @@ func (g *Gateway) restStats(w *restCall, r *http.Request) *failure {
 	return nil
 }
 
-var defaultSpace = (&config.Tenant{Name: config.DefaultTenant}).Space()
-
 func (g *Gateway) restExplain(w *restCall, r *http.Request) *failure {
 	id := r.URL.Query().Get("id")
 	if id == "" {
@@ -115,12 +112,9 @@ func (g *Gateway) restExplain(w *restCall, r *http.Request) *failure {
 		return f
 	}
 	g.env.Post(func() {
-		all := slices.DeleteFunc(g.hooks.Explain(t.Key(wire.Key(id))), func(e config.Explanation) bool {
-			return t.Name != "" && t.Space() != cmp.Or(e.Space, defaultSpace) // what came before any tenant was declared
+		all := slices.DeleteFunc(g.hooks.Explain(wire.Key(id)), func(e config.Explanation) bool {
+			return t.Name != "" && t.Sender() != e.Sender
 		})
-		for i := 0; i < len(all) && r.URL.Query().Get("tenant") == ""; i++ { // the cluster's own key would give the tenant's salt away
-			all[i].Key = config.FormatKey(wire.Key(id))
-		}
 		text, _ := json.Marshal(all) // it holds only text and numbers
 		w.conn.front.loop.Post(func() { w.writeJSON(http.StatusOK, json.RawMessage(text)) })
 	})

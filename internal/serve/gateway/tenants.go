@@ -209,7 +209,7 @@ func senderOf(socket net.Conn) uint32 {
 // sign marks a job's query as its tenant's.
 func (j *Job) sign() {
 	if t := j.tenant; t != nil && t.Name != "" {
-		j.Query.Key, j.Query.Sender = t.Key(j.Query.Key), t.Sender()
+		j.Query.Sender = t.Sender()
 	} else {
 		j.Query.Sender = j.conn.sender.id
 	}

@@ -91,6 +91,8 @@ type Account struct {
 	// Remembers is how far back its memory reaches, up to Keep. Stranded says that no copies can make that whole.
 	Remembers time.Duration `json:"remembers,omitempty"`
 	Stranded  bool          `json:"stranded,omitempty"`
+	// Room is how many IDs a second it can take for good.
+	Room float64 `json:"room,omitempty"`
 	// Led says that a leader is connected, and has lately sent it a lineup.
 	Led bool `json:"led,omitempty"`
 }
@@ -109,7 +111,7 @@ func (s *Server) account(q Inquiry) Account {
 		s.recovery.takeOver(s.briefing.lineup, s.briefing.addr)
 	}
 	return Account{
-		Run: s.run, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, (*session).leads),
+		Run: s.run, Room: RoomOf(s.keys.limit * len(s.keys.shards)), Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, (*session).leads),
 		Copied: s.recovery.tookOver(), Briefed: s.briefing.briefed, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 	}
 }

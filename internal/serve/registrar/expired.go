@@ -36,7 +36,7 @@ func (t *table) isRecalled(e *entry) bool {
 func (t *table) recalls(key Key) bool {
 	s, i := t.home(key.Hash)
 	for ; len(s.slots) > 0 && s.slots[i].life != 0; i = s.after(i) {
-		if e := &s.slots[i]; e.hash == key.Hash && t.isRecalled(e) && key.Space.Meets(s.spaceAt(i)) {
+		if e := &s.slots[i]; e.hash == key.Hash && t.isRecalled(e) && key.Rest == s.spaceAt(i) {
 			return true
 		}
 	}

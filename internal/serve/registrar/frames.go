@@ -158,15 +158,6 @@ func flag(on bool) byte {
 	return 0
 }
 
-// Key stands for one tenant's ID.
-type Key struct {
-	Hash  uint64
-	Space config.Space
-}
-
-// KeyOf returns the Key of a tenant's ID, given its salted hash. Without tenants, t may be nil.
-func KeyOf(hash uint64, t *config.Tenant) Key { return Key{Hash: hash, Space: t.Space()} }
-
 // holder is the attempt that a key is reserved for or granted to, and three flags.
 type holder uint32
 

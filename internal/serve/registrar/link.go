@@ -73,7 +73,7 @@ func (l *link) send(b *batch) {
 	b.awaited |= l.bit
 	l.owed, l.lastSent = append(l.owed, b), b.sent
 	l.sendColumn(kindPins, len(b.reservations), func(i int) uint32 { return b.reservations[i].pin })
-	l.sendColumn(kindSpaces, len(b.reservations), func(i int) uint32 { return uint32(b.reservations[i].key.Space) })
+	l.sendColumn(kindSpaces, len(b.reservations), func(i int) uint32 { return uint32(b.reservations[i].key.Rest) })
 	f := l.conn.Reserve(kindReservation, reservationHeader+reservationBytes*len(b.reservations), 0)
 	le.PutUint64(f, uint64(b.stamp))
 	l.reserver.report.put(f[8:])
@@ -110,7 +110,7 @@ func (l *link) giveBack(b *batch, cl *reservation) {
 // and could never catch up if each came in a frame of its own.
 func (l *link) sendGivenBack(b *batch) {
 	if len(l.givenBack) > 0 && l.conn != nil {
-		l.sendColumn(kindSpaces, len(l.givenBack), func(i int) uint32 { return uint32(l.givenBack[i].Space) })
+		l.sendColumn(kindSpaces, len(l.givenBack), func(i int) uint32 { return uint32(l.givenBack[i].Rest) })
 		f := l.conn.Reserve(kindGiveBack, giveBackHeader+keyBytes*len(l.givenBack), 0)
 		le.PutUint32(f, b.ticks[l.index])
 		for i, key := range l.givenBack {

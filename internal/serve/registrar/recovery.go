@@ -93,7 +93,7 @@ func (r *recovery) adopt(keys []byte) bool {
 	for some := range slices.Chunk(keys, warmKeys*copiedBytes) {
 		r.keys.warm(some, copiedBytes)
 		for b := range slices.Chunk(some, copiedBytes) {
-			key := Key{Hash: le.Uint64(b), Space: config.Space(le.Uint32(b[keyBytes:]))}
+			key := Key{Hash: le.Uint64(b), Rest: uint32(le.Uint32(b[keyBytes:]))}
 			if !r.keys.adopt(key, min(le.Uint16(b[keyBytes+numberBytes:]), uint16(keepTicks+longestPin+1))) {
 				return false
 			}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 )
 
@@ -129,7 +128,7 @@ func (n *session) eachKey(records []byte, stride int, visit func(i int, key Key)
 		if i%warmKeys == 0 {
 			n.server.keys.warm(rest[:min(len(rest), warmKeys*stride)], stride)
 		}
-		visit(i, Key{le.Uint64(rest), config.Space(n.number(kindSpaces, i))})
+		visit(i, Key{le.Uint64(rest), uint32(n.number(kindSpaces, i))})
 	}
 }
 

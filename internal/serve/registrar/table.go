@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/config"
 	"larkspur/internal/base/node/prefetch"
 )
 
@@ -42,8 +41,8 @@ type table struct {
 
 type shard struct {
 	slots      []entry
-	spaces     []config.Space // beside the slots; nil while all are 0
-	used, room int            // slots, and how many may be before a sweep
+	spaces     []uint32 // beside the slots; nil while all are 0
+	used, room int      // slots, and how many may be before a sweep
 	// swept is the tick of its last sweep.
 	swept uint32
 }
@@ -59,7 +58,7 @@ type entry struct {
 // record is an entry with its space, outside a shard.
 type record struct {
 	entry
-	space config.Space
+	space uint32
 }
 
 func newTable(maxKeys int, random *rand.Rand) *table {
@@ -106,7 +105,7 @@ func (t *table) find(key Key) (s *shard, slot int, found bool) {
 		case e.hash != key.Hash:
 		case e.holder == givenBack:
 			slot = i
-		case t.left(e) >= 0 && key.Space.Meets(s.spaceAt(i)):
+		case t.left(e) >= 0 && key.Rest == s.spaceAt(i):
 			return s, i, true
 		}
 		i = s.after(i)
@@ -135,7 +134,7 @@ func (t *table) grant(key Key, h holder, life uint32) (v vote, rival holder) {
 		return passed, 0
 	}
 	if !found {
-		s.put(slot, record{entry{key.Hash, h, uint16(t.now), uint16(life)}, key.Space})
+		s.put(slot, record{entry{key.Hash, h, uint16(t.now), uint16(life)}, key.Rest})
 		return granted, 0
 	}
 	e := &s.slots[slot]
@@ -165,7 +164,7 @@ func (t *table) adopt(key Key, left uint16) bool {
 	if slot < 0 {
 		return false
 	}
-	r := record{entry{key.Hash, bare | shared, uint16(t.now), max(left, 1)}, key.Space}
+	r := record{entry{key.Hash, bare | shared, uint16(t.now), max(left, 1)}, key.Rest}
 	if found {
 		r.life = max(r.life, uint16(t.left(&s.slots[slot])))
 		r.space = min(r.space, s.spaceAt(slot)) // they are equal, or one is 0
@@ -213,7 +212,7 @@ func (s *shard) after(slot int) int {
 	return slot + 1
 }
 
-func (s *shard) spaceAt(slot int) config.Space {
+func (s *shard) spaceAt(slot int) uint32 {
 	if s.spaces == nil {
 		return 0
 	}
@@ -226,7 +225,7 @@ func (s *shard) put(slot int, r record) {
 	}
 	s.slots[slot] = r.entry
 	if s.spaces == nil && r.space != 0 {
-		s.spaces = make([]config.Space, len(s.slots))
+		s.spaces = make([]uint32, len(s.slots))
 	}
 	if s.spaces != nil {
 		s.spaces[slot] = r.space

@@ -11,7 +11,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"larkspur/internal/base/config"
 	"larkspur/lab/long"
 )
 
@@ -45,7 +44,7 @@ func TestTheTableMatchesAMap(t *testing.T) {
 			tick += step
 			set.advance(tick)
 			for range 2000 {
-				key := Key{Hash: rnd.Uint64N(keys), Space: 1 + config.Space(rnd.IntN(2))}
+				key := Key{Hash: rnd.Uint64N(keys), Rest: 1 + uint32(rnd.IntN(2))}
 				old, known := model[key]
 				if known && tick > old.end {
 					old, known = modelGrant{}, false

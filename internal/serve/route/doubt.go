@@ -97,7 +97,7 @@ func (l *link) ask(p *pending, now time.Duration) bool {
 		return false
 	}
 	p.asked, p.movable, r.doubts[q.Attempt] = true, false, p
-	l.reserve(&wire.Reservation{Key: q.Key, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}, now)
+	l.reserve(&wire.Reservation{Key: q.Key, Digest: q.Digest, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}, now)
 	return true
 }
 

@@ -29,6 +29,7 @@ type Hold struct {
 // grant is an ID that a query has won.
 type grant struct {
 	key     uint64
+	digest  wire.Digest
 	attempt uint32
 	dated   time.Duration // as Query.dated
 	until   time.Duration // the stamp at which it lapses
@@ -82,7 +83,7 @@ func (r *Router) renewHolds() {
 		}
 		if l := r.renewer(h); l != nil {
 			h.asked, r.renewing[h.attempt] = now, h
-			l.reserve(&wire.Reservation{Key: h.key, Attempt: h.attempt, By: h.until, Sent: h.until - registrar.Window, Renews: true}, r.env.Now())
+			l.reserve(&wire.Reservation{Key: h.key, Digest: h.digest, Attempt: h.attempt, By: h.until, Sent: h.until - registrar.Window, Renews: true}, r.env.Now())
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (p *pending) dropRows() {
 
 // grant is its ID, and until when a win of that stands.
 func (p *pending) grant() grant {
-	g := grant{p.query.Key, p.query.Attempt, p.dated, p.heldUntil}
+	g := grant{p.query.Key, p.query.Digest, p.query.Attempt, p.dated, p.heldUntil}
 	if p.hold != nil {
 		g.until = max(g.until, p.hold.until)
 	}

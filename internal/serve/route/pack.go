@@ -69,7 +69,9 @@ func NewQuery(id string, rows *wire.Rows, deadline time.Duration) (Query, error)
 }
 
 // Identify returns a query that has nothing but its ID.
-func Identify(id string) Query { return Query{Key: wire.Key(id), generatedForm: hasGeneratedForm(id)} }
+func Identify(id string) Query {
+	return Query{Key: wire.Key(id), Digest: wire.DigestOf(id), generatedForm: hasGeneratedForm(id)}
+}
 
 // packIDs gives each ID 4 bytes if they all fit, and otherwise 8.
 func packIDs(buffer []byte, products []uint64) (ids []byte, idBytes uint8) {

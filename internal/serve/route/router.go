@@ -59,6 +59,7 @@ type Query struct {
 	// Handle comes back in the result. It is at most MaxHandle.
 	Handle uint64
 	Key    uint64        // wire.Key of its ID
+	Digest wire.Digest   // of its ID
 	Due    time.Duration // when its deadline started to run, on the Env's clock
 	// Sent is the earliest that the caller may have sent it, on the same clock. Its ID is judged by this, so margins and
 	// clamps move only Due. 0 stands for Due.
@@ -265,7 +266,8 @@ func (r *Router) send(q *Query, now time.Duration) {
 	}
 	w := &p.query
 	*w = wire.Query{
-		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Strike: q.Strike,
+		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Digest: q.Digest, Attempt: r.attempts,
+		Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Strike: q.Strike,
 		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Least: q.Least, Trace: q.Trace,
 	}
 	w.Spill = placed.spill

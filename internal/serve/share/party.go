@@ -30,14 +30,6 @@ type Party struct {
 // NewSender returns the party of one sender, in a cluster without tenants. All senders have the same weight.
 func NewSender() *Party { return &Party{Account: Account{Weight: 1}} }
 
-// Key returns the cluster's key for one of the party's query IDs.
-func (p *Party) Key(key uint64) uint64 {
-	if p.Tenant == nil {
-		return key
-	}
-	return p.Tenant.Key(key)
-}
-
 // Sender is the party's wire.Query.Sender.
 func (p *Party) Sender() uint32 {
 	if p.Tenant == nil {
