@@ -65,7 +65,7 @@ func TestRentingARealModel(t *testing.T) {
 			u := newUser(t)
 			u.start("certs").succeed()
 			u.write("catalog.yaml", fmt.Sprintf(`{name: lightgbm, features: %d, types: [{name: cpu, usd_per_hour: 0.05, boot: 5s, curve: [[10, 50], [100, 500]],
-instance_types: [c5.large], start: [%q, %q, %q, --port=0]}]}`, want.Features, python, filepath.Join(example, "server.py"), model))
+instance_types: [c5.large], start: [%q, %q, %q, --port=0, --per-row]}]}`, want.Features, python, filepath.Join(example, "server.py"), model))
 			r, running := rent(u, u.write("shop.yaml", rentedShop))
 			r.scale(5, 60, running, func() {
 				var got struct{ Outputs []struct{ Data []float64 } }

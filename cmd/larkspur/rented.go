@@ -1,10 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -22,15 +20,12 @@ type realMachine interface {
 
 // startServer serves what a machine runs, on the servers that its type starts or names. It returns at once, since loading a
 // model can take minutes. A worker with one model ends if the server that it has started does.
-func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *catalog.Type, runs catalog.ModelID, features int, o worker.Options) (stop func(done func())) {
-	if runs == catalog.SharedModels {
+func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *catalog.Type, ordered, described catalog.ModelID, features int, o worker.Options) (stop func(done func())) {
+	if ordered == catalog.SharedModels {
 		c.share(loop, t, features, o)
 		return c.stopServer
 	}
-	names := c.names(c.ModelVersion)
-	if strings.Contains(t.ModelURL, catalog.VersionPlace) {
-		names = names.For(runs, t.ModelURL)
-	}
+	runs, names := c.nameVersion(t, ordered, described, o.Own)
 	t = new(t.Running(runs))
 	// It first answers its open batches, which tells the dispatcher the queries that the server died under.
 	ended := func(err error) { loop.Post(func() { c.stopServer(func() { c.fail(loop, err) }) }) }
@@ -41,7 +36,6 @@ func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *cata
 		if len(t.Start) == 0 {
 			return oipbackend.Await(ctx, t.ModelURL, names, waiting)
 		}
-		names.Version = cmp.Or(names.Version, catalog.FirstModel.Version)
 		return oipbackend.StartServerAt(ctx, t.Start, t.ModelURL, names, roleLog, ended)
 	})
 	return c.stopServer

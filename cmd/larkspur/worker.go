@@ -56,7 +56,7 @@ type workerCmd struct {
 	OrphanTimeout time.Duration `default:"10m" help:"End a rented machine's worker after this long without a dispatcher. 0 means never."`
 	Model         string        `xor:"backend" placeholder:"URL" help:"The model to serve, such as http://127.0.0.1:8000/v2/models/ranker."`
 	Simulate      bool          `xor:"backend" help:"Simulate the machine instead."`
-	ModelVersion  string        `placeholder:"VERSION" help:"The model's version, if its server names none. Default: 1."`
+	ModelVersion  string        `placeholder:"VERSION" help:"The model's version, if its server names none. Default: the catalog's."`
 	Runs          string        `xor:"runs" placeholder:"NAME/VERSION" help:"With --simulate or a start command: the model version to run. Default: the catalog's."`
 	Shared        bool          `xor:"runs" help:"Hold whichever versions the leader orders, in a cluster whose models share machines. A --model with {model} in it implies this."`
 	TrialShopper  uint64        `default:"1" placeholder:"ID" help:"The shopper in trial batches, which the model must accept. Default: 1."`
@@ -139,8 +139,7 @@ func (c *workerCmd) startRented(ctx context.Context, loop *netloop.Loop) (runnin
 		case o.Boot == nil || booted:
 		case o.Boot.Type.HasServer():
 			s := o.Boot
-			c.ModelVersion = cmp.Or(s.Runs.Version, c.ModelVersion)
-			booted, stop = true, c.startServer(ctx, loop, &s.Type, cmp.Or(s.Runs, catalog.FirstModel), s.Features, worker.Options{Seat: s.Seat, Membership: s.Membership, LargestBatch: s.Type.Curve.Max()})
+			booted, stop = true, c.startServer(ctx, loop, &s.Type, s.Runs, cmp.Or(s.Described, catalog.FirstModel), s.Features, worker.Options{Seat: s.Seat, Membership: s.Membership, LargestBatch: s.Type.Curve.Max()})
 		default:
 			addThreadsForBytes(o.Boot)
 			m = machine.New(loop, *o.Boot)
@@ -173,7 +172,6 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 		if runs.Check() != nil {
 			return running{}, fmt.Errorf("--runs: %w", runs.Check())
 		}
-		c.ModelVersion = runs.Version
 	}
 	cat, err := catalog.Read(cmp.Or(runs, catalog.FirstModel).Expand(c.Catalog))
 	if err != nil {
@@ -214,7 +212,7 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 	case !t.HasServer():
 		return running{}, fmt.Errorf("a worker needs --model or --simulate, since type %s has no start command", t.Name)
 	}
-	stop := c.startServer(ctx, loop, t, cmp.Or(runs, cat.First()), cat.Features, options)
+	stop := c.startServer(ctx, loop, t, runs, cat.First(), cat.Features, options)
 	return running{Stop: stop, Health: health.Role{Obstacle: c.serverObstacle}}, nil
 }
 

@@ -81,7 +81,8 @@ def serve(larkspur: str, model: Path, folder: Path, queries: Sequence[Rows]) -> 
     with ExitStack() as started:
 
         def start_server() -> str:
-            return first_line(started.enter_context(background(sys.executable, HERE / "server.py", model, "--port=0")))
+            server = background(sys.executable, HERE / "server.py", model, "--port=0", "--per-row")
+            return first_line(started.enter_context(server))
 
         urls = [start_server()]
         options = ["--type=cpu", "--usd-per-hour=0.05", "--repeats=10", "--soak=3s"]

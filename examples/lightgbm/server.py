@@ -83,14 +83,16 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=8000, help="0 picks a free one")
     parser.add_argument("--name", default="ranker")
     parser.add_argument("--version", help="by default, a hash of the file")
+    parser.add_argument("--per-row", action="store_true", help="declare that each row is scored by itself, as trees do")
     args = parser.parse_args()
     Handler.booster = lightgbm.Booster(model_file=args.model)
     Handler.name, Handler.route = args.name, f"/v2/models/{args.name}"
     # Named after its file, a retrained model can't pass for the old one.
     Handler.version = args.version or hashlib.sha256(args.model.read_bytes()).hexdigest()[:12]
     with ThreadingHTTPServer(("127.0.0.1", args.port), Handler) as server:
-        # Trees score each row by itself, and per_row says so. Without it, queries are neither merged nor split.
-        print(f"http://127.0.0.1:{server.server_port}{Handler.route}?per_row=*", flush=True)
+        # per_row lets queries be merged and split, which gives wrong scores if the model compares rows.
+        settings = "?per_row=*" if args.per_row else ""
+        print(f"http://127.0.0.1:{server.server_port}{Handler.route}{settings}", flush=True)
         server.serve_forever()
 
 

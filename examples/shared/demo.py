@@ -20,6 +20,7 @@ from runner import PATIENCE_SECONDS, Runner
 
 SERVER = Path(__file__).resolve().parent.parent / "lightgbm" / "server.py"
 START = [sys.executable, str(SERVER), "{model}-{version}.txt", "--name={model}", "--version={version}", "--port=0"]
+START += ["--per-row"]
 # Two copies of each model, and two more for a rollout, need three such machines.
 MACHINES, MACHINE_GB, MODEL_GB = 3, 2, 0.125
 SIZES = [1, 20, 20, 20, 20, 200]

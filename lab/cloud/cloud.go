@@ -24,8 +24,9 @@ type Machine struct {
 	Type       catalog.Type      `json:"type"`
 	Seat       int               `json:"seat"`
 	Membership config.Membership `json:"roster"`
-	// Runs is nil for the model version that the cloud's catalog describes.
-	Runs *provider.Runs `json:"runs,omitempty"`
+	// Runs is nil for Described, the model version that the cloud's catalog describes. The worker puts it into the type's command.
+	Runs      *provider.Runs  `json:"runs,omitempty"`
+	Described catalog.ModelID `json:"described,omitzero"`
 	// First says that it is in the cluster's first pool.
 	First bool `json:"first,omitempty"`
 }
@@ -199,7 +200,7 @@ func (c *Cloud) writeBy(expires time.Duration, entries []Entry) error {
 		}
 		switch l := c.leases[e.Name]; {
 		case e.Event == Booted:
-			c.opts.Launcher.Start(Machine{e.Name, c.typeOf(l), e.Seat, *l.membership, l.runs, l.first})
+			c.opts.Launcher.Start(Machine{e.Name, c.typeOf(l), e.Seat, *l.membership, l.runs, c.opts.Catalog.First(), l.first})
 			c.warn([]*lease{l})
 		case (e.Event == Released || e.Event == Reclaimed) && l.booted:
 			c.opts.Launcher.Kill(e.Name)
@@ -264,9 +265,9 @@ func (c *Cloud) apply(e Entry) {
 func (c *Cloud) typeOf(l *lease) catalog.Type {
 	t := *c.opts.Catalog.Type(l.rent.Type)
 	if l.runs == nil {
-		return t.Running(c.opts.Catalog.First())
+		return t
 	}
-	return l.runs.On(t).Running(l.runs.ModelID)
+	return l.runs.On(t)
 }
 
 // entry returns an entry about the lease.

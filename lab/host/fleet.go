@@ -102,7 +102,7 @@ func (f *Fleet) Note(e cloud.Entry) {
 
 // Start implements cloud.Launcher.
 func (f *Fleet) Start(m cloud.Machine) {
-	p := &placement{spec: &machine.Spec{Name: m.Name, Type: m.Type, Seat: m.Seat, Membership: m.Membership, Features: f.Features, Seed: f.seed}}
+	p := &placement{spec: &machine.Spec{Name: m.Name, Type: m.Type, Seat: m.Seat, Membership: m.Membership, Features: f.Features, Described: m.Described, Seed: f.seed}}
 	if m.Runs != nil {
 		p.spec.Runs, p.spec.Features = m.Runs.ModelID, m.Runs.Features
 		p.spec.Loading, p.spec.Preloaded = f.Loading, m.First

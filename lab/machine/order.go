@@ -19,6 +19,8 @@ type Spec struct {
 	Features   int               `json:"features,omitempty"` // the catalog's
 	// Runs is the model version that it runs. Zero means the one that simulated machines start with.
 	Runs catalog.ModelID `json:"runs,omitzero"`
+	// Described is the version that the cloud's catalog describes, which a model server runs if Runs is zero.
+	Described catalog.ModelID `json:"described,omitzero"`
 	// Loading is what each load costs a machine that Runs catalog.SharedModels. The first order costs nothing if the machine is
 	// Preloaded, as those of a cluster's first pool are.
 	Loading   Loading `json:"loading,omitzero"`

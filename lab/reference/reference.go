@@ -65,7 +65,7 @@ func Check(s *scenario.Scenario) error {
 func Load(ctx context.Context, s *scenario.Scenario, log io.Writer) (*Set, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	model, err := oipbackend.StartServer(ctx, Command(s), oipbackend.Names{Version: catalog.FirstModel.Version}, log, stop)
+	model, err := oipbackend.StartServer(ctx, Command(s), oipbackend.Names{Version: s.Catalog.First().Version, Basis: oipbackend.LoadedByName}, log, stop)
 	if err != nil {
 		return nil, err
 	}

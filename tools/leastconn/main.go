@@ -2,7 +2,7 @@
 // machines of unequal speeds. It finds the highest rate at which each answers 99% of queries in time, and checks every score
 // against a direct call. A machine is one core of this host. It needs haproxy, taskset and chrt, and no privileges.
 //
-//	go run ./tools/leastconn --bin bin/larkspur -- python examples/lightgbm/server.py model.txt --port=0
+//	go run ./tools/leastconn --bin bin/larkspur -- python examples/lightgbm/server.py model.txt --port=0 --per-row
 package main
 
 import (

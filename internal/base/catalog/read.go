@@ -98,6 +98,8 @@ func (c *Catalog) read(v input.Value) {
 			c.Types, families[t.Family()] = append(c.Types, t), true
 		}
 	}
+	// Machines of the other types would make scores up until the first server had loaded its model.
+	c.Real = c.Real || slices.ContainsFunc(c.Types, func(t Type) bool { return t.HasServer() })
 	if len(families) > MaxTypes {
 		v.Get("types").Failf("has %d types, and needs 1 to %d", len(families), MaxTypes)
 	}

@@ -149,6 +149,7 @@ type Result struct {
 	FlushWait                  time.Duration // how long it then waited for other results
 	End                        BatchEnd
 	Reshaped                   bool   // the model didn't get the batch's one part in one call and in its own shape
+	Naming                     Naming // if Scored
 	Body                       []byte // every part's scores in order if Scored; otherwise the cause as text, or nothing
 	// Buffer is as in Rows, for Body.
 	Buffer payload.Ref
@@ -165,7 +166,7 @@ func (r *Result) Send(c node.Conn) {
 	putTime(b[16:], r.Started)
 	putTime(b[24:], r.Finished)
 	putTime(b[32:], r.FlushWait)
-	b[40], b[41] = byte(r.End), flag(r.Reshaped)
+	b[40], b[41] = byte(r.End), flag(r.Reshaped)|byte(r.Naming)<<1
 	le.PutUint64(b[42:], r.Version)
 	appendBytes(&d, &r.Buffer, r.Body)
 }
@@ -175,12 +176,12 @@ func (r *Result) Borrow(c node.Conn) { r.Buffer = bufferOf(c, r.Body) }
 
 // Parse reads a result in place.
 func (r *Result) Parse(b []byte) error {
-	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || b[41] > 1 {
+	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || Naming(b[41]>>1) > Doubted {
 		return ErrMalformed
 	}
 	*r = Result{
 		ID: le.Uint64(b), Arrived: getTime(b[8:]), Started: getTime(b[16:]), Finished: getTime(b[24:]), FlushWait: getTime(b[32:]),
-		End: BatchEnd(b[40]), Reshaped: b[41] == 1, Version: le.Uint64(b[42:]), Body: b[resultHeader:],
+		End: BatchEnd(b[40]), Reshaped: b[41]&1 == 1, Naming: Naming(b[41] >> 1), Version: le.Uint64(b[42:]), Body: b[resultHeader:],
 	}
 	return nil
 }

@@ -59,6 +59,8 @@ type Job struct {
 	FlushDelay time.Duration
 	// Scores is empty at Start. The backend appends a score for each row, with the precision of its Model.
 	Scores []byte
+	// Naming goes with the Scores.
+	Naming wire.Naming
 	// Done belongs to whoever started the job.
 	Done func(j *Job, at time.Duration, err error)
 

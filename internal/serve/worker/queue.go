@@ -114,7 +114,7 @@ func (q *queue) finish(j *Job, at time.Duration, err error) {
 	if err != nil {
 		q.fail(j, j.Started, at, err)
 	} else {
-		result := wire.Result{End: wire.Scored, Body: j.Scores}
+		result := wire.Result{End: wire.Scored, Naming: j.Naming, Body: j.Scores}
 		if cap(j.Scores) > maxSpareScores { // so nobody will write there again
 			result.Buffer = payload.Of(j.Scores)
 		}

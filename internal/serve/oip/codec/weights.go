@@ -22,28 +22,51 @@ type Weights struct {
 	fixed   bool // the model takes no other number of rows
 }
 
-// Weigh returns a probed model's weights, or nil if its answers show too little of them: if they are random, or all the same,
-// or if it makes nothing of some input's IDs. It then doesn't know them, and may have any embeddings for those that it does.
-func (c *Codec) Weigh(largest int, infer Infer) *Weights {
-	accepted := c.accepted(c.ranking, c.signature.HasRows)
+// Fingerprint returns a probed model's answer to a fixed request, however little that shows, or nil if it gives none twice alike.
+func (c *Codec) Fingerprint(largest int, infer Infer) *Weights {
+	accepted, varied := c.fixedRequests(largest)
+	if w := c.steadyAnswer(varied, infer); w != nil {
+		return w
+	}
+	return c.steadyAnswer(accepted, infer)
+}
+
+// fixedRequests returns a request that the model accepts, and one like it whose rows differ.
+func (c *Codec) fixedRequests(largest int) (accepted, varied tensor.Part) {
+	accepted = c.accepted(c.ranking, c.signature.HasRows)
 	rows := min(probeRows, largest, cmp.Or(c.options.MaxRows, largest))
 	if !c.OwnSample() {
 		accepted, rows = c.ranking, cmp.Or(c.ranker.fixed, rows)
 	}
-	varied := reorder(c.varied(accepted, (rows+1)&^1), cycle(rows, 0, rows))
-	response, err := infer(request(varied))
-	if err != nil || !slices.ContainsFunc(response.Outputs, informative) {
+	return accepted, reorder(c.varied(accepted, (rows+1)&^1), cycle(rows, 0, rows))
+}
+
+// steadyAnswer returns a request with its answer, or nil unless the model gives that twice.
+func (c *Codec) steadyAnswer(p tensor.Part, infer Infer) *Weights {
+	response, err := infer(request(p))
+	if err != nil {
 		return nil
 	}
-	w := &Weights{varied, response.Outputs, !c.OwnSample() && c.ranker.fixed > 0}
+	w := &Weights{p, response.Outputs, !c.OwnSample() && c.ranker.fixed > 0}
 	if same, _ := w.Hold(infer); !same {
+		return nil
+	}
+	return w
+}
+
+// Weigh returns a probed model's weights, or nil if its answers show too little of them: if they are random, or all the same,
+// or if it makes nothing of some input's IDs. It then doesn't know them, and may have any embeddings for those that it does.
+func (c *Codec) Weigh(largest int, infer Infer) *Weights {
+	_, varied := c.fixedRequests(largest)
+	w := c.steadyAnswer(varied, infer)
+	if w == nil || !slices.ContainsFunc(w.answer, informative) {
 		return nil
 	}
 	for i := range varied.Inputs {
 		if t := &varied.Inputs[i]; varied.ByRow[i] && !t.Datatype.Float() && t.Datatype != tensor.Bool {
 			shifted := *w
 			shifted.request.Inputs = slices.Clone(varied.Inputs)
-			shifted.request.Inputs[i] = pick(t, cycle(rows, 1, rows))
+			shifted.request.Inputs[i] = pick(t, cycle(varied.Rows, 1, varied.Rows))
 			if same, _ := shifted.Hold(infer); same {
 				return nil
 			}

@@ -21,7 +21,7 @@ func Await(ctx context.Context, modelURL string, names Names, waiting func(why e
 		_, err = client.Describe(attempt)
 		cancel()
 		if err == nil || errors.Is(err, modelclient.ErrOtherModel) {
-			return describe(ctx, client, names)
+			return describe(ctx, client, names, new(namesake))
 		}
 		client.Close()
 		if err.Error() != complaint {

@@ -38,6 +38,7 @@ type backend struct {
 	scoredAt time.Duration // when the server last gave scores
 	suspect  int           // the products of the largest batch that has failed since one as large succeeded
 	running  []*worker.Job
+	doubted  bool // the log has said that the version's name is in doubt
 }
 
 // busyFor is how much longer the open batches may take: until their queries' deadline, or by the profile with a quarter to
@@ -182,6 +183,16 @@ func (b *backend) runBatch(j *worker.Job, shared bool, due time.Time) ([]byte, e
 		return nil, errAbandoned
 	}
 	return scores, err
+}
+
+// nameBatch returns the naming of a job that has just been scored.
+func (b *backend) nameBatch(j *worker.Job) wire.Naming {
+	if !b.model.unnamed {
+		return wire.Named
+	}
+	ctx, cancel := context.WithTimeout(b.calls, batchDeadline(b.profile, 1))
+	defer cancel()
+	return b.model.nameBatch(ctx, j.MayBeShared())
 }
 
 // inSlot makes calls of the worker's own once a slot is free.

@@ -21,9 +21,10 @@ import (
 // Names says which of the model's tensors is which, as codec.Names does.
 type Names struct {
 	Shopper, Products, Features, Scores string
-	// Version is the model's version, for a server that names none. If it is empty the version is "1", and no
-	// query of such a server is split.
-	Version string
+	// Version is the model's version, for a server that names none. If it is empty the version is Default, or else "1",
+	// and no query of such a server is split.
+	Version, Default string
+	Basis            Basis
 	// As, unless it is zero, is what the cluster calls a model that has another name on its server. See For.
 	As catalog.ModelID
 }
@@ -36,7 +37,9 @@ type Model struct {
 	metadata oip.Metadata
 	config   oip.Config
 	// weights is nil unless the server names no version, its rows are declared, and its answers show its weights.
-	weights *codec.Weights
+	weights  *codec.Weights
+	unnamed  bool // nothing but its namesake ties the version's name to the server's weights
+	namesake *namesake
 }
 
 // Connect reads the metadata of the model at a URL such as http://127.0.0.1:8000/v2/models/ranker.
@@ -45,7 +48,7 @@ func Connect(ctx context.Context, modelURL string, names Names) (*Model, error) 
 	if err != nil {
 		return nil, err
 	}
-	return describe(ctx, client, names)
+	return describe(ctx, client, names, new(namesake))
 }
 
 // reconnect returns the model as its server describes it now, by new connections. The old ones may have gone silent.
@@ -54,17 +57,17 @@ func (m *Model) reconnect(ctx context.Context) (*Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	return describe(ctx, client, m.names)
+	return describe(ctx, client, m.names, m.namesake)
 }
 
 // describe closes the client if it fails.
-func describe(ctx context.Context, client *modelclient.Client, names Names) (_ *Model, err error) {
+func describe(ctx context.Context, client *modelclient.Client, names Names, first *namesake) (_ *Model, err error) {
 	defer func() {
 		if err != nil {
 			client.Close()
 		}
 	}()
-	m := &Model{client: client, names: names}
+	m := &Model{client: client, names: names, namesake: first}
 	m.metadata, err = m.client.Describe(ctx)
 	if err != nil {
 		return nil, err
@@ -123,6 +126,10 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		return response, err
 	}
 	probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer)
+	if err == nil && !named {
+		probed.meetNamesake(ctx, largest, infer)
+		probed.unnamed = probed.unnamed && !named // those may have been the first calls
+	}
 	if err != nil || named || !probed.Divides() {
 		return &probed, cmp.Or(ctx.Err(), err)
 	}
@@ -144,7 +151,11 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 // Score runs one batch of parts that have passed Check, and returns each row's outputs as the server gave them. It also
 // returns which version of the model that was, which is zero if no part had anything to score.
 func (m *Model) Score(ctx context.Context, parts []wire.Rows) (scores []byte, by wire.Model, err error) {
-	return m.score(ctx, parts, wire.Trace{}, true)
+	scores, by, err = m.score(ctx, parts, wire.Trace{}, true)
+	if err == nil {
+		m.nameBatch(ctx, true) // which a profile must count
+	}
+	return scores, by, err
 }
 
 // score is Score, with a trace to pass on to the server. shared says that other batches may hold other rows of its queries.
@@ -236,7 +247,7 @@ func (m *Model) versionOf(ctx context.Context, r *oip.Response) (string, error) 
 	inURL := m.client.Version
 	switch listed := m.metadata.Versions; {
 	case r.Version != "" || inURL != "" || len(listed) == 0:
-		return cmp.Or(r.Version, inURL, m.names.Version, "1"), nil
+		return cmp.Or(r.Version, inURL, m.names.Version, m.names.Default, "1"), nil
 	case len(listed) > 1:
 		return "", fmt.Errorf("the server has the versions %q, and its answers name none: end the model's URL with /versions/VERSION", listed)
 	default:

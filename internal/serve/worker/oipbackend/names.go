@@ -14,7 +14,7 @@ const firstNumber = "1"
 // For returns the names for a version whose URL is made from a template. If the version is part of the model's name there, as in
 // /v2/models/{model}-{version}, the server's own number for it must be firstNumber, unless the URL gives another.
 func (n Names) For(id catalog.ModelID, template string) Names {
-	n.Version = id.Version
+	n.Version, n.Basis = id.Version, LoadedByName
 	address, _, _ := strings.Cut(template, "?")
 	_, path, _ := strings.Cut(address, "/v2/models/")
 	if name, _, _ := strings.Cut(path, "/versions/"); strings.Contains(name, catalog.VersionPlace) {

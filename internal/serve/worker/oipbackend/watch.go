@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
 )
 
 // begin makes a backend that has qualified ready for jobs.
@@ -18,6 +19,15 @@ func (b *backend) begin(env node.Env, known *lineage) {
 	b.env, b.scoredAt = env, env.Now()
 	b.calls, b.abandon = context.WithCancel(context.Background())
 	known.latest = cmp.Or(b.model.weights, known.latest)
+}
+
+// noteDoubt takes the version's name away if the weights have changed, and logs that once.
+func (b *backend) noteDoubt(changed bool) {
+	b.model.namesake.replaced.CompareAndSwap(false, changed)
+	if !b.doubted && b.model.naming() == wire.Doubted {
+		b.doubted = true
+		b.env.Log().Warn("answers no longer name the model's version, since its answer to a fixed request has changed: "+nameAdvice, "model", b.Model())
+	}
 }
 
 // watch asks the server whether it is ready and unchanged. If a batch has failed, or none has been scored lately, it also
@@ -40,6 +50,8 @@ func (b *backend) watch(known *lineage, done func()) {
 		}
 		if err == nil && weigh && b.model.weights != nil {
 			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, row) })
+		} else if err == nil && weigh && b.model.naming() == wire.Assumed {
+			_ = b.inSlot(ctx, func(*seat) error { b.model.checkName(ctx); return nil }) // with no slot free, the next check will do
 		}
 		// A busy server may be slow to say how it is, and still score.
 		if errors.Is(err, context.DeadlineExceeded) {
@@ -62,6 +74,7 @@ func (b *backend) watch(known *lineage, done func()) {
 		} else if changed {
 			known.noteChange(b.env.Now())
 		}
+		b.noteDoubt(errors.Is(reweighed, errReweighed))
 		if err != nil {
 			b.end(err)
 		} else if trial > 0 {

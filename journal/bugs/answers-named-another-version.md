@@ -1,0 +1,27 @@
+# Answers named a version whose weights hadn't scored them
+
+**Found by** an independent tester, and by a reading of this journal.
+
+| how it showed | cause |
+| --- | --- |
+| The catalog said `version: "7"`, and the server named none. Every answer said version 1, and `rollout ranker/1` then served version 7's weights as 1 | The cloud or the worker filled the command from the catalog, and the name came from a flag with a default of its own |
+| A server that names no version reloaded its weights in place, and its answers kept the old name | The check of the weights ran only under `per_row`, and only kept two sets out of one answer |
+| A worker that was started on new weights with no `--model-version` answered as version 1 beside version 2 | A default counted as knowledge |
+
+**Fix.** One function, `nameVersion`, picks the version, and that one value fills the command and names the answers. The simulated cloud no longer fills commands.
+It also says what the name rests on, which each result carries as a `wire.Naming`. An answer says `(unknown)`, which no rollout can use, once a fixed request's answer has changed, or if nobody named the version and the model has a second one.
+The machine keeps serving, since a model that reads a feature store looks changed too, and keeping those out once emptied a pool.
+
+**Cost.** Under `--model-version` or `--runs`, with a server that names no version and wasn't made to load it, every batch is followed by one call of up to 16 rows. For a model that is all fixed time, that halves a machine's speed. Other set-ups pay nothing, or one call in 3 s.
+
+| option | why not |
+| --- | --- |
+| leave `model_version` out | Callers read that field, and the released manual says that it is there |
+| never name the default of `1` | The released manual promises it, and with one version it confuses nothing |
+| check after every batch under that default too | It would halve the speed of a newcomer's first cluster, for a name that nobody gave |
+
+**Tests.** `TestTheVersionThatFillsACommandIsTheOneThatAnswersName`, `TestWeightsThatAreReloadedInPlaceNeverAnswerAsTheOperatorsVersion`, `TestAVersionThatNobodyNamedLosesItsNumberWithItsWeights`, `TestAVersionThatIsOnlyAssumedIsNotClaimedOnceTheModelHasAnother`.
+
+**The guide's first example** had a server that always declared `per_row=*`, so a newcomer who put another model into it could get wrong scores. That now takes `--per-row`.
+
+**What can't be fixed.** A worker sees only answers to finitely many requests. For any such set there are two models that agree on it and differ elsewhere. So no check can disprove every false `--model-version` or `per_row`, or see every reload.
