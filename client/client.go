@@ -106,6 +106,7 @@ type Result struct {
 	Scores   []float32 `json:"scores"`
 	Scores64 []float64 `json:"scores64,omitempty"`
 	// Scored is how many products, or rows of Inputs, were scored, from the first on. Short says that those aren't all.
+	// It is 0 for Inputs that went whole, if the outputs don't show how many products they held.
 	Scored int  `json:"scored_products"`
 	Short  bool `json:"short,omitempty"`
 	// Outputs takes the place of Scores for a query with Inputs.
@@ -141,6 +142,9 @@ func (result *Result) read(c call, r *route.Result) error {
 	if c.hasInputs {
 		answer, err := tensor.Join(slices.Clone(r.Body), result.Scored)
 		result.Outputs, result.Parameters = answer.Outputs, answer.Parameters
+		if !answer.ScoredRows(result.Scored) {
+			result.Scored = 0
+		}
 		return err
 	}
 	answer, err := tensor.JoinRanking(r.Body, result.Scored, &r.Model)

@@ -52,6 +52,9 @@ func Join(body []byte, rows int) (Answer, error) {
 		if err := extend(joined, p, done); err != nil {
 			return Answer{}, err
 		}
+		if form := Form(p.Table, p.Count); form != 0 && form != Form(pieces[0].Table, pieces[0].Count) {
+			return Answer{}, errors.New("the query was split, and the model's outputs or their content_type differ between the parts")
+		}
 		done = p.From + p.Count
 	}
 	a := Answer{Outputs: make([]Tensor, len(joined))}

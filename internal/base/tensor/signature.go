@@ -75,6 +75,8 @@ type Ranking struct {
 	Whole bool `json:"whole,omitempty"`
 	// AsSent says that the model takes a ranking query's own tensors, with the shopper only once, where they fit its inputs.
 	AsSent bool `json:"as_sent,omitempty"`
+	// Renames says that the model declares no outputs, and gives none that is named Scores.
+	Renames bool `json:"renames,omitempty"`
 	// Widens says that the scores are FP64 if the features are, and otherwise as the wire.Model says.
 	Widens bool `json:"widens,omitempty"`
 }
@@ -240,8 +242,15 @@ func (s *Signature) Check(inputs []Tensor, outputs []string) error {
 
 // TakesAsSent reports whether a request that has the form of a ranking query is also one of the model's own. The signature may be nil.
 func (s *Signature) TakesAsSent(inputs []Tensor, outputs []string) bool {
-	takesOwn := s != nil && (s.Ranking.AsSent || !s.Ranker)
-	return takesOwn && s.Check(inputs, outputs) == nil
+	if s == nil || (s.Ranking.Renames && slices.Contains(outputs, Scores)) {
+		return false
+	}
+	products := Find(inputs, "products")
+	shopperInEachRow := len(s.Inputs) > 0 && products != nil && products.Len() == 1
+	if len(s.Inputs) > 0 && len(inputs) > len(s.Inputs) { // the usual ranking query, which needs no text for an error
+		return false
+	}
+	return (s.Ranking.AsSent || !s.Ranker || shopperInEachRow) && s.Check(inputs, outputs) == nil
 }
 
 // Query checks a query's tensors, each of which has passed its own Check, and finds those that have a row for each

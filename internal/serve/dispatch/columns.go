@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/payload"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 )
@@ -18,6 +19,9 @@ import (
 // The buffer is the result's.
 func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body []byte, buffer payload.Ref) (rest []byte) {
 	table, rest, _ := wire.CutTable(body, p.Count)
+	if q.format.IsColumnar() && p.Count < q.Size {
+		q.recallIfUnlike(now, p, tensor.Form(table, p.Count))
+	}
 	for from, count := range q.unscoredRuns(p) {
 		piece := wire.Piece{From: from, Count: count, Table: table}
 		if count < p.Count {
@@ -29,6 +33,20 @@ func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body
 		q.addPiece(now, model, piece, buffer)
 	}
 	return rest
+}
+
+// recallIfUnlike has a query sent whole if a part's outputs have another form than its earlier parts', so that they can't be joined.
+// A server may choose an encoding, a datatype or a width by the rows that it is given.
+func (q *query) recallIfUnlike(now time.Duration, p match.Part, form uint64) {
+	switch {
+	case form == 0 || q.Ended || q.passedOn || superseded(p):
+	case len(q.pieces) == 0:
+		q.answerForm = form
+	case form != q.answerForm && !q.undivided:
+		q.troubled()
+		q.held += p.Count // which its batch is about to let go of
+		q.d.policy.Retry(now, q.recall(p))
+	}
 }
 
 // cutParameters returns what follows that many bytes of scores in a result's body. That is nothing, or else a table for each

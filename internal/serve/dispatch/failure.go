@@ -31,7 +31,7 @@ type setback struct {
 	failedOn *worker
 	// hedgedFrom is the machine whose batches of it were hedged, and hedgedTo the one that got the copies.
 	hedgedFrom, hedgedTo *worker
-	recalled             bool          // the model failed on a slice of it, after which only the whole query counts
+	recalled             bool          // a slice of it failed, or can't be joined to another, so only the whole query counts
 	wasted               time.Duration // the slot time of the failed batches that it was in
 	reason               []byte        // the model's, for its latest failure
 }

@@ -14,6 +14,7 @@ type form struct {
 	ranking    bool // the version's signature decides
 	undivided  bool // no version may divide it
 	parameters parameterSet
+	answerForm uint64 // the tensor.Form of the pieces that it has
 }
 
 // examine notes what must be known of a query's rows before it is admitted to a version.

@@ -51,7 +51,7 @@ func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
 		g.statisticsOf(j.modelKey).note(r.Model.Version, j.arrived, now)
 		return oip.Response{
 			Model: j.request.model, Version: r.Model.Version, ID: j.request.id,
-			Parameters: withModels(j.conn.front.parts.parametersOf(r, &j.Query), answer.Parameters), Outputs: answer.Outputs, Plain: j.request.plain,
+			Parameters: withModels(j.conn.front.parts.parametersOf(r, &j.Query, &answer), answer.Parameters), Outputs: answer.Outputs, Plain: j.request.plain,
 		}, nil
 	}
 	if f == nil || f.kind != notFound {
@@ -91,8 +91,9 @@ func (p *answerParts) failureOf(r *route.Result) *failure {
 	return &p.failure
 }
 
-// parametersOf returns the cluster's own parameters of a response. Only a caller that takes a short answer gets the last.
-func (p *answerParts) parametersOf(r *route.Result, q *route.Query) []oip.Parameter {
+// parametersOf returns the cluster's own parameters of a response. Only a caller that takes a short answer gets the last, and
+// only if the count is known.
+func (p *answerParts) parametersOf(r *route.Result, q *route.Query, a *tensor.Answer) []oip.Parameter {
 	sameModel := p.model.Name == r.Model.Name && p.model.Version == r.Model.Version
 	if p.parameters[0].Name == "" || p.version != r.Version || !sameModel {
 		p.version, p.model = r.Version, r.Model
@@ -102,7 +103,7 @@ func (p *answerParts) parametersOf(r *route.Result, q *route.Query) []oip.Parame
 		}
 	}
 	p.parameters[1].Value = r.Dispatcher
-	if q.Least == 0 {
+	if q.Least == 0 || !a.ScoredRows(r.Rows(q.Rows.Count)) {
 		return p.parameters[:3]
 	}
 	p.parameters[3].Value = strconv.Itoa(r.Rows(q.Rows.Count))

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
 )
 
@@ -93,6 +94,9 @@ func (g *Gateway) addStatistics(r *pb.ModelStatisticsResponse, model *State, nam
 	s := g.statisticsOf(model.key)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if version == "" && s.versions[wire.UnknownVersion] != nil {
+		versions = append(slices.Clip(versions), wire.UnknownVersion)
+	}
 	for _, v := range versions {
 		c := cmp.Or(s.versions[v], &counts{last: time.UnixMilli(0)})
 		scored, none := &pb.StatisticDuration{Count: c.scored, Ns: c.scoredNS}, &pb.StatisticDuration{Count: c.scored}

@@ -159,7 +159,9 @@ func (s *State) ownSignature(name, version string) *tensor.Signature {
 	var form []oip.Tensor
 	for _, in := range s.rankingSignature().Inputs {
 		if shape := slices.Clone(in.Shape); !in.Optional {
-			shape[0] = 1
+			if shape[0] == tensor.Any {
+				shape[0] = 2
+			}
 			form = append(form, oip.Tensor{Name: in.Name, Datatype: in.Datatype, Shape: shape})
 		}
 	}

@@ -2,6 +2,7 @@ package oip
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -24,30 +25,44 @@ const (
 // from becoming part of a number.
 var pythonWords = [...]struct{ word, standard string }{{"NaN", nan}, {"Infinity", " " + infinity + " "}, {"-Infinity", " -" + infinity + " "}}
 
-// standardJSON replaces those words outside strings. If onlyInLists is set it leaves a member's value, where null would
-// mean that there is none.
-func standardJSON(text []byte, onlyInLists bool) []byte {
+var errNaNParameter = errors.New("a parameter holds NaN, which JSON has no form for")
+
+// standardJSON replaces those words outside strings. Only in a tensor's data does null stand for NaN, so a request may have no
+// NaN in its parameters, and none of the words as another member's value.
+func standardJSON(text []byte, isRequest bool) ([]byte, error) {
 	if !bytes.Contains(text, []byte("NaN")) && !bytes.Contains(text, []byte("Infinity")) {
-		return text
+		return text, nil
 	}
 	standard, copied, isMember := make([]byte, 0, len(text)), 0, false
+	inParameters := 0 // how many objects deep. The protocol has no other object that is a member's value.
 	for i := 0; i < len(text); i++ {
 		switch text[i] {
 		case '"':
 			i = endOfString(text, i)
 		case ':', ',', '[':
 			isMember = text[i] == ':'
+		case '{':
+			if isMember || inParameters > 0 {
+				inParameters++
+			}
+		case '}':
+			inParameters = max(0, inParameters-1)
 		case 'N', 'I', '-':
 			for _, p := range pythonWords {
-				if (!onlyInLists || !isMember) && (&scanner{text[i:]}).word(p.word) {
-					standard, copied = append(append(standard, text[copied:i]...), p.standard...), i+len(p.word)
-					i = copied - 1
-					break
+				misplaced := isRequest && isMember && inParameters == 0
+				if misplaced || !(&scanner{text[i:]}).word(p.word) {
+					continue
 				}
+				if isRequest && inParameters > 0 && p.standard == nan {
+					return nil, errNaNParameter
+				}
+				standard, copied = append(append(standard, text[copied:i]...), p.standard...), i+len(p.word)
+				i = copied - 1
+				break
 			}
 		}
 	}
-	return append(standard, text[copied:]...)
+	return append(standard, text[copied:]...), nil
 }
 
 // parseNumbers converts a valid JSON array, flat or nested, to raw elements. Decoding it into []any would round large

@@ -111,8 +111,13 @@ func (r *Request) WriteParts(h http.Header) [][]byte {
 		b = append(b, `"outputs":[`...)
 		for _, name := range r.Outputs {
 			b = append(AppendString(append(b, `{"name":`...), name), ',')
-			if set := r.OutputParameters[name]; !set.IsZero() {
-				b = append(closeObject(appendParameters(append(b, `"parameters":{`...), set)), ',')
+			raw := r.Binary && !slices.Contains(r.Plain, name) // Triton reads binary_data_output only if no output is named
+			if set := r.OutputParameters[name]; raw || !set.IsZero() {
+				b = appendParameters(append(b, `"parameters":{`...), set)
+				if raw {
+					b = append(b, `"binary_data":true,`...)
+				}
+				b = append(closeObject(b), ',')
 			}
 			b = append(closeObject(b), ',')
 		}
@@ -187,7 +192,10 @@ func readJSON(length string, body []byte, v usual, isRequest bool) (tail []byte,
 	if v.scan(body[:n]) {
 		return body[n:], nil
 	}
-	text := standardJSON(body[:n], isRequest)
+	text, err := standardJSON(body[:n], isRequest)
+	if err != nil {
+		return nil, err
+	}
 	if v.scan(text) {
 		return body[n:], nil
 	}

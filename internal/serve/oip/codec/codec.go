@@ -290,11 +290,14 @@ func request(p tensor.Part) *oip.Request {
 
 // concat appends the rows of one response to those of the responses before it, and keeps the parameters that all have.
 func concat(a, more tensor.Answer) (tensor.Answer, error) {
+	if a.Parameters.Encoding() != more.Parameters.Encoding() {
+		return a, errors.New("each of its answers has another content_type")
+	}
 	a.Parameters = a.Parameters.Common(more.Parameters)
 	for i := range a.Outputs {
 		to, t := &a.Outputs[i], tensor.Find(more.Outputs, a.Outputs[i].Name)
-		if t == nil || !sameRows(to, t) {
-			return a, fmt.Errorf("its output %.64q has another shape or datatype in each answer", to.Name)
+		if t == nil || !sameRows(to, t) || to.Parameters.Encoding() != t.Parameters.Encoding() {
+			return a, fmt.Errorf("its output %.64q has another shape, datatype or content_type in each answer", to.Name)
 		}
 		to.Shape, to.Raw = append([]int64{to.Shape[0] + t.Shape[0]}, to.Shape[1:]...), append(slices.Clip(to.Raw), t.Raw...)
 		to.Parameters = to.Parameters.Common(t.Parameters)

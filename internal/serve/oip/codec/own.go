@@ -22,6 +22,7 @@ type member struct {
 	index     int  // in the batch
 	divisible bool // its outputs are cut by row
 	alone     bool // it shares no request
+	unusual   bool // it names an output that the model may give only if it is named
 }
 
 // group sorts the parts that hold the model's own tensors into those that can share a request.
@@ -41,7 +42,8 @@ func (b *batch) group(parts []wire.Rows) (groups [][]member, err error) {
 			return nil, err
 		}
 		m.alone = !m.divisible || (parts[i].Shopper == sampleShopper && slices.Contains(m.ByRow, false))
-		if k := slices.IndexFunc(groups, func(g []member) bool { return g[0].mergesWith(&m) }); k >= 0 {
+		m.unusual = slices.ContainsFunc(m.Outputs, func(name string) bool { return !slices.Contains(b.codec.defaults, name) })
+		if k := slices.IndexFunc(groups, m.mayJoin); k >= 0 {
 			groups[k] = append(groups[k], m)
 		} else {
 			groups = append(groups, []member{m})
@@ -114,6 +116,15 @@ func (c *Codec) Reshapes(part *wire.Rows) (reshapes, byRow bool) {
 	m.ByRow = slices.Clone(p.ByRow)
 	refused := err != nil || c.prepare(&m) != nil
 	return refused || !slices.Equal(m.ByRow, p.ByRow) || p.Rows > cmp.Or(c.options.MaxRows, p.Rows), true
+}
+
+// mayJoin reports whether a part can share a group's request. One that names no output gets those that the model chooses, so its
+// request can name none.
+func (m *member) mayJoin(group []member) bool {
+	clashes := func(other member) bool {
+		return (m.unusual && len(other.Outputs) == 0) || (other.unusual && len(m.Outputs) == 0)
+	}
+	return group[0].mergesWith(m) && !slices.ContainsFunc(group, clashes)
 }
 
 // mergesWith reports whether two parts are the same request, but for their rows and the outputs that they ask for. The

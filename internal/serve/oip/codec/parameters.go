@@ -14,12 +14,9 @@ import (
 // gets them all. Otherwise one may count, sum or quote other callers' rows, or only some of this caller's, and no value
 // shows that it doesn't. So only those are kept whose names are declared not to depend on the rows. See journal/parameters.md.
 
-// contentType says how MLServer and KServe have encoded a response or an output, and their clients need it to decode that.
-const contentType = "content_type"
-
 // holdsForAnyRows reports whether a response's parameter is declared not to depend on the rows.
 func (c *Codec) holdsForAnyRows(p tensor.Parameter) bool {
-	return p.Name == contentType || tensor.Listed(c.options.KeepParameters, p.Name)
+	return p.Name == tensor.ContentType || tensor.Listed(c.options.KeepParameters, p.Name)
 }
 
 // answerOf returns the outputs that were taken from a response, with the parameters that the call's queries may see.

@@ -128,7 +128,7 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 		scores, _, err := ask(p.Pad(rows))
 		c.signature.Ranking.Widens, c.unsure = scores == wire.FP64, c.unsure || err != nil
 	}
-	c.signature.Ranking.AsSent = c.takesAsSent(one, trial, rows, infer)
+	c.learnRankingForm(one, trial, rows, err == nil, infer)
 	return one, nil
 }
 
@@ -146,41 +146,6 @@ func (c *Codec) asSample(p tensor.Part) tensor.Part {
 		}
 	}
 	return p
-}
-
-// takesAsSent reports whether the model answers a ranking query's own tensors, which have the shopper only once. One that
-// declares no inputs usually wants features alone, so it must also show that it would otherwise lose something.
-func (c *Codec) takesAsSent(one tensor.Part, trial wire.Rows, rows int, infer Infer) bool {
-	r, roles, declared := c.ranker, c.signature.Ranking.Roles, len(c.signature.Inputs) > 0
-	if declared && (roles[shopper] != "shopper" || roles[products] != "products") {
-		return false
-	} else if declared && r.oneShopper {
-		return true
-	}
-	p := one.Pad(rows)
-	ids := func(name string, id uint64, rows int) oip.Tensor {
-		return tile(&oip.Tensor{Name: name, Datatype: oip.Uint64, Shape: []int64{1}, Raw: tensor.AppendBits(nil, id, 8)}, rows)
-	}
-	p.Inputs = slices.Clone(p.Inputs)
-	if declared {
-		*tensor.Find(p.Inputs, "shopper") = *tensor.Find(one.Inputs, "shopper")
-	} else {
-		p.Inputs = append([]oip.Tensor{ids("shopper", trial.Shopper, 1), ids("products", trial.Product(0), rows)}, p.Inputs...)
-	}
-	response, err := infer(request(p))
-	if err == nil {
-		_, err = r.takeScores(response, rows)
-	}
-	c.unsure = c.unsure || err != nil
-	if err != nil || declared {
-		return err == nil
-	}
-	plain, err := infer(request(one.Pad(rows)))
-	if err != nil || len(response.Outputs) > 1 || alike(plain.Outputs, response.Outputs) {
-		return err == nil && len(response.Outputs) > 1
-	}
-	again, err := infer(request(one.Pad(rows))) // a model that is random differs from itself too
-	return err == nil && alike(plain.Outputs, again.Outputs)
 }
 
 // accepted returns a request of the model's own that it should accept. ByRow marks the inputs for which hasRows holds.

@@ -64,7 +64,7 @@ var largestID = map[oip.Datatype]uint64{
 
 // oneForEachRow reports whether an input of that shape has one value for each row. A free second dimension may hold a list.
 func oneForEachRow(shape []int64) bool {
-	return len(shape) <= 1 || (len(shape) == 2 && shape[1] == 1)
+	return len(shape) == 1 || (len(shape) == 2 && shape[1] == 1)
 }
 
 // mayHoldScores reports whether an output of that shape can have one value for each row. A probe sees whether it has.
