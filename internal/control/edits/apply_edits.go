@@ -30,7 +30,7 @@ type applier struct {
 // run takes the steps in an order in which each finds what it needs. A model must be listed before it gets a demand, a
 // version before it gets a catalog, and a demand must follow the load before it gets a floor.
 func (a *applier) run() error {
-	steps := []func(){a.setLimits, a.setTenants, a.nameDefaultModel, a.startSharing, a.listModels, a.setDemands, a.setWorkloads, a.setVersions, a.setCatalogs, a.setFloors, a.setPool}
+	steps := []func(){a.setLimits, a.setTenants, a.nameDefaultModel, a.startSharing, a.listModels, a.setDemands, a.setWorkloads, a.setVersions, a.setCatalogs, a.dropOffers, a.setFloors, a.setPool}
 	for _, step := range steps {
 		step()
 		if a.err != nil {
@@ -319,6 +319,34 @@ func (a *applier) setCatalogs() {
 			a.setCatalog(m.Name+"/"+v.Name, m, m.Version(v.Name), *v.Catalog)
 		}
 	})
+}
+
+// dropOffers takes the offers that the file no longer has from the versions that it doesn't name, to which a rollback may return.
+func (a *applier) dropOffers() {
+	before, offered := &a.d.Base.Settings, catalog.Prices(a.target.Catalog.Types)
+	if before.SharesMachines {
+		return
+	}
+	a.eachModel(func(want *manifest.Model, _ *store.Model) {
+		for _, v := range a.target.VersionsOf(want) {
+			maps.Copy(offered, catalog.Prices(v.Catalog.Types))
+		}
+	})
+	changes := map[string]succession{}
+	a.eachModel(func(want *manifest.Model, m *store.Model) {
+		was, heir := before.Model(m.Name), m.Version(want.Weights.Heaviest())
+		if m.Traffic == nil { // the default model may have had no name
+			was = before.Model("")
+		}
+		if was == nil || heir == nil {
+			return
+		}
+		change := succession{dropped: notAmong(offered, before.CatalogOf(was, was.Heaviest()).Types), heirs: a.d.Settings().CatalogOf(m, heir).Types}
+		for _, v := range m.Versions {
+			changes[v.Tag] = change
+		}
+	})
+	a.succeed(a.d, changes)
 }
 
 // standIns returns the versions that serve in place of one that was rolled back, and that have had the same catalog so far.

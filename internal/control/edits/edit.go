@@ -101,7 +101,7 @@ func (ed Editor) Write(d *store.Draft, e Edit) error {
 		return err
 	}
 	s := d.Settings()
-	if err := s.Check(); err != nil {
+	if err := d.NewFault(); err != nil {
 		return err
 	}
 	if s.Budget > 0 && !ed.HasOwnMachines() {
@@ -168,6 +168,9 @@ func (ed Editor) write(d *store.Draft, e Edit) error {
 	}
 	if e.Catalog != nil && e.For() == "" {
 		shareOffers(s, e.Catalog, &d.Base.Settings)
+	}
+	if e.Catalog != nil {
+		ed.spreadCatalog(d, catalog.ParseModelID(e.For()))
 	}
 	return editPrices(d, s, e)
 }

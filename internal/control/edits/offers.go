@@ -105,7 +105,12 @@ func shareOffers(s *store.Settings, c *catalog.Catalog, before *store.Settings) 
 		}
 		rentsTheUsual := was != nil && was.Offer() == t.Offer()
 		if len(t.InstanceTypes) == 0 || (rentsTheUsual && len(is.InstanceTypes) > 0) {
-			t.Price, t.Preemptible, t.InstanceTypes, t.MaxCount = is.Price, is.Preemptible, is.InstanceTypes, is.MaxCount
+			takeOffer(t, is)
 		}
 	}
+}
+
+// takeOffer has a type rent what another does, at its price and within its quota.
+func takeOffer(t, from *catalog.Type) {
+	t.Price, t.Preemptible, t.InstanceTypes, t.MaxCount = from.Price, from.Preemptible, from.InstanceTypes, from.MaxCount
 }

@@ -2,8 +2,6 @@ package store
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -74,40 +72,6 @@ func (s Settings) Listed() Settings {
 		s.Models = []Model{rollout.NewOpen("", &s.Catalog)}
 	}
 	return s
-}
-
-// Check rejects settings that nothing can be planned from.
-func (s *Settings) Check() error {
-	if s.Budget < 0 {
-		return errors.New("the budget is negative")
-	}
-	if err := s.checkSharing(); err != nil {
-		return err
-	}
-	for i := range s.Models {
-		if err := s.checkModel(&s.Models[i]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Settings) checkModel(m *Model) error {
-	if len(s.Models) > 1 && s.TrafficOf(m).DemandQPS == 0 && !m.Heaviest().Retired {
-		return fmt.Errorf("models share the budget by their demands, so %s needs a rate, or 'auto' with a rate to start from", m.Name)
-	}
-	for i := range m.Versions {
-		v := &m.Versions[i]
-		if !m.WantsMachines(v) {
-			continue
-		}
-		if err := new(s.PoolSettings(m, v.Tag)).Check(); err != nil && m.Open() {
-			return err
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", m.ID(v), err)
-		}
-	}
-	return nil
 }
 
 // EndSimulation ends the use of simulated machines, for good. Their scores are made up, so they can't stand in for a real model.

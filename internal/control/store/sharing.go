@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -78,34 +77,6 @@ func (s *Settings) sharing() plan.Sharing {
 		}
 	}
 	return plan.SharingOf(models)
-}
-
-// checkSharing rejects settings in which a shared pool couldn't hold some version.
-func (s *Settings) checkSharing() (err error) {
-	if !s.SharesMachines {
-		return nil
-	}
-	for _, t := range s.Catalog.Types {
-		if t.MemoryGB == 0 {
-			return fmt.Errorf("the models share machines, so type %s needs memory_gb", t.Name)
-		}
-		if err := t.CheckSharedServer(); err != nil {
-			return fmt.Errorf("the models share machines of type %s: %w", t.Name, err)
-		}
-	}
-	lasting, zones := s.AsPool().Lasting(), max(1, len(s.Catalog.Zones()))
-	s.EachVersion(func(m *Model, v *ModelVersion) {
-		switch {
-		case !m.WantsMachines(v):
-		case !(v.MemoryGB > 0):
-			err = fmt.Errorf("the models share machines, so %s needs its size in GB, which must be over 0", m.ID(v))
-		case !lasting.Holds(v.MemoryGB):
-			err = fmt.Errorf("no type has room for the %v GB of %s", v.MemoryGB, m.ID(v))
-		case m.MinZones < 0 || m.MinZones > zones:
-			err = fmt.Errorf("%s can't serve from %d zones: the catalog has %d", m.Name, m.MinZones, zones)
-		}
-	})
-	return err
 }
 
 // SavedVersionRatings returns each version's saved rating, under its tag in a shared pool.
