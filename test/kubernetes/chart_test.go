@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"sigs.k8s.io/yaml"
 )
@@ -77,6 +79,34 @@ func TestWithCredentialsFromElsewhereEveryRenderingIsTheSameAndFoundsNothing(t *
 		if hasNames := spec["dnsNames"] != nil; hasNames != (role == "controller" || role == "dispatcher") || spec["secretName"] != "larkspur-"+role+"-tls" {
 			t.Errorf("the %s's certificate is %v", role, spec)
 		}
+	}
+}
+
+func TestTheCallersSecretHasNothingOfTheOperators(t *testing.T) {
+	objects, refusal := render("monitoring.podMonitors=true")
+	if refusal != "" {
+		t.Fatal(refusal)
+	}
+	data := func(secret string) map[string]any {
+		files, _ := objects["Secret/larkspur-"+secret]["data"].(map[string]any)
+		return files
+	}
+	if want := map[string]any{"ca.crt": data("authority")["tls.crt"], "client.token": data("tokens")["client.token"]}; !reflect.DeepEqual(data("client"), want) {
+		t.Errorf("callers get %v", data("client"))
+	}
+	if monitor := must(json.Marshal(objects["PodMonitor/larkspur-cluster"])); bytes.Count(monitor, []byte("larkspur-client")) != 2 {
+		t.Errorf("Prometheus reads another Secret: %s", monitor)
+	}
+}
+
+func TestARenderingThatCannotSeeTheClusterFoundsNothing(t *testing.T) {
+	objects, refusal := render()
+	if refusal != "" {
+		t.Fatal(refusal)
+	}
+	until := must(base64.StdEncoding.DecodeString(objects["Secret/larkspur-tokens"]["data"].(map[string]any)["new-cluster-until"].(string)))
+	if must(time.Parse(time.RFC3339, string(until))).After(time.Now()) {
+		t.Errorf("the controllers may found a cluster until %s", until)
 	}
 }
 

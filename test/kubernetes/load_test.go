@@ -50,9 +50,9 @@ type caller struct {
 }
 
 func (u *user) newCaller(withShopper bool) *caller {
-	c := &caller{user: u, withShopper: withShopper, token: string(u.secret("larkspur-tokens")["client.token"])}
+	c := &caller{user: u, withShopper: withShopper, token: string(u.secret("larkspur-client")["client.token"])}
 	c.trust = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "larkspur." + u.namespace + ".svc"}
-	c.trust.RootCAs.AppendCertsFromPEM(u.secret("larkspur-operator-tls")["ca.crt"])
+	c.trust.RootCAs.AppendCertsFromPEM(u.secret("larkspur-client")["ca.crt"])
 	c.client.Transport = &http.Transport{TLSClientConfig: c.trust, MaxIdleConnsPerHost: 100}
 	service := must(standin.Get[core.Service](cluster.API, standin.Services, u.namespace, "larkspur"))
 	c.url = "https://" + service.Spec.ClusterIP + ":8000/v2/models/ranker/infer"

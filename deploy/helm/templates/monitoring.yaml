@@ -14,10 +14,10 @@ spec:
     - port: admin
       scheme: https
       interval: 15s
-      authorization: {credentials: {name: {{ $name }}-tokens, key: client.token}}
+      authorization: {credentials: {name: {{ $name }}-{{ eq .Values.credentials.tokens "chart" | ternary "client" "tokens" }}, key: client.token}}
       tlsConfig:
         serverName: {{ $name }}-admin
-        ca: {secret: {name: {{ $name }}-operator-tls, key: ca.crt}}
+        ca: {secret: {name: {{ $name }}-{{ eq .Values.credentials.certificates "chart" | ternary "client" "operator-tls" }}, key: ca.crt}}
 ---
 # The dates of the other roles' certificates.
 apiVersion: monitoring.coreos.com/v1

@@ -1,5 +1,7 @@
 {{- $name := include "larkspur.name" . }}
 {{- $roles := include "larkspur.roles" . | splitList " " }}
+{{- /* What is made at random can be shared only within one template, so the tokens and the callers' Secret are here too. */}}
+{{- $forCallers := dict }}
 
 {{- if eq .Values.credentials.certificates "chart" }}
 {{- /* The authority is made once, and outlasts the release. No pod mounts it. */}}
@@ -12,6 +14,7 @@
 {{- else }}
   {{- $authority = genCAWithKey "larkspur authority" 7300 (genPrivateKey "ecdsa") }}
 {{- end }}
+{{- $_ := set $forCallers "ca.crt" (b64enc $authority.Cert) }}
 apiVersion: v1
 kind: Secret
 type: kubernetes.io/tls
@@ -78,4 +81,45 @@ spec:
   ipAddresses: {{ toJson $hosts.ips }}
   {{- end }}
 {{- end }}
+{{- end }}
+
+{{- /*
+The tokens are made once, and outlast the release, as the controllers' disks do. The permission to found a cluster is made
+with them and ends an hour later. So no upgrade, reinstall or loss of disks can found a second cluster under these tokens.
+*/}}
+{{- if eq .Values.credentials.tokens "chart" }}
+{{- $secret := print $name "-tokens" }}
+{{- $data := (lookup "v1" "Secret" .Release.Namespace $secret).data }}
+{{- if not $data }}
+  {{- if .Release.IsUpgrade }}
+    {{- fail (printf "the Secret %s can't be read, and new tokens would lock every caller out: restore it, or use --dry-run=server" $secret) }}
+  {{- end }}
+  {{- /* Even an empty list has fields. A rendering that gets none, as by Argo CD, can't tell a first install from a later one. */}}
+  {{- $until := "1970-01-01T00:00:00Z" }}
+  {{- if lookup "v1" "Secret" .Release.Namespace "" }}{{ $until = dateInZone "2006-01-02T15:04:05Z" (dateModify "1h" now) "UTC" }}{{ end }}
+  {{- $data = dict "new-cluster-until" (b64enc $until) }}
+  {{- range list "client.token" "operator.token" }}
+    {{- $token := randAlphaNum 32 }}
+    {{- $_ := set $data . (b64enc $token) }}
+    {{- $_ := set $data (print . ".sha256") (sha256sum $token | b64enc) }}
+  {{- end }}
+{{- end }}
+{{- $_ := set $forCallers "client.token" (get $data "client.token") }}
+---
+apiVersion: v1
+kind: Secret
+metadata:
+  {{- include "larkspur.metadata" (list $ "tokens") | nindent 2 }}
+  annotations: {helm.sh/resource-policy: keep}
+data: {{ toJson $data }}
+{{- end }}
+
+{{- with $forCallers }}
+---
+# All that a caller needs of what the chart has made, and nothing of the operator's.
+apiVersion: v1
+kind: Secret
+metadata:
+  {{- include "larkspur.metadata" (list $ "client") | nindent 2 }}
+data: {{ toJson . }}
 {{- end }}
