@@ -1,7 +1,7 @@
 # Bug reports
 
 Each file reports one bug: how it was found, how it showed, its cause, its fix and its test. A report describes the code of its day, and some of the fixes have since been replaced.
-[Known issues](../../docs/known-issues.md) lists the bugs that are open now, and [the index](../README.md) lists the design decisions that stand.
+[Known issues](../../README.md#known-issues) lists the bugs that are open now, and [the index](../README.md) lists the design decisions that stand.
 
 These redesigns replaced whole groups of fixes:
 

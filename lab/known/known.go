@@ -10,7 +10,7 @@ import (
 // prefix starts the name of every such test. `.ci/run known` finds them by it, and reports any that passes.
 const prefix = "TestKnownIssue"
 
-// Issue skips a test that shows one of the bugs in docs/known-issues.md, unless LARKSPUR_KNOWN_ISSUES is set.
+// Issue skips a test that shows one of the bugs in README.md, unless LARKSPUR_KNOWN_ISSUES is set.
 // The fix of the bug deletes the call, and the prefix of the test's name.
 func Issue(t *testing.T, what string) {
 	t.Helper()

@@ -53,19 +53,20 @@ func listedIssues(t *testing.T, page string) []string {
 
 func TestThePageOfKnownIssuesMatchesTheirTests(t *testing.T) {
 	root := os.DirFS("../..")
-	page, err := fs.ReadFile(root, "docs/known-issues.md")
+	page, err := fs.ReadFile(root, "README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	tested, listed := testedIssues(t, root), listedIssues(t, string(page))
+	_, issues, _ := strings.Cut(string(page), "\n## Known issues\n")
+	tested, listed := testedIssues(t, root), listedIssues(t, issues)
 	for _, name := range tested {
 		if !slices.Contains(listed, name) {
-			t.Errorf("docs/known-issues.md has no row for TestKnownIssue%s", name)
+			t.Errorf("README.md has no row for TestKnownIssue%s", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(tested, name) {
-			t.Errorf("docs/known-issues.md lists %s, but there is no TestKnownIssue%[1]s", name)
+			t.Errorf("README.md lists %s, but there is no TestKnownIssue%[1]s", name)
 		}
 	}
 }
