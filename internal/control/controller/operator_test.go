@@ -134,7 +134,7 @@ func TestSnapshotsHoldEverything(t *testing.T) {
 	r.must(errors.Join(err, restored.Restore(renumbered)))
 	r.expect(restored.Version.Number > c.Config().Version.Number, "a backup was renumbered downwards")
 	err = restored.Restore([]byte(`{"format":8}`))
-	r.expect(err != nil && strings.Contains(err.Error(), "format 7"), "a later format gave %v", err)
+	r.expect(err != nil && strings.Contains(err.Error(), "format 8"), "a later format gave %v", err)
 }
 
 func TestAModelThatIsBeingRetiredTakesNoDemand(t *testing.T) {
