@@ -11,7 +11,7 @@ import (
 )
 
 // unitController returns the flags that the supplied unit starts a controller with, given more lines for larkspur.env.
-func unitController(t *testing.T, more string) (c controllerCommand) {
+func unitController(t *testing.T, more string) *controllerCommand {
 	t.Helper()
 	var text string
 	for _, name := range []string{"larkspur-controller.service", "larkspur.env"} {
@@ -26,7 +26,8 @@ func unitController(t *testing.T, more string) (c controllerCommand) {
 		values[line[1]] = line[2]
 	}
 	words := strings.Fields(os.Expand(values["ExecStart"], func(name string) string { return values[name] }))
-	if _, err := kong.Must(&c).Parse(words[2:]); err != nil {
+	c := new(controllerCommand)
+	if _, err := kong.Must(c).Parse(words[2:]); err != nil {
 		t.Fatal(err)
 	}
 	return c

@@ -99,7 +99,7 @@ func TestACutIsSavedAndMetWhateverIsWrongWithTheSettings(t *testing.T) {
 	mended := rolloutOf("search/v2")
 	mended.Rollout.MinZones = 1
 	r.change(mended)
-	r.apply(sharedFile.with("hour: 100", "hour: 3"), "models.ads.classes", "models.ads.min_zones", "models.search.version")
+	r.apply(sharedFile.with("hour: 100", "hour: 3"), "models.ads.classes", "models.ads.min_zones", "models.search.version", "tenants.web")
 	r.await("the file's cut", 10*time.Second, func() bool { return r.billed <= 3*catalog.Dollar })
 	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.await("the command's cut", 10*time.Second, func() bool { return r.billed == 0 })
