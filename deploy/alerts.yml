@@ -93,6 +93,7 @@ groups:
             )
             unless job_model_version:offered_qps:above_rating
             unless on (job) (job:offered_qps:above_rating and on (job) larkspur_dispatchers_limit_rating == 1)
+            unless on (job) (job:offered_qps:above_rating and on (job) larkspur_registrars_limit_rating == 1)
           ) or on (job) (
             sum by (job) (rate(larkspur_queries_total{outcome="in_time"}[1m]))
               / sum by (job) (rate(larkspur_queries_total{outcome!~"duplicate|invalid"}[1m])) < 0.99

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/admin"
 	"larkspur/internal/control/reserve"
+	"larkspur/internal/serve/registrar"
 )
 
 func init() {
@@ -57,7 +58,12 @@ func showStatus(t table, s telemetry.Status) {
 	t.row("load\t%.0f queries/s, of a rating of %.0f", s.Traffic.OfferedQPS, s.RatedQPS)
 	otherModels := keepWorstModels(&s)
 	showOverloads(t, s.Models)
-	if s.MachinesRatedQPS > 0 {
+	if s.RegistrarsLimitRating {
+		t.row("registrars\ttoo small: the machines are rated for %.0f queries/s, which needs %s", s.MachinesRatedQPS, registrar.Needs(s.MachinesRatedQPS))
+	} else if s.RegistrarsRoomQPS > 0 {
+		t.row("registrars\troom for %.0f IDs/s; the rating needs %s", s.RegistrarsRoomQPS, registrar.Needs(s.RatedQPS))
+	}
+	if s.MachinesRatedQPS > 0 && !s.RegistrarsLimitRating {
 		t.row("dispatchers\ttoo few for %s: the machines are rated for %.0f queries/s", s.Protocol, s.MachinesRatedQPS)
 	}
 	if s.Traffic.P99 > 0 {

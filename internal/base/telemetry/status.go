@@ -41,9 +41,12 @@ type Status struct {
 	Reserve    Reserve   `json:"reserve"`
 	Forecast   *Forecast `json:"forecast,omitempty"`
 	Floors     []Floor   `json:"floors"` // each at its next time, the soonest first
-	// Protocol is the one that the rating assumes. MachinesRatedQPS is set while too few dispatchers hold the rating below it.
+	// Protocol is the one that the rating assumes. MachinesRatedQPS is set while the dispatchers or registrars hold the rating below it.
 	Protocol         string  `json:"protocol"`
 	MachinesRatedQPS float64 `json:"machines_rated_qps,omitempty"`
+	// RegistrarsRoomQPS is the IDs a second that the smallest registrar has memory for, or 0 until one has been heard.
+	RegistrarsRoomQPS     float64 `json:"registrars_room_qps,omitempty"`
+	RegistrarsLimitRating bool    `json:"registrars_limit_rating,omitempty"`
 	// WantedDispatchers is how many the wanted machines need, or 0 if that isn't known.
 	WantedDispatchers int `json:"wanted_dispatchers,omitempty"`
 

@@ -46,6 +46,10 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 	}
 	m := s.members()
 	status.Controllers, status.Registrars, status.MembersChange = m.Controllers, m.Registrars, m.Change
+	if driver := s.Members(); driver != nil {
+		status.RegistrarsRoomQPS = math.Ceil(driver.Room())
+	}
+	status.RegistrarsLimitRating = c.Rating.RegistrarsQPS > 0
 	if left := live.CountsIn; left != nil {
 		status.CountsInSeconds = new(math.Ceil(left.Seconds()))
 	}

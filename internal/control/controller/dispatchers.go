@@ -52,17 +52,23 @@ func overModels(s *store.Settings, rate func(*catalog.Catalog, *catalog.Workload
 	return math.Floor(queries / seconds)
 }
 
-// limitToDispatchers makes a draft's rating the lesser of its machines' and its dispatchers'.
+// limitToDispatchers makes a draft's rating the least of its machines', its dispatchers' and the registrars' room.
 func (l *leader) limitToDispatchers(d *store.Draft, dispatchersQPS float64) {
 	r, was := *cmp.Or(d.Change.Rating, &d.Base.Rating), &d.Base.Rating
 	if d.Change.Rating == nil && !l.presence.Informed(l.env.Now()) {
 		return // the previous leader knew more
 	}
-	r.QPS, r.MachinesQPS = r.OfMachines(), 0
-	if dispatchersQPS < r.QPS {
+	r.QPS, r.MachinesQPS, r.RegistrarsQPS = r.OfMachines(), 0, 0
+	if room := l.room(); room < min(r.QPS, dispatchersQPS) {
+		r.QPS, r.MachinesQPS, r.RegistrarsQPS = room, r.QPS, room
+	} else if dispatchersQPS < r.QPS {
 		r.QPS, r.MachinesQPS = dispatchersQPS, r.QPS
 	}
 	switch {
+	case r.RegistrarsQPS > 0 && r.QPS != was.QPS:
+		d.Note("the registrars' memory limits the rating to %.0f queries a second", r.QPS)
+	case r.RegistrarsQPS == 0 && was.RegistrarsQPS > 0:
+		d.Note("the registrars no longer limit the rating")
 	case r.MachinesQPS > 0 && r.QPS != was.QPS:
 		d.Note("the dispatchers limit the rating to %.0f queries a second by %v", r.QPS, d.Settings().Protocol)
 	case r.MachinesQPS == 0 && was.MachinesQPS > 0:

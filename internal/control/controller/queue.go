@@ -150,6 +150,9 @@ func (l *leader) draftOf(r *request) (*store.Draft, error) {
 		return d, nil
 	}
 	err := l.editor().Write(d, *r.edit)
+	if err == nil {
+		err = l.checkRoom(d)
+	}
 	if err != nil && !errors.Is(err, edits.ErrConflict) {
 		err = fmt.Errorf("%w: %w", edits.ErrInvalid, err)
 	}

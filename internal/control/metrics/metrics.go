@@ -155,7 +155,8 @@ func (out sink) cluster(s *telemetry.Status) {
 	}
 	out.gauge("budget_cut_pending", "1 while the cloud may still bill above a budget that was cut.", pending)
 	out.gauge("rated_qps", "The saved rating. With several models it is their sum, so compare each load with model_version_rated_qps.", s.RatedQPS)
-	out.gauge("dispatchers_limit_rating", "1 while too few dispatchers hold the rating below the machines'.", one(s.MachinesRatedQPS > 0))
+	out.gauge("dispatchers_limit_rating", "1 while too few dispatchers hold the rating below the machines'.", one(s.MachinesRatedQPS > 0 && !s.RegistrarsLimitRating))
+	out.gauge("registrars_limit_rating", "1 while the registrars' memory holds the rating below the machines'.", one(s.RegistrarsLimitRating))
 	out.gauge("demand_qps", "The rate that the pool is rented for; 0 is the most that the budget buys.", s.DemandQPS)
 	out.gauge("in_time_target_ratio", "The share of queries in time that the reserve aims for.", s.Reserve.InTimeTarget)
 	out.gauge("reserve_ratio", "The capacity that the rating leaves out, as a share of it.", s.Reserve.Share)

@@ -15,8 +15,10 @@ import (
 type Rating struct {
 	QPS      float64 `json:"qps"`
 	LimitQPS float64 `json:"limit_qps"`
-	// MachinesQPS is set while the dispatchers carry less than the machines do. It is what QPS would be with enough of them.
+	// MachinesQPS is set while the dispatchers or registrars carry less than the machines do. It is what QPS would otherwise be.
 	MachinesQPS float64 `json:"machines_qps,omitempty"`
+	// RegistrarsQPS is set while it is the registrars that do, to the IDs a second that they have room for.
+	RegistrarsQPS float64 `json:"registrars_qps,omitempty"`
 	// UnreservedQPS is what QPS would be without the reserve. A provisional rating has none.
 	UnreservedQPS float64 `json:"unreserved_qps,omitempty"`
 	// Healthy counts the machines that it is based on, the operator's own too.

@@ -64,6 +64,23 @@ func (s *Settings) SumDemands() {
 	}
 }
 
+// WholeDemand returns the queries a second that all the models together are rented for.
+func (s *Settings) WholeDemand() (qps float64) {
+	for i := range s.Models {
+		m := &s.Models[i]
+		if m.Share == 0 && !m.Heaviest().Retired {
+			qps += s.TrafficOf(m).DemandQPS
+		}
+		for _, v := range m.Versions {
+			qps += v.DemandQPS
+		}
+	}
+	if s.FirstSharer() != nil {
+		qps += s.SharedQPS
+	}
+	return qps
+}
+
 // sharing sums up the models that share the pool, if they do.
 func (s *Settings) sharing() plan.Sharing {
 	if !s.SharesMachines {
