@@ -114,6 +114,7 @@ func (c *Cloud) list(call *provider.Call) (provider.Page, error) {
 	now, size := c.opts.Clock(), shortPageSize
 	page := provider.Page{Terms: provider.Terms{
 		Types: c.opts.Catalog.TypeNames(), MinimumBill: c.habits.MinimumBill, Launches: c.habits.Rents, Lag: c.habits.ListLag + c.habits.LateBy,
+		ListsEnded: listEndedFor,
 	}}
 	if c.opts.Habits == nil {
 		size = pageSize

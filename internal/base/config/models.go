@@ -68,6 +68,8 @@ type ModelVersion struct {
 	Dormant bool `json:"dormant,omitempty"`
 	// RatedPart is as in a Snapshot, for its machines. Clients aren't sent it.
 	RatedPart float64 `json:"rated_part,omitempty"`
+	// MemoryGB is its size on shared machines. Dispatchers only hand it back, and clients aren't sent it.
+	MemoryGB float64 `json:"memory_gb,omitempty"`
 }
 
 // VersionUsage counts the queries that one model version was given, or that were refused in its name.
@@ -111,7 +113,7 @@ func (s *Snapshot) Routes() Routes {
 		m := &r.Models[i]
 		m.Workload, m.Versions = nil, slices.Clone(m.Versions)
 		for j := range m.Versions {
-			m.Versions[j].RatedPart = 0
+			m.Versions[j].RatedPart, m.Versions[j].MemoryGB = 0, 0
 		}
 	}
 	return r

@@ -8,6 +8,9 @@ import (
 	"larkspur/internal/base/wire"
 )
 
+// MaxUnlisted bounds Summary.Unlisted, since workers name their own versions.
+const MaxUnlisted = 1024
+
 // Summary is what one dispatcher saw since its previous summary.
 type Summary struct {
 	Version uint64        `json:"version"` // in use
@@ -18,6 +21,8 @@ type Summary struct {
 	Types    []Usage   `json:"types,omitempty"`
 	// Holdings has the reports of the shared machines that have attached or changed, or with Full, of all.
 	Holdings []Holdings `json:"holdings,omitempty"`
+	// Unlisted has the versions of listed models whose workers were turned away, since the configuration lacks those versions.
+	Unlisted []catalog.ModelID `json:"unlisted,omitempty"`
 	// Offered counts valid queries as they end, refused ones too, but not duplicates.
 	Offered  []Offered      `json:"offered,omitempty"`
 	Lent     Lent           `json:"lent,omitzero"`

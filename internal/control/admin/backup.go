@@ -69,6 +69,11 @@ func (b *Backup) Write(path string) error {
 	if err := b.check(); err != nil {
 		return fmt.Errorf("the backup %w", err)
 	}
+	// Controllers on old disks give a backup until they learn that they have lost versions.
+	if old, err := readBackup(path); err == nil && store.Lacks(b.State, old.State) {
+		return fmt.Errorf("%s holds version %d, which the controllers don't have, so saved versions may have been lost. "+
+			"Restore that file, or move it away", path, old.Version)
+	}
 	data, err := json.Marshal(b)
 	if err != nil {
 		return err

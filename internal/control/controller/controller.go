@@ -2,7 +2,6 @@ package controller
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -23,8 +22,8 @@ type Options struct {
 	Consensus consensus.Options
 	// Provider rents the machines. Without one, the cluster runs on the operator's own.
 	Provider provider.Provider
-	// NewTag says that the provider's tag has the cluster's random name in it. No machine can then be older than the founding,
-	// which proves the bill to be 0 without a wait for the listings.
+	// NewTag says that the provider's tag has the cluster's random name in it. None of its machines can then be older than the
+	// founding, which spares that the wait for the listings unless an earlier cluster has left some.
 	NewTag bool
 	// Initial becomes version 1. It is ignored once there is one.
 	Initial store.Settings
@@ -202,13 +201,20 @@ func (c *Controller) takeOffice() {
 	case !elected || c.halting || c.state.Loss != nil:
 	case c.state.Version.Number == 0 && c.opts.NoInitial != nil:
 		c.unreadable(c.opts.NoInitial)
-	case c.changesTag() && c.state.Settings.Budget+c.state.Liability() > 0:
-		c.unreadable(fmt.Errorf("the cluster's machines are tagged %s, and not %s. To change that, first set its budget to 0", cmp.Or(c.state.Tag, "without {id}"), c.tag()))
-	case c.member.MayHaveLostCommands():
+	case c.state.Restoration.Unheard, c.member.MayHaveLostCommands() && c.checkTag() == nil: // an informant may know of the tag
 		c.rollCall = newRollCall(c)
 	default:
-		c.leader = newLeader(c, c.term)
+		c.lead()
 	}
+}
+
+// lead starts a leader, or stops the controller if it has the wrong tag.
+func (c *Controller) lead() {
+	if err := c.checkTag(); err != nil {
+		c.unreadable(err)
+		return
+	}
+	c.leader = newLeader(c, c.term)
 }
 
 // leaveOffice ends whichever of the two it has.
@@ -226,9 +232,7 @@ func (c *Controller) leaveOffice() {
 func (c *Controller) saved() {
 	c.takeoverWatch.arm()
 	c.timeEdits()
-	if p := c.opts.Provider; p != nil {
-		p.Sign(c.state.Mark(c.state.Version.Number), c.state.Restoration.Inherits...)
-	}
+	c.sign()
 	if c.opts.OnSaved != nil {
 		c.opts.OnSaved(&c.state.Config)
 	}

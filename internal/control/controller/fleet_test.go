@@ -27,6 +27,7 @@ type fakeFleet struct {
 	ailments    map[string]func(*config.Machine) // changes to the reports of some machines, which every summary lists
 	notices     map[string]time.Duration         // when they end
 	holdings    map[string]wire.Holdings         // of the shared machines
+	unloadable  string                           // a version of which no new copy finishes loading
 	// undrained names the machines that were killed while a dispatcher was still sending them batches.
 	undrained []string
 
@@ -149,9 +150,12 @@ func (d *standIn) summarize(full bool) config.Summary {
 		m := d.running[name]
 		machineType, listed := d.typeOf(m)
 		switch {
-		case d.holder(name) != d.name || !listed:
+		case d.holder(name) != d.name:
 			continue
-		case slices.Contains(d.snapshot.Draining, name) || d.real[name] != d.snapshot.RealModel:
+		case !listed:
+			s.Unlisted = append(s.Unlisted, runs(m))
+			continue
+		case slices.Contains(d.snapshot.Draining, name) || d.real[name] != d.snapshot.RealModel || (d.real[name] && d.snapshot.Models[0].Unnamed):
 			states[name] = config.Drained
 		case d.frozen[name]:
 			states[name] = config.Silent

@@ -6,6 +6,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/rebuild"
 	"larkspur/internal/control/store"
 )
 
@@ -16,7 +17,8 @@ func (k keeper) Saved() ledger.Saved {
 	c := &k.l.state.Config
 	return ledger.Saved{
 		Requests: c.Requests, Counted: c.Counted(), Rebuilding: c.Rebuilding, Whole: c.HoldsWholeBill(),
-		Empty: c.Version.Machines == 0, Rated: c.Rating.LimitQPS > 0, Predecessors: c.Predecessors,
+		Empty: c.Version.Machines == 0, Rated: c.Rating.LimitQPS > 0, Predecessors: c.Predecessors, Debts: c.Debts,
+		Founding: c.Founding, Unused: c.Founding && c.CountedEpoch == 0 && !c.Rebuilding && len(k.l.state.Eras) == 1,
 	}
 }
 
@@ -27,6 +29,18 @@ func (k keeper) Wants(r provider.Request) bool { return k.l.state.Wants(r) }
 
 func (k keeper) TypeOf(r provider.Request) *catalog.Type {
 	return k.l.state.Settings.Catalog.Find(k.l.state.Machine(r.Machines[0].Name).Type)
+}
+
+// MayRepeat needs the request's own tag and price. A machine that runs under one of its names shows that it was settled.
+func (k keeper) MayRepeat(r provider.Request) bool {
+	s, got := &k.l.state, provider.Instance{Type: r.Type}
+	if r.Runs != nil {
+		got.Runs = r.Runs.ModelID
+	}
+	t := s.Settings.Catalog.Find(rebuild.TypeOf(&s.Settings, got))
+	isOffered := t != nil && t.Price == r.MaxPrice && k.l.fleet.Rents(&s.Settings, t)
+	nameTaken := slices.ContainsFunc(r.Machines, func(m provider.Machine) bool { return s.Machine(m.Name).Stage != "" })
+	return s.Rebuilding && !s.OwesCut() && len(s.OtherTags) == 0 && isOffered && !nameTaken
 }
 
 func (k keeper) Lists(id string) bool {

@@ -146,6 +146,7 @@ func (l *leader) round() {
 			return
 		}
 	} else {
+		d.MendTypes(l.opts.Initial.Catalog.Types)
 		l.enrol(d)
 		l.stepMembers(d)
 		l.presence.Judge(&l.state.Membership, now)
@@ -200,7 +201,7 @@ func (l *leader) found(d *store.Draft) {
 	d.Change.Epoch, d.Change.Key, d.Change.Tag = max(1, store.Millis(now)), l.newKey(), l.tag()
 	d.EditSettings().Members = members.Founded(d.Change.Epoch)
 	if l.opts.NewTag {
-		d.Change.CountedEpoch = d.Change.Epoch
+		d.Change.Founding = new(true)
 	}
 	d.Note("first settings")
 	l.conclude(d, nil, plan.Plan{})

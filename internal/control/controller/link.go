@@ -120,6 +120,9 @@ func (l *leader) admit(k *link) {
 			return
 		}
 		k.confirmed = true
+		if addrs := l.referral(); len(addrs) > 0 {
+			checked.SendJSON(k.conn, uplink.KindReferral, addrs)
+		}
 		// No ID can have been granted yet, so registrars that run by now need not wait. After a restore or a skip, that is unknown.
 		neverHadDispatcher := len(l.state.Membership.Dispatchers)+len(l.state.Retired) == 0
 		wholeHistory := l.state.Restored == 0 && l.state.Version.Number < store.SkippedVersions

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
-	"strings"
 	"time"
 
 	"larkspur/internal/control/consensus"
@@ -12,15 +11,14 @@ import (
 	"larkspur/internal/control/store"
 )
 
-// finishRestore is consensus.Options.FinishRestore. The registrars are this controller's, since the old ones' hosts may be
+// finishRestore is consensus.Options.FinishRestore. The registrars will move to this controller's, since the old ones' hosts may be
 // what was lost.
 func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity) ([]byte, error) {
 	s, err := store.Open(snapshot)
 	if err != nil {
 		return nil, err
 	}
-	given := c.opts.Initial.Registrars
-	s.Restoration.GivenRegistrars = given
+	s.Restoration.GivenRegistrars = c.opts.Initial.Registrars
 	s.Settings.SetMemberLists(s.Settings.MemberLists().Restored(s.Version.Number))
 	d := s.HearFolders(others)
 	r := cmp.Or(d.Change.Restoration, &s.Restoration)
@@ -29,10 +27,6 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 		if 2*folders > len(others)+1 && !slices.Contains(r.Inherits, name) { // with fewer, that cluster may live on elsewhere
 			r.Inherits = append(r.Inherits, name)
 		}
-	}
-	if lists := d.Settings().MemberLists(); lists.YieldTo(given) {
-		d.EditSettings().SetMemberLists(lists.WithRegistrars(given))
-		d.Note("the registrars are now %s", strings.Join(given, ", "))
 	}
 	err = s.SaveDraft(d)
 	return s.Snapshot(), err
@@ -61,9 +55,14 @@ func (l *leader) awaitsPool(now time.Duration) bool {
 	return l.state.Rebuilding && !heard && now < l.presence.Began()+rebuild.AdoptWithin
 }
 
-// rebuild brings a restored version in line with what the cloud runs.
+// rebuildPool brings a restored version in line with what the workers and the cloud run.
 func (l *leader) rebuildPool(d *store.Draft) {
-	if d.Base.Rebuilding && rebuild.Step(d, l.ledger, l.presence, l.fleet, l.editor(), l.env.Now()) {
+	if d.Base.Gathering {
+		rebuild.Gather(d, &l.state, l.presence, l.holdings)
+		neverRented := l.opts.Provider == nil && d.Base.CountedEpoch == 0
+		d.Change.Rebuilt = d.Change.Gathered && neverRented
+	}
+	if d.Base.Rebuilding && rebuild.Step(d, l.ledger, l.presence, l.fleet, l.env.Now()) {
 		l.adopted = true
 	}
 }

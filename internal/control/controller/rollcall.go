@@ -62,6 +62,7 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 		if c.rollCall == nil {
 			c.leaveOffice()
 			c.rollCall = newRollCall(c)
+			c.rollCall.inEpoch = true // a new one would stop the renting until the cloud had been counted again
 		}
 		c.rollCall.informants[used.Hash] = used
 	}
@@ -97,13 +98,14 @@ type rollCall struct {
 	// history.
 	unproven *store.Loss
 	// informants has the versions that a restore gave up, by hash.
-	informants    map[string]*uplink.Used
-	trail         members.Trail // which only a restore follows
-	timer         node.Timer
-	began         time.Duration
-	saving, saved bool     // the roll call's version
-	joins         []*link  // to admit at the end
-	edits         []func() // to try again at the end
+	informants map[string]*uplink.Used
+	trail      members.Trail // which only a restore follows
+	timer      node.Timer
+	began      time.Duration
+	saving     bool     // the roll call's version
+	inEpoch    bool     // it has begun its epoch, or needs none
+	joins      []*link  // to admit at the end
+	edits      []func() // to try again at the end
 }
 
 func newRollCall(c *Controller) *rollCall {
@@ -125,7 +127,7 @@ func (r *rollCall) followTrail() (end members.TrailEnd, ended bool) {
 	if !s.Restoration.Unheard {
 		return end, true
 	}
-	return r.trail.Follow(s.Settings.MemberLists(), s.Restoration.Lineup)
+	return r.trail.Follow(s.Settings.MemberLists(), s.Restoration.Lineup, s.Restoration.GivenRegistrars)
 }
 
 // hear takes a dispatcher that has been vetted.
@@ -148,8 +150,10 @@ func (r *rollCall) review() {
 	allOfNewCluster := c.state.Version.Number == 0 && c.opts.Dispatchers > 0 && len(r.answered) >= c.opts.Dispatchers
 	_, trailEnded := r.followTrail()
 	switch {
-	case r.saving, !trailEnded, lasted < minRollCall && !allOfNewCluster:
-	case len(silent) > 0 && lasted < rollCallFor:
+	case r.saving, lasted < minRollCall && !allOfNewCluster:
+	case !trailEnded:
+		r.timer.Set(c.env.Now() + roundEvery)
+	case len(silent) > 0 && !r.inEpoch && lasted < rollCallFor:
 		r.timer.Set(r.began + rollCallFor)
 	case r.unproven != nil && !r.vouched:
 		c.halt(*r.unproven)
@@ -172,7 +176,7 @@ func (r *rollCall) silent() (names []string) {
 func (r *rollCall) conclude(silent []string) {
 	c, s := r.c, &r.c.state
 	d := store.NewDraft(&s.Config)
-	if !r.saved && s.Version.Number > 0 {
+	if !r.inEpoch && s.Version.Number > 0 {
 		r.beginEpoch(d, silent)
 	}
 	for _, hash := range sets.Sorted(r.informants) {
@@ -181,7 +185,7 @@ func (r *rollCall) conclude(silent []string) {
 	end, _ := r.followTrail()
 	s.HearRegistrars(d, end)
 	if d.Empty() {
-		c.leader = newLeader(c, c.term)
+		c.lead()
 		r.close()
 		return
 	}
@@ -190,7 +194,7 @@ func (r *rollCall) conclude(silent []string) {
 	c.propose(&d.Change, func(result any, err error) {
 		r.saving = false
 		if c.rollCall == r && err == nil && result == nil {
-			r.saved = true
+			r.inEpoch = true
 			r.review()
 		} else if c.rollCall == r {
 			r.timer.Set(c.env.Now() + roundEvery)

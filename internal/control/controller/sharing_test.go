@@ -24,11 +24,19 @@ func (f *fakeFleet) obey(orders []config.Order) {
 		for _, w := range o.Versions {
 			if w.Version == "bad" {
 				h.Failed = append(h.Failed, wire.LoadFailure{Wanted: w, Reason: "no such file"})
-			} else {
+			} else if isHeld := func(m wire.Model) bool { return m.Name == w.Name && m.Version == w.Version }; w.Version != f.unloadable ||
+				slices.ContainsFunc(f.holdings[o.Machine].Held, isHeld) {
 				h.Held = append(h.Held, wire.Model{Name: w.Name, Version: w.Version})
 			}
 		}
 		f.holdings[o.Machine] = h
+	}
+}
+
+// finishLoads has each machine carry out its latest order again.
+func (f *fakeFleet) finishLoads() {
+	for name, h := range f.holdings {
+		f.obey([]config.Order{{Machine: name, Order: h.Order}})
 	}
 }
 

@@ -75,6 +75,7 @@ func (p *doubter) flip(times map[string]time.Duration) map[string]time.Duration 
 	return flipped
 }
 
+func (*doubter) Expect([]provider.Instance)                     {}
 func (p *doubter) Denied() map[string]time.Duration             { return p.flip(p.since) }
 func (p *doubter) ResumeDenied(denied map[string]time.Duration) { p.since = p.flip(denied) }
 

@@ -42,6 +42,7 @@ func (l *Ledger) Call() {
 	l.callListing(now)
 	l.callReleases(now)
 	l.callLaunches(now)
+	l.callDebts()
 }
 
 // Answers reports whether the cloud works: some call has lately succeeded, or been throttled.

@@ -10,18 +10,37 @@ import (
 // A founding, a restore and a restart of most controllers each begin an epoch, whose first version may lack machines that run.
 // To a listing that lags, a first start looks just like one beside a cluster that was lost a moment ago. So an epoch rents
 // nothing until it has counted the cloud: until it has read a whole listing that began Terms.Lag after the epoch did.
+//
+// A founding under a tag that is new has no machines of its own. It needn't wait unless its first listing shows a predecessor,
+// though it goes on looking for one for as long.
 
-// Counted reports whether this ledger has read such a listing. Its keeper then saves the proof, which holds for later leaders.
+// wait returns how long after the start of an epoch a listing shows all that is billed from before it.
+func (l *Ledger) wait() time.Duration {
+	t := l.terms
+	// A restore has forgotten the machines that have ended, and the listings may drop one before its minimum bill is over.
+	if l.keeper.Saved().Rebuilding && t.MinimumBill > t.ListsEnded {
+		return t.Lag + t.MinimumBill
+	}
+	return t.Lag
+}
+
+// Waited reports whether this ledger has read a whole listing that began after that wait.
+func (l *Ledger) Waited() bool { return l.listed && l.listedFrom >= max(0, l.countingSince+l.wait()) }
+
+// Counted reports whether it has the proof. Its keeper then saves that, and it holds for later leaders.
 func (l *Ledger) Counted() bool {
-	return l.listed && l.listedFrom >= max(0, l.countingSince+l.terms.Lag)
+	saved := l.keeper.Saved()
+	isAlone := l.listedFrom >= 0 && len(l.foreigners.predecessors)+len(saved.Predecessors.Clusters) == 0
+	return l.Waited() || (saved.Unused && isAlone)
 }
 
 // CountsIn returns how long it is until a listing can give the proof. At 0, only the cloud's answer is lacking.
 func (l *Ledger) CountsIn() time.Duration {
-	if l.terms == nil || l.keeper.Saved().Counted {
+	saved := l.keeper.Saved()
+	if l.terms == nil || saved.Counted || (saved.Unused && len(saved.Predecessors.Clusters) == 0) {
 		return 0
 	}
-	return max(0, l.countingSince+l.terms.Lag-l.env.Now())
+	return max(0, l.countingSince+l.wait()-l.env.Now())
 }
 
 // Waits says how long some waits have lasted. They take minutes, so the next leader must not start them again.
@@ -31,12 +50,19 @@ type Waits struct {
 	Counting time.Duration `json:"counting,omitempty"`
 	// Denied is as in provider.DenialTimer.
 	Denied map[string]time.Duration `json:"denied,omitempty"`
+	// Unsent says for how long no copy of each debt has been sent, by token.
+	Unsent map[string]time.Duration `json:"unsent,omitempty"`
 }
 
 // Waits returns the waits so far in an epoch.
 func (l *Ledger) Waits(epoch uint64) (w Waits) {
-	if l.terms != nil && l.terms.Lag > 0 && !l.keeper.Saved().Counted {
-		w.Epoch, w.Counting = epoch, l.terms.Lag-l.CountsIn()
+	saved, now := l.keeper.Saved(), l.env.Now()
+	if l.terms != nil && l.wait() > 0 && (!saved.Counted || saved.Founding) {
+		w.Epoch, w.Counting = epoch, min(l.wait(), now-l.countingSince)
+	}
+	w.Unsent = map[string]time.Duration{}
+	for _, d := range saved.Debts {
+		w.Unsent[d.Token] = now - l.owing(d.Token).since
 	}
 	if p, ok := l.cloud.(provider.DenialTimer); ok {
 		w.Denied = p.Denied()
@@ -48,6 +74,9 @@ func (l *Ledger) Waits(epoch uint64) (w Waits) {
 func (l *Ledger) Resume(epoch uint64, w Waits, asOf time.Duration) {
 	if w.Counting > 0 && w.Epoch == epoch {
 		l.countingSince = asOf - w.Counting
+	}
+	for token, lasted := range w.Unsent {
+		l.owing(token).since = asOf - lasted
 	}
 	if p, ok := l.cloud.(provider.DenialTimer); ok {
 		denied := maps.Clone(w.Denied)

@@ -14,6 +14,8 @@ const (
 	// launchLife is how long after it was begun a launch may be dropped, by a cloud that can. launchWait is how long a
 	// budget cut waits for a launch. It adds room for clocks that run at different rates, and for the cloud's own write.
 	launchLife, launchWait = 2 * time.Second, 2500 * time.Millisecond
+	// confirmedFor outlasts any confirmation, even on slow disks. One that took longer has waited for a leader that was frozen.
+	confirmedFor = time.Minute
 	// GiveUpAfter is how long a request may draw errors from a cloud that otherwise works, before other machines stand in.
 	GiveUpAfter = 10 * time.Second
 	// maxFaults is how many requests for a type may meet a fault of the cloud's in a row, before it counts as refused.
@@ -86,8 +88,8 @@ func (l *Ledger) Outcome(r provider.Request) (outcome *provider.Outcome, givenUp
 
 // Launching reports whether a launch was begun a moment ago, and has no outcome yet.
 func (l *Ledger) Launching() bool {
-	return l.env.Now() < l.launches.last+launchWait &&
-		slices.ContainsFunc(l.keeper.Saved().Requests, func(r provider.Request) bool { return l.attempt(r).outcome == nil })
+	isOpen := func(r provider.Request) bool { return l.attempt(r).outcome == nil }
+	return l.env.Now() < l.launches.last+launchWait && (slices.ContainsFunc(l.keeper.Saved().Requests, isOpen) || l.Repeating())
 }
 
 // callLaunches pursues each saved request that is due. It begins nothing while a cut is about to be saved, or a steady
@@ -103,20 +105,20 @@ func (l *Ledger) callLaunches(now time.Duration) {
 		if !due || l.keeper.Cutting() {
 			continue
 		}
-		if try.spent() || l.knowsBill(&saved) {
+		if try.spent() || (saved.Counted && l.listed) {
 			l.pursue(r, try, now)
 		}
 	}
 }
 
-// knowsBill reports whether a saved request may be sent. It was saved beside all that was known then, which orphans may add to.
-func (l *Ledger) knowsBill(saved *Saved) bool {
+// orphansFit reports whether a saved request may be sent. It was saved beside all that was known then, which orphans may add to.
+func (l *Ledger) orphansFit() bool {
 	orphans := l.OrphansPrice()
-	knowsCloud := saved.Counted && l.listed
-	return knowsCloud && (orphans == 0 || orphans <= l.keeper.Spare())
+	return orphans == 0 || orphans <= l.keeper.Spare()
 }
 
 // pursue takes the next step towards a request's outcome. It withdraws one that is unwanted or doesn't fit a budget cut.
+// One that orphans leave no money for is given back if it was never sent, so that those of its machines which fit are asked for again.
 func (l *Ledger) pursue(r provider.Request, try *attempt, now time.Duration) {
 	t, wanted := l.keeper.TypeOf(r), l.keeper.Wants(r)
 	// The cloud would bill today's price, and the request counts at an earlier one.
@@ -127,17 +129,17 @@ func (l *Ledger) pursue(r provider.Request, try *attempt, now time.Duration) {
 	if lacksInstanceTypes && sameMarket && !outdated {
 		r.InstanceTypes, r.Zone = t.InstanceTypes, t.Zone // it was saved in a format that has no place for them
 	}
+	fits := try.spent() || l.orphansFit()
 	switch {
-	case wanted && !outdated && l.keeper.Spare() >= 0:
-		l.launch(r, try)
-	case try.firstDoubt == node.Never, !wanted && l.accountedFor(r, try):
+	case wanted && !outdated && fits && l.keeper.Spare() >= 0:
+		l.send(r, try, false)
+	case try.firstDoubt == node.Never, (!wanted || !fits) && l.accountedFor(r, try):
 		try.outcome = &provider.Outcome{Refusal: provider.ErrWithdrawn}
 		l.keeper.Wake()
 	case outdated, !wanted && l.terms.Doubt > 0 && now-l.terms.Doubt > try.firstDoubt:
 		try.givenUp = true // and not sent again, since a copy may renew the doubt
-	default:
-		try.calling, l.launches.last = true, now
-		l.begin().Withdraw(r, func(outcome provider.Outcome, err error) { l.launched(r, try, outcome, err) })
+	case fits: // on some clouds, a withdrawal launches
+		l.send(r, try, true)
 	}
 }
 
@@ -151,18 +153,32 @@ func (l *Ledger) accountedFor(r provider.Request, try *attempt) bool {
 	return len(try.listed) >= len(r.Machines) || (l.terms.Doubt > 0 && l.listedFrom > try.lastDoubt+l.terms.Doubt)
 }
 
-// launch sends one copy of a request, once a majority has confirmed the leader.
-func (l *Ledger) launch(r provider.Request, try *attempt) {
-	try.calling, l.launches.last = true, l.env.Now()
-	// The budget holds without confirming or expiring. They keep a deposed or frozen leader's launch from landing after
-	// a cut, on a cloud that lets requests expire.
-	expires := l.launches.last + launchLife
-	l.keeper.Confirm(func(leads bool) {
-		if !leads {
-			try.calling = false
-			return
+// send sends one copy of a request, or of its withdrawal.
+func (l *Ledger) send(r provider.Request, try *attempt, withdraw bool) {
+	began := l.env.Now()
+	try.calling, l.launches.last = true, began
+	done := func(outcome provider.Outcome, err error) { l.launched(r, try, outcome, err) }
+	l.confirmed(func() { try.calling = false }, func() {
+		if withdraw {
+			l.begin().Withdraw(r, done)
+		} else {
+			l.begin().Launch(r, began+launchLife, done)
 		}
-		l.begin().Launch(r, expires, func(outcome provider.Outcome, err error) { l.launched(r, try, outcome, err) })
+	})
+}
+
+// confirmed calls send once a majority has confirmed the leader, and otherwise desist.
+//
+// A deposed leader must send nothing, since its successor settles a request once its own copies have expired. Confirming also keeps
+// such a launch from landing after a cut, on a cloud that lets requests expire.
+func (l *Ledger) confirmed(desist, send func()) {
+	asked := l.env.Now()
+	l.keeper.Confirm(func(leads bool) {
+		if leads && l.env.Now() <= asked+confirmedFor {
+			send()
+		} else {
+			desist()
+		}
 	})
 }
 
@@ -185,6 +201,11 @@ func (l *Ledger) launched(r provider.Request, try *attempt, outcome provider.Out
 	if err == nil {
 		try.outcome = &outcome
 		l.readOutcome(r, try.outcome)
+		// A repeat of an older request may name instances that the cloud has ended and forgotten since.
+		isNew := r.Version > l.launches.inherited && try.firstDoubt > now-confirmedFor
+		if p, ok := l.cloud.(provider.DenialTimer); ok && isNew {
+			p.Expect(outcome.Instances)
+		}
 		l.keeper.Wake()
 		return
 	}

@@ -31,6 +31,10 @@ type Saved struct {
 	// Empty says that the pool has no machines, and Rated that it has a rating.
 	Empty, Rated bool
 	Predecessors Predecessors
+	Debts        []Debt
+	// Founding says that the cluster was founded under a tag that is new, and that no listing has begun a lag after that.
+	// Unused adds that it is in its first epoch and has yet to be counted, so that it has rented nothing.
+	Founding, Unused bool
 }
 
 // Keeper is whoever saves the versions.
@@ -42,6 +46,8 @@ type Keeper interface {
 	Cutting() bool
 	// Wants reports whether any of a request's machines is still to join the pool.
 	Wants(provider.Request) bool
+	// MayRepeat reports whether the pool that is being rebuilt could take the machines of a request from before the restore.
+	MayRepeat(provider.Request) bool
 	// TypeOf returns what the catalog now says of a request's type, or nil.
 	TypeOf(provider.Request) *catalog.Type
 	// Lists reports whether the version has a machine with an ID, and Owns whether it has also saved that instance's launch.
@@ -76,6 +82,7 @@ type Ledger struct {
 	releases   releases
 	foreigners foreigners
 	marks      marks
+	debts      map[string]*owing // by token
 	// countingSince is a time by which all was asked for that the saved epoch may not know of.
 	countingSince time.Duration
 }
@@ -83,7 +90,7 @@ type Ledger struct {
 // New returns the ledger of a term that begins on a version. It makes no call until Call.
 func New(env node.Env, cloud provider.Provider, keeper Keeper, version uint64) *Ledger {
 	now := env.Now()
-	l := &Ledger{env: env, cloud: cloud, keeper: keeper, began: now, countingSince: now}
+	l := &Ledger{env: env, cloud: cloud, keeper: keeper, began: now, countingSince: now, debts: map[string]*owing{}}
 	l.calls = calls{reached: now, unanswered: node.Never, lastErrors: map[string]string{}}
 	l.listings = listings{listedFrom: -1, instances: map[string]instance{}, orphans: map[string]provider.Instance{}}
 	l.foreigners = foreigners{predecessors: map[string]struct{}{}, prices: map[string]catalog.Money{}}

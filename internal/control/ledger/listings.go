@@ -78,7 +78,9 @@ func (l *Ledger) Billed(id string) bool {
 }
 
 // OrphansPrice returns the most that the cloud bills for the cluster's instances that the saved version lacks.
-func (l *Ledger) OrphansPrice() (sum catalog.Money) {
+// That includes those which its debts may yet launch.
+func (l *Ledger) OrphansPrice() catalog.Money {
+	sum := l.owed()
 	for id, orphan := range l.orphans {
 		if !l.keeper.Owns(orphan) && l.Billed(id) {
 			sum += orphan.MaxPrice
@@ -185,6 +187,7 @@ func (l *Ledger) readOwn(saved *Saved, got provider.Instance) {
 		l.instances[got.ID] = i
 	}
 	l.learn(got)
+	l.readOwed(saved, got)
 	_, orphaned := l.orphans[got.ID]
 	request := slices.IndexFunc(saved.Requests, func(r provider.Request) bool { return r.Token == got.Token })
 	switch {

@@ -40,7 +40,7 @@ func ClusterOf(token string) string {
 func (l *Ledger) readForeign(saved *Saved, got provider.Instance) {
 	f, cluster := &l.foreigners, ClusterOf(got.Token)
 	_, known := f.predecessors[cluster]
-	counting := !saved.Counted && !l.Counted() && !slices.Contains(saved.Predecessors.Later, cluster)
+	counting := (!saved.Counted || saved.Founding) && !l.Waited() && !slices.Contains(saved.Predecessors.Later, cluster)
 	if known || counting || slices.Contains(saved.Predecessors.Clusters, cluster) {
 		f.predecessors[cluster], f.prices[got.ID] = struct{}{}, got.MaxPrice
 		l.learn(got)

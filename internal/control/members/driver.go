@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -100,11 +101,14 @@ func (d *Driver) Step() (next Lists, note string) {
 		l.Dismissed = nil
 		return l, "the registrars that the restore left out grant no more IDs"
 	}
+	if next, note := d.withoutOldVoters(l, func(c *contact) bool { return !c.stopped }); note != "" {
+		return next, note
+	}
 	switch {
 	case l.NextControllers != nil:
 		d.waitsFor = d.approachControllers(l)
 	case l.Handover.Step != "":
-		d.waitsFor = d.handoverWaitsFor()
+		d.waitsFor = cmp.Or(d.oldVotersWaitFor(l), d.handoverWaitsFor())
 	case l.Succession.Untold:
 		d.waitsFor = d.successionWaitsFor()
 	default:

@@ -23,7 +23,7 @@ type Edit struct {
 	// Withdraw turns back the change that is under way. It goes alone.
 	Withdraw bool `json:"withdraw,omitempty"`
 	// Forget is the operator's word that every dispatcher which has left the membership has stopped, and so has every registrar
-	// that a restore left out. It goes alone too.
+	// that a restore left out and that is silent. It goes alone too.
 	Forget bool `json:"forget,omitempty"`
 }
 
@@ -95,7 +95,7 @@ func isWildcard(addr string) bool {
 // Vet asks an edit's newcomer, if it has one, whether it can join. It may call done at once.
 func (d *Driver) Vet(e Edit, done func(Vetted)) {
 	switch err := e.check(); {
-	case e.Role == node.Registrar && d.env.Now() < d.began+askEvery: // it has yet to find out which registrars answer
+	case (e.Role == node.Registrar || e.Forget) && d.env.Now() < d.began+askEvery: // it has yet to find out which registrars answer
 		d.env.NewTimer(func() { d.Vet(e, done) }).Set(d.began + askEvery)
 	case err != nil || e.Add == "":
 		done(Vetted{e, err})
@@ -132,6 +132,10 @@ func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 		return d.withdraw(l)
 	case e.Forget:
 		l.PastMemberships, l.Dismissed = d.withoutLeavers(l.PastMemberships), nil
+		if next, note := d.withoutOldVoters(l, (*contact).answers); note != "" {
+			next.Dismissed = without(next.Dismissed, d.registrarsNot(l.Registrars, (*contact).answers))
+			return next, note, nil
+		}
 		return l, "the dispatchers that have left are known to have stopped", nil
 	case l.Changing():
 		return l, "", fmt.Errorf("the cluster is still %s: wait for that, or withdraw it", l.underWay())

@@ -24,6 +24,8 @@ type State struct {
 	Succession      Succession       `json:"succession,omitzero"`
 	// Dismissed has the registrars that a restore has left out, until they have all been told so.
 	Dismissed []string `json:"dismissed,omitempty"`
+	// ByRestore says that a restore began the handover that is under way, so the old registrars may be gone for good.
+	ByRestore bool `json:"by_restore,omitempty"`
 }
 
 // maxPastRegistrars bounds State.PastRegistrars.
@@ -62,7 +64,7 @@ func (l Lists) atStep(step config.Step) Lists {
 func (l Lists) endedWith(registrars []string) Lists {
 	left := without(union(l.Handover.Left, l.Registrars), registrars)
 	l.Handover.Left = left[max(0, len(left)-2*Max):]
-	l.Registrars, l.Handover.Next = registrars, nil
+	l.Registrars, l.Handover.Next, l.ByRestore = registrars, nil, false
 	return l.atStep("")
 }
 

@@ -1,15 +1,21 @@
 package members
 
 import (
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 )
 
-// A restore leaves one list of registrars in use, of all that it can reach. It asks each registrar that it knows of for a later list
-// (Trail), so it doesn't return to replaced ones. Its leader then tells the new lineup to each that isn't in it (State.Dismissed),
-// and they pass that on to any dispatcher which is cut off from the controllers.
+// A restore keeps the latest registrars that it hears of. It asks each that it knows of for a later list (Trail), so it doesn't
+// return to replaced ones. If its flags name others, the IDs are handed over to those as in any move.
+//
+// The voters change without a handover only once the old ones can't have a majority: because their hosts say that they have stopped,
+// or the operator does. Silence shows nothing, since they may serve a dispatcher behind a partition. The leader then tells the new
+// lineup to each that isn't in it (State.Dismissed), and they pass that on to any dispatcher which is cut off from the controllers.
 
 // Restored returns the lists after a restore that makes that version. No change goes on. The controllers are those that the
 // restored one is started with.
@@ -46,6 +52,70 @@ func (l Lists) WithKeepers(k Keepers) Lists {
 	return l.WithRegistrars(k.Voters).atStep("")
 }
 
+// WithLateKeepers is WithKeepers once the restored cluster has begun to serve, with the registrars that were known until now. If
+// those have been changed since, the operator has had the later word.
+func (l Lists) WithLateKeepers(k Keepers, known []string) Lists {
+	l.Handover.Number, l.PastRegistrars = max(l.Handover.Number, k.Number), union(k.Past, l.PastRegistrars)
+	if !sameSet(l.lineup().Voters(), known) {
+		l.Dismissed = without(union(l.Dismissed, k.Voters), l.lineup().All())
+		return l.atStep(l.Handover.Step)
+	}
+	next := l.Handover.Next
+	l = l.brokenOffWith(k.Voters)
+	if next != nil {
+		l, _ = l.MovingTo(next, TrailEnd{})
+	}
+	return l
+}
+
+// brokenOffWith returns the lists with other voters, to which nothing is handed over.
+func (l Lists) brokenOffWith(voters []string) Lists {
+	l = l.WithRegistrars(voters).atStep("")
+	l.Handover.Next, l.Handover.Restored, l.ByRestore = nil, l.Handover.Number, false
+	return l
+}
+
+// MovingTo returns a restore's lists on their way to the registrars in its flags, and a note unless they stay as they are.
+func (l Lists) MovingTo(given []string, end TrailEnd) (_ Lists, note string) {
+	oldStopped := 2*len(without(l.Registrars, end.Stopped)) <= len(l.Registrars)
+	givenRun := 2*len(without(given, end.Running)) < len(given)
+	moves := l.YieldTo(given) || (oldStopped && givenRun)
+	switch {
+	case end.Led && (moves || len(l.Dismissed) > 0):
+		if moves {
+			l = l.brokenOffWith(given)
+		}
+		note, l.Dismissed = fmt.Sprintf("registrars %s are left to the leader that they still have", strings.Join(l.Dismissed, ", ")), nil
+		return l, note
+	case !moves:
+		return l, ""
+	case oldStopped, end.Renamed:
+		return l.brokenOffWith(given), "the registrars are now " + strings.Join(given, ", ")
+	}
+	l.Handover.Next, l.Dismissed, l.ByRestore = given, without(l.Dismissed, given), true
+	return l.atStep(config.Connecting), l.underWay().String()
+}
+
+// withoutOldVoters ends a restore's handover if too few of the old voters may run. Otherwise its note is empty.
+func (d *Driver) withoutOldVoters(l Lists, mayRun func(*contact) bool) (_ Lists, note string) {
+	if !l.ByRestore || d.shortOfMajority(l.Registrars, mayRun) == "" {
+		return l, ""
+	}
+	l = l.brokenOffWith(l.Handover.Next)
+	return l, "the old registrars have stopped, so the registrars are now " + strings.Join(l.Registrars, ", ")
+}
+
+// oldVotersWaitFor says what a restore's handover waits for while most of the old voters are silent, or returns "".
+func (d *Driver) oldVotersWaitFor(l Lists) string {
+	if !l.ByRestore {
+		return ""
+	}
+	if silent := d.shortOfMajority(l.Registrars, (*contact).answers); silent != "" {
+		return silent + " to hand the IDs over. If they can never run on, as they could behind a partition, say so with 'larkspur members forget'"
+	}
+	return ""
+}
+
 // YieldTo reports whether the registrars in a restored controller's flags replace the saved ones. Flags that name only registrars
 // which have been in handovers don't, since they were written before those.
 func (l Lists) YieldTo(given []string) bool {
@@ -53,10 +123,13 @@ func (l Lists) YieldTo(given []string) bool {
 }
 
 // Trail leads from the registrars that a restore knows of to the latest that any of those know of.
-type Trail struct{ registrars *canvass }
+type Trail struct {
+	registrars *canvass
+	began      time.Duration
+}
 
 // NewTrail returns one that asks nothing until Follow is called. It calls onNews when Follow may get further.
-func NewTrail(env node.Env, onNews func()) Trail { return Trail{newCanvass(env, onNews)} }
+func NewTrail(env node.Env, onNews func()) Trail { return Trail{newCanvass(env, onNews), env.Now()} }
 
 // TrailEnd is what the registrars have told a restore.
 type TrailEnd struct {
@@ -64,17 +137,30 @@ type TrailEnd struct {
 	Latest Keepers
 	// Led says that some still have a leader, as when a backup is tried out beside its cluster. None may be dismissed then.
 	Led bool
+	// Stopped has those whose hosts say that nothing listens there, and Running those that have answered.
+	Stopped, Running []string
+	// Renamed says that the flags name one of them by another address. It can't hand anything over to itself.
+	Renamed bool
 }
 
 // Follow returns false until each registrar on the trail has answered, or failed to. known is the number of the latest lineup that
-// the restore has heard of otherwise.
-func (t Trail) Follow(l Lists, known uint64) (end TrailEnd, ended bool) {
-	addrs, past := union(l.Registrars, l.Dismissed), l.PastRegistrars
+// the restore has heard of otherwise, and given are the registrars in its flags.
+func (t Trail) Follow(l Lists, known uint64, given []string) (end TrailEnd, ended bool) {
+	addrs, past := union(union(l.Registrars, l.Dismissed), given), l.PastRegistrars
 	var unasked []string
 	for i := 0; i < len(addrs); i++ {
 		reply, replied := t.registrars.replies[addrs[i]]
+		if replied && reply.err == nil {
+			isTwin := func(other string) bool { return t.registrars.replies[other].Run == reply.Run }
+			end.Renamed = end.Renamed || slices.ContainsFunc(end.Running, isTwin)
+			end.Running = append(end.Running, addrs[i])
+		}
 		switch theirs := reply.Lineup; {
 		case !replied:
+			unasked = append(unasked, addrs[i])
+		case isStopped(reply.err):
+			end.Stopped = append(end.Stopped, addrs[i])
+		case reply.Led && reply.at < t.began+silentAfter: // its leader's host may have been lost a moment ago
 			unasked = append(unasked, addrs[i])
 		case reply.Led:
 			end.Led = true

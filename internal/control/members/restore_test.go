@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/members"
 	"larkspur/internal/control/store"
 	"larkspur/internal/serve/registrar"
 )
@@ -142,4 +143,73 @@ func TestARestoreIntoEmptyFoldersEndsBesideARemovedController(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARestoreHandsTheIDsOverToTheRegistrarsThatItNames(t *testing.T) {
+	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
+	c := newCluster(t, 1, 6, 1)
+	restoreWith := func(given ...string) {
+		c.kill(firstControllers...)
+		state := c.controllers["c0"].Snapshot()
+		restored, err := store.Restore(state, state, time.Unix(1000, 0).Add(c.Now()))
+		c.must(err)
+		c.must(c.disks["c0"].Save(consensus.Refound(3, restored.Version.Number, restored.Snapshot)))
+		firstRegistrars = given
+		c.start(firstControllers...)
+		c.RunFor(20 * time.Second)
+		if s := c.saved.Settings; !slices.Equal(s.Registrars, given) || s.Members.Changing() {
+			t.Fatalf("the registrars are %v, and the members %+v", s.Registrars, s.Members)
+		}
+	}
+	c.expect("d0", 7, won)
+	restoreWith("r3", "r4", "r5")
+	c.expect("d0", 7, duplicate)
+
+	// Flags that name only earlier registrars count once the latest have stopped.
+	c.change("r3", "r0")
+	c.kill("r4", "r5")
+	restoreWith("r0", "r3")
+}
+
+// d0 and the old registrars serve on behind a partition.
+func TestARestoreUsesNoOtherRegistrarsWhileTheOldOnesAreOnlySilent(t *testing.T) {
+	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
+	c := newCluster(t, 1, 6, 2)
+	c.kill(firstControllers...)
+	c.restore("c0", 3)
+	firstRegistrars = []string{"r3", "r4", "r5"}
+	c.start("c0", "c1", "c2", "d1")
+	behind := []string{"d0", "r0", "r1", "r2"}
+	for _, name := range []string{"c0", "c1", "c2", "d1", "r3", "r4", "r5"} {
+		c.cut(name, behind...)
+	}
+	c.RunFor(time.Minute)
+	c.expect("d0", 7, won)
+	c.expect("d1", 7, duplicate, unknown)
+	c.kill(behind...)
+	c.must(c.edit(members.Edit{Forget: true}))
+	c.start("d1")
+	c.RunFor(20 * time.Second)
+	c.expect("d1", 8, won)
+}
+
+func TestARestoreTakesTheRegistrarsOfADispatcherThatIsLate(t *testing.T) {
+	c := newCluster(t, 1, 6, 1)
+	putBack := c.copyDisks(firstControllers...)
+	for _, move := range [][2]string{{"r0", "r3"}, {"r1", "r4"}, {"r2", "r5"}} {
+		c.change(move[0], move[1])
+	}
+	c.RunFor(time.Second)
+	c.kill("c0", "c1", "c2", "r0", "r1", "r2")
+	putBack()
+	c.restore("c0", 3)
+	c.nodes["d0"].Pause()
+	c.start(firstControllers...)
+	c.RunFor(10 * time.Second)
+	c.nodes["d0"].Resume()
+	c.RunFor(10 * time.Second)
+	if got := c.saved.Settings.Registrars; !slices.Equal(got, []string{"r3", "r4", "r5"}) {
+		t.Fatalf("the registrars are %v", got)
+	}
+	c.expect("d0", 7, won)
 }

@@ -30,7 +30,7 @@ func TestNoControllerIsRemovedUntilHalfOfTheDispatchersKnowThoseThatStay(t *test
 
 // Of its seeds only c0 runs. That follows in one case, and in the other it leads and then stops.
 func TestOneSeedIsEnoughAfterARestoreIntoEmptyFolders(t *testing.T) {
-	for _, leader := range []string{"c3"} {
+	for _, leader := range []string{"c3", "c0"} {
 		c := newCluster(t, 1, 3, 1)
 		c.kill("c0", "c1", "c2", "d0")
 		c.restore("c0", 3)

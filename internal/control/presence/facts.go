@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/sets"
 	"larkspur/internal/base/wire"
@@ -23,6 +24,9 @@ func (t *Tracker) Blind() bool { return t.blind }
 
 // SawReal reports whether any machine has declared a real model in this term.
 func (t *Tracker) SawReal() bool { return t.sawReal }
+
+// FirstReal returns when the first did.
+func (t *Tracker) FirstReal() time.Duration { return t.firstReal }
 
 // AllAttached yields the machines that are Attached.
 func (t *Tracker) AllAttached() iter.Seq[string] { return maps.Keys(t.attachments) }
@@ -74,6 +78,11 @@ func (t *Tracker) OwnMachine(name string) (config.Machine, bool) {
 
 // Declared yields each machine that has been reported and not forgotten, with the model that it runs.
 func (t *Tracker) Declared() iter.Seq2[string, wire.Model] { return maps.All(t.declared) }
+
+// Runs returns the version that one of those has declared.
+func (t *Tracker) Runs(name string) catalog.ModelID {
+	return catalog.ModelID{Model: t.declared[name].Name, Version: t.declared[name].Version}
+}
 
 // Knows reports whether a machine is one of those.
 func (t *Tracker) Knows(name string) bool {

@@ -57,9 +57,11 @@ type Tracker struct {
 	notices      map[string]time.Duration  // when each machine that has told its dispatcher of a reclaim stops serving
 	ailing       map[string]config.Machine // those that were last reported as slow, degraded or an outlier
 	declared     map[string]wire.Model     // what each machine runs
+	unlisted     []catalog.ModelID         // see TakeUnlisted
 	saved        *store.Config
 	// sawReal says that a machine with a real model has been reported, in any state.
-	sawReal bool
+	sawReal   bool
+	firstReal time.Duration
 	// blind says that the summaries may not cover the whole load, because a dispatcher with machines is silent.
 	blind bool
 }
@@ -143,6 +145,7 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 		t.hearing = now
 	}
 	t.heard, c.heard, c.died = now, now, false
+	t.unlisted = append(t.unlisted, s.Unlisted[:min(len(s.Unlisted), config.MaxUnlisted-len(t.unlisted))]...)
 	unlisted := map[string]struct{}{}
 	if s.Full {
 		unlisted = maps.Clone(c.machines)
@@ -173,7 +176,9 @@ func (t *Tracker) hearOf(c *cell, m config.Machine, now time.Duration) {
 	if m.State != config.Gone { // which need not say, and may come after another dispatcher's report
 		t.declared[m.Name] = m.Model
 	}
-	t.sawReal = t.sawReal || m.Model.Real
+	if m.Model.Real && !t.sawReal {
+		t.sawReal, t.firstReal = true, now
+	}
 	if m.Notice > 0 {
 		t.notices[m.Name] = now + m.Notice
 	}
@@ -414,3 +419,16 @@ func (t *Tracker) ResumeMissing(missing map[string]time.Duration, ago time.Durat
 
 // DeadAfter is how long a machine is at no dispatcher before it is given up. A shorter freeze costs less than a boot.
 const DeadAfter = 8 * time.Second
+
+// TakeUnlisted returns the versions whose workers the dispatchers have turned away since the last call.
+func (t *Tracker) TakeUnlisted() (ids []catalog.ModelID) {
+	ids, t.unlisted = t.unlisted, nil
+	return ids
+}
+
+// Expect has a machine count as missing until a dispatcher reports it.
+func (t *Tracker) Expect(name string, now time.Duration) {
+	if _, lost := t.lost[name]; !lost && !t.Attached(name) {
+		t.lost[name] = now - MissingAfter
+	}
+}

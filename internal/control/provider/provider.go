@@ -43,9 +43,27 @@ type Provider interface {
 	Watch(notice func(Notice))
 }
 
+// Scoped is a Provider whose listings can cover more than its own tag.
+type Scoped interface {
+	// SetScope is called with Sign.
+	SetScope(Scope)
+}
+
+// Scope says which instances a listing must show, beside those under the provider's own tag.
+type Scope struct {
+	// Tags are those under which the cluster may have instances of its own, each as in Terms.Tag.
+	Tags []string
+	// Where each cluster's tag has its name in it, Predecessors names the clusters whose instances count against this one's budget.
+	// Founding says that those aren't all known yet, so that every tag of that pattern counts.
+	Predecessors []string
+	Founding     bool
+}
+
 // DenialTimer is a Provider that takes an instance for ended once its cloud has denied knowing it for long enough.
 type DenialTimer interface {
-	// Denied says for how long each instance has been denied, by ID.
+	// Expect says that some instances have only just been launched. Until the cloud has listed one, to deny it is no news.
+	Expect([]Instance)
+	// Denied says for how long each instance has been denied, by ID. That is negative while a denial doesn't count yet.
 	Denied() map[string]time.Duration
 	// ResumeDenied replaces those times with another controller's.
 	ResumeDenied(map[string]time.Duration)
@@ -158,6 +176,8 @@ type Terms struct {
 	SoldOut []string `json:"sold_out,omitempty"`
 	// MinimumBill is how long after its bill began an instance is billed even if it has ended.
 	MinimumBill time.Duration `json:"minimum_bill,omitempty"`
+	// ListsEnded is how long listings go on showing an instance that has ended.
+	ListsEnded time.Duration `json:"lists_ended,omitempty"`
 	// Hold is how long after its end an instance still counts. A new leader counts that from when it learns of the end.
 	Hold time.Duration `json:"hold,omitempty"`
 	// Launches is the account's rate limit, if it is known. It is a hint for choosing types: others may share the account.

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -91,7 +92,8 @@ func (f *follower) keepToOneModel(d *store.Draft) {
 	}
 	machines, serving := map[string]int{}, map[string]bool{}
 	for name, m := range h.Declared() {
-		if m.Real {
+		_, rented := d.Machine(name)
+		if m.Real && (!d.Base.Gathering || rented || h.Attached(name) || h.HoldsDrained(name, f.now)) {
 			machines[m.Name]++
 			serving[m.Name] = serving[m.Name] || h.Attached(name)
 		}
@@ -103,6 +105,17 @@ func (f *follower) keepToOneModel(d *store.Draft) {
 	name := slices.MaxFunc(slices.Sorted(maps.Keys(machines)), func(a, b string) int {
 		return cmp.Or(sets.OneIf(serving[a])-sets.OneIf(serving[b]), sets.OneIf(a == described)-sets.OneIf(b == described), machines[a]-machines[b])
 	})
+	// The workers of a restored cluster may run models that were added beside the default one, and are no more likely to be it
+	// for being more, or quicker to join. Only the default model can have the catalog's name.
+	if d.Base.Gathering && name != described {
+		const undecided = "the backup doesn't say which model is the default one: stop the others' workers until it serves, or name it in a catalog"
+		if len(machines) > 1 && !strings.Contains(d.Base.Version.Reason, undecided) {
+			d.Note("workers run %s, and %s", strings.Join(sets.Sorted(machines), " and "), undecided)
+		}
+		if len(machines) > 1 || h.Watched(h.FirstReal()) < 2*presence.SilentAfter {
+			return
+		}
+	}
 	d.EditModel("").Name = name
 	d.Note("the cluster serves model %q, and takes workers of another only after its rollout", name)
 }

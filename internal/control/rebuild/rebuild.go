@@ -14,7 +14,6 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/sets"
-	"larkspur/internal/control/edits"
 	"larkspur/internal/control/fleet"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/presence"
@@ -30,22 +29,22 @@ type rebuilder struct {
 	ledger   *ledger.Ledger
 	presence *presence.Tracker
 	fleet    *fleet.Fleet
-	editor   edits.Editor
 	now      time.Duration
 	adopted  bool // some machine has joined the pool in this step
 }
 
 // Step writes one round's part of the rebuild into a draft, whose base must be Rebuilding. It reports whether any machine joined the pool.
-func Step(d *store.Draft, bill *ledger.Ledger, serving *presence.Tracker, machines *fleet.Fleet, ed edits.Editor, now time.Duration) (adopted bool) {
-	r := rebuilder{ledger: bill, presence: serving, fleet: machines, editor: ed, now: now}
+func Step(d *store.Draft, bill *ledger.Ledger, serving *presence.Tracker, machines *fleet.Fleet, now time.Duration) (adopted bool) {
+	r := rebuilder{ledger: bill, presence: serving, fleet: machines, now: now}
 	r.rebuild(d)
 	return r.adopted
 }
 
 func (r *rebuilder) rebuild(d *store.Draft) {
 	if found := r.ledger.Orphans(); len(found) > 0 {
-		r.adopt(d, r.wakeVersions(d, found))
-	} else if d.Base.Counted() && r.ledger.Listed() && r.orphansFitCut(d) {
+		d.ListRunning(sightings(d.Settings(), found))
+		r.adopt(d, found)
+	} else if d.Base.Counted() && r.ledger.Listed() && r.orphansFitCut(d) && r.weighed(d) {
 		d.Change.Rebuilt = true
 		d.Note("all that the cloud ran before the restore is known")
 	}
@@ -56,47 +55,48 @@ func (r *rebuilder) orphansFitCut(d *store.Draft) bool {
 	return !d.Base.CutUnmet || r.ledger.OrphansPrice() <= d.Base.Spare()
 }
 
-// wakeVersions lists or wakes a version that orphans run, and returns those that needn't wait for another round. It takes one
-// version a round, since a version keeps its slot and its place in the list only once its machines have been saved.
-func (r *rebuilder) wakeVersions(d *store.Draft, orphans []provider.Instance) []provider.Instance {
-	s, asleep, listed := d.Settings(), map[string][]provider.Instance{}, ""
-	for _, got := range orphans {
-		m, id := s.Model(got.Runs.Model), ""
-		if name := typeOf(s, got); name != "" {
-			if m, v := s.VersionOf(name); m != nil && d.Base.Dormant(m, v) {
-				id, listed = m.ID(v), max(listed, m.ID(v))
-			}
-		} else if runsVersionOf(got, m) && s.Catalog.Find(catalog.Tagged(got.Type, m.Heaviest().Tag)) != nil {
-			id = got.Runs.String()
+// weighed reports whether the weights have had their chance to follow the machines: each that was found, of a model with several
+// versions, has joined and been rated, or has been given up. A version with no weight would otherwise lose its machines as spare.
+func (r *rebuilder) weighed(d *store.Draft) bool {
+	versions := map[string]*store.ModelVersion{} // by tag
+	d.Settings().EachPool(func(m *store.Model, v *store.ModelVersion) {
+		if len(m.Versions) > 1 && !m.Heaviest().Retired {
+			versions[v.Tag] = v
 		}
-		asleep[id] = append(asleep[id], got)
-	}
-	ids := sets.Sorted(asleep)
-	next := cmp.Or(listed, ids[len(ids)-1]) // a new one would unlist those that sleep
-	if next == "" {
-		return orphans
-	}
-	before, id, ready := *s, catalog.ParseModelID(next), append(asleep[""], asleep[next]...)
-	before.Models = slices.Clone(s.Models) // which a draft may change in place
-	if err := r.editor.AddVersion(d, id.Model, &edits.RolloutEdit{ModelID: id}); err != nil {
-		*d.EditSettings() = before
-		return ready
-	}
-	d.Note("%s has machines that the backup lacks", next)
-	for _, got := range asleep[next] { // a new version gets no retiring type
-		if t := before.Catalog.Find(catalog.Tagged(got.Type, before.Model(id.Model).Heaviest().Tag)); t != nil && typeOf(d.Settings(), got) == "" {
-			retagged := *t
-			retagged.Name = catalog.Tagged(got.Type, d.Settings().Model(id.Model).Version(id.Version).Tag)
-			d.EditSettings().AddRetiring(retagged)
+	})
+	for name, m := range d.Base.Machines() {
+		v := versions[catalog.TagOf(m.Type)]
+		found := v != nil && (m.Stage == store.Serving || (m.Stage == store.Booting && v.Goal == 0))
+		if found && (!r.presence.Attached(name) || len(d.Base.PoolRating(v).Healthy) == 0) {
+			return false
 		}
 	}
-	return ready
+	return true
 }
 
-// runsVersionOf reports whether an instance runs a well-named version of m, which may be nil.
-func runsVersionOf(got provider.Instance, m *store.Model) bool {
-	listed := m != nil && !m.Open()
-	return listed && m.Name == got.Runs.Model && got.Runs.Check() == nil
+// sightings returns the versions that orphans run. A type is described as it is for the model's version with most weight.
+func sightings(s *store.Settings, orphans []provider.Instance) (seen []store.Sighting) {
+	kinds := map[string]provider.Instance{}
+	for _, got := range orphans {
+		kinds[catalog.Tagged(got.Type, got.Runs.String())] = got
+	}
+	for _, kind := range sets.Sorted(kinds) {
+		got := kinds[kind]
+		if m := s.Keeps(got.Runs.Model); m != nil {
+			if t := s.Catalog.Find(catalog.Tagged(got.Type, s.PoolTag(m.Heaviest().Tag))); t != nil {
+				seen = append(seen, store.Sighting{ModelID: got.Runs, Types: []catalog.Type{*t}})
+			}
+		}
+	}
+	return seen
+}
+
+// withVersion names the version of an instance that runs the cluster's first one, if the settings no longer say which that was.
+func (r *rebuilder) withVersion(s *store.Settings, got provider.Instance) provider.Instance {
+	if got.Runs == (catalog.ModelID{}) && TypeOf(s, got) == "" {
+		got.Runs = r.presence.Runs(got.Machine.Name)
+	}
+	return got
 }
 
 // adopt puts orphans in the pool, those that serve first. Each may take the place of a queued machine, and one that serves that
@@ -110,10 +110,11 @@ func (r *rebuilder) adopt(d *store.Draft, orphans []provider.Instance) {
 	// A listing may show an instance before its name, so one that can't be placed may wait for the count, if the budget holds it.
 	mayWait := !d.Base.Counted() && r.ledger.OrphansPrice() <= d.Base.Spare()+d.Settings().Budget-d.Base.Settings.Budget
 	// A shared machine that the restored version gives another type must join again. One that never does holds nothing.
+	// A machine whose version the cloud doesn't name must join to say it.
 	mayRejoin := r.now < r.presence.Began()+AdoptWithin
 	dealt := newDeal(d)
 	for _, got := range orphans {
-		m, usable := machineOf(d, got, serves(got), dealt)
+		m, usable := machineOf(d, r.withVersion(d.Settings(), got), serves(got), dealt)
 		nextGivesWay := func() bool { return len(idle) > 0 && (serves(got) || d.Base.Queued(idle[0])) }
 		for ; usable && free < m.Price && nextGivesWay(); idle = idle[1:] {
 			d.Move(idle[0], store.Evicted, "gave way to machines that run")
@@ -122,9 +123,12 @@ func (r *rebuilder) adopt(d *store.Draft, orphans []provider.Instance) {
 		switch {
 		case usable && m.Price <= free:
 			d.Move(m, m.Stage, "found at the cloud")
+			if m.Stage == store.Serving {
+				r.presence.Expect(m.Name, r.now)
+			}
 			free, r.adopted = free-m.Price, true
 			dealt[catalog.TagOf(m.Type)] += m.Price
-		case mayRejoin && isLeftFromSharing(d.Settings(), got) && !serves(got):
+		case mayRejoin && (isLeftFromSharing(d.Settings(), got) || (m.Name != "" && m.Type == "" && got.Runs == catalog.ModelID{})) && !serves(got):
 		case mayWait && (m.Name == "" || serves(got)):
 		default:
 			r.ledger.Release(got.ID, got.Type, got.MaxPrice)
@@ -135,35 +139,42 @@ func (r *rebuilder) adopt(d *store.Draft, orphans []provider.Instance) {
 // machineOf returns the machine that an orphan would be in a draft's pool, and whether it can be one.
 func machineOf(d *store.Draft, got provider.Instance, serves bool, dealt deal) (m store.Machine, usable bool) {
 	s := d.Settings()
-	m = store.Machine{Name: got.Machine.Name, Type: typeOf(s, got), Seat: got.Machine.Seat, Price: got.MaxPrice, Stage: store.Booting}
+	m = store.Machine{Name: got.Machine.Name, Type: TypeOf(s, got), Seat: got.Machine.Seat, Price: got.MaxPrice, Stage: store.Booting}
 	if got.ID != m.Name {
 		m.ID = got.ID
 	}
-	if serves {
-		m.Stage = store.Serving
-	}
 	// A stray may be at no dispatcher just now, since the restored version gives it another type and it must join again.
-	if m.Type == "" && s.OpenTo(got.Runs.Model) && s.Catalog.Find(got.Type) != nil {
+	hasOnePool := s.SharesMachines || s.Model("").Open()
+	if m.Type == "" && hasOnePool && s.Keeps(got.Runs.Model) != nil && s.Catalog.Find(got.Type) != nil {
 		m.Type, m.Stray = got.Type, true
 	}
 	if serves && isLeftFromSharing(s, got) {
 		m.Type, m.Stray = dealt.typeFor(s, got), true
+	}
+	// One that has had its time to boot is missing if it doesn't serve, and is given up as soon as any other would be.
+	if t := s.Catalog.Find(m.Type); serves || (t != nil && !got.Pending && got.Age > t.Boot) {
+		m.Stage = store.Serving
 	}
 	_, taken := d.Machine(m.Name)
 	complete := m.Name != "" && m.Type != "" && m.Price > 0
 	return m, complete && !taken
 }
 
-// typeOf returns the name that the catalog has for an instance's type and model version, if it has one.
-func typeOf(s *store.Settings, got provider.Instance) string {
-	for _, name := range []string{got.Type, catalog.Tagged(got.Type, got.Runs.String())} {
-		var runs catalog.ModelID
-		if r := s.Runs(name); r != nil {
-			runs = r.ModelID
-		}
-		if s.Catalog.Find(name) != nil && runs == got.Runs {
-			return name
-		}
+// TypeOf returns the name that the catalog has for an instance's type and model version, if it has one.
+// It goes by the version's name, since the first version has a tag only if it has been rolled out again.
+func TypeOf(s *store.Settings, got provider.Instance) string {
+	name := got.Type
+	switch m := s.Model(got.Runs.Model); {
+	case s.SharesMachines != (got.Runs == catalog.SharedModels):
+		return ""
+	case s.SharesMachines, got.Runs == catalog.ModelID{}:
+	case m == nil || m.Version(got.Runs.Version) == nil:
+		return ""
+	default:
+		name = catalog.Tagged(name, m.Version(got.Runs.Version).Tag)
 	}
-	return ""
+	if s.Catalog.Find(name) == nil {
+		return ""
+	}
+	return name
 }

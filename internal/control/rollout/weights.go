@@ -169,13 +169,17 @@ func (s *step) followMachines() {
 	m, w, total := s.Model, s.scales(), 0.0
 	var upTo []float64
 	for i, v := range m.Versions {
-		total += max(0, w.ratings[i].QPS-v.DemandQPS) * float64(count(!v.Retired && (v.Goal > 0 || !m.Rollout.Now)))
+		total += max(0, w.ratings[i].QPS-v.DemandQPS) * float64(count(v.Goal > 0 || !m.Rollout.Now || v.Version != m.Rollout.Version))
 		upTo = append(upTo, total)
 	}
 	has, demand := w.carries(m.weights()), s.traffic.DemandQPS
 	enough := cmp.Or(demand, math.Inf(1))
+	if m.loser() != nil && has < enough && has > minReturnGain*m.HoldQPS {
+		m.HoldQPS = has
+		s.note("%s keeps the rating of the machines that the restore found", m.Name)
+	}
 	carried := has >= enough || (has > 0 && !s.Adopted)
-	if total == 0 || carried {
+	if total == 0 || carried || m.Heaviest().Retired {
 		return
 	}
 	weights, given := make([]int, len(upTo)), 0
@@ -191,14 +195,24 @@ func (s *step) followMachines() {
 	if could < enough {
 		m.HoldQPS = could
 	}
+	m.StartFrom(weights)
+	s.note("%s's weights follow the machines that the restore found, until those are replaced", m.Name)
+}
+
+// StartFrom gives the versions the weights that a restore has found machines for. They then move to the goals as in a rollback.
+func (m *Model) StartFrom(weights []int) {
 	m.SetWeights(weights)
 	for i := range m.Versions {
 		v := &m.Versions[i]
 		v.Ahead = 0
-		if v.Weight > 0 && v.Goal == 0 && !m.Rollout.Active() {
+		if v.Weight == 0 || v.Goal > 0 {
+			continue
+		}
+		v.Retired = false
+		if !m.Rollout.Active() {
 			m.markGoals()
 			m.Rollout = Rollout{Version: v.Version, Phase: RollingBack}
 		}
+		m.Rollout.Now = m.Rollout.Now && v.Version == m.Rollout.Version // nobody has found fault with this one
 	}
-	s.note("%s's weights follow the machines that the restore found, until those are replaced", m.Name)
 }

@@ -88,13 +88,21 @@ type Config struct {
 	Cutoff  Cutoff   `json:"cutoff,omitzero"`
 	// CountedEpoch is the latest epoch in which the cloud was counted. See Counted.
 	CountedEpoch uint64 `json:"counted_epoch,omitempty"`
+	// Founding is as in ledger.Saved.
+	Founding bool `json:"founding,omitempty"`
 	// Tag is the provider's. A listing under another would lack the cluster's machines, and so prove nothing.
 	Tag string `json:"tag,omitempty"`
+	// OtherTags are those that the versions which a restore gave up had. Machines may run under them too.
+	OtherTags []string `json:"other_tags,omitempty"`
+	// Debts are the requests that those versions left open.
+	Debts []ledger.Debt `json:"debts,omitempty"`
 	// Orphaned says that the cloud bills for instances of the cluster's that the version lacks, which each leader must list.
 	Orphaned bool `json:"orphaned,omitempty"`
 	// Rebuilding is set by a restore, until the pool has taken in all that the cloud runs. See package rebuild.
 	Rebuilding bool `json:"uncounted,omitempty"`
-	// CutUnmet says, for as long, that machines which the pool still lacks may be over a budget cut.
+	// Gathering is set by a restore too, until the workers have had time to say which model versions they run.
+	Gathering bool `json:"gathering,omitempty"`
+	// CutUnmet says, while it is Rebuilding, that machines which the pool still lacks may be over a budget cut.
 	CutUnmet     bool                `json:"cut_unmet,omitempty"`
 	Predecessors ledger.Predecessors `json:"predecessors,omitzero"`
 	Limits       limits.Limits       `json:"limits,omitzero"`

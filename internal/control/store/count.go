@@ -11,7 +11,9 @@ import (
 func (c *Config) Counted() bool { return c.CountedEpoch != 0 && c.CountedEpoch == c.Epoch }
 
 // HoldsWholeBill reports whether the version itself holds the whole bill, so that a leader may rent before it has read a listing.
-func (c *Config) HoldsWholeBill() bool { return c.Counted() && !c.Rebuilding && !c.Orphaned }
+func (c *Config) HoldsWholeBill() bool {
+	return c.Counted() && !c.Rebuilding && !c.Orphaned && len(c.Debts) == 0
+}
 
 // Spendable returns the part of the budget that the predecessors leave.
 func (d *Draft) Spendable() catalog.Money {

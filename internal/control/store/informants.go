@@ -5,11 +5,10 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/limits"
 	"larkspur/internal/control/members"
 	"larkspur/internal/control/oldformat"
@@ -29,6 +28,25 @@ type legacy struct {
 	Registrars members.Keepers `json:"registrars,omitzero"`
 	// Generation is that of the controllers which saved the version. See members.State.Generation.
 	Generation uint64 `json:"generation,omitempty"`
+	// DefaultModel is empty until the default model is real, and has a name.
+	RealModel    bool          `json:"real_model,omitempty"`
+	DefaultModel string        `json:"default_model,omitempty"`
+	Tags         []string      `json:"tags,omitempty"`
+	Debts        []ledger.Debt `json:"debts,omitempty"`
+	// Eras say which versions it descends from.
+	Eras eras `json:"eras,omitempty"`
+}
+
+func (s *State) legacy() legacy {
+	l := legacy{
+		Limits: &s.Limits, Later: s.Predecessors.Later, Inherits: s.Restoration.Inherits,
+		Registrars: s.Settings.MemberLists().Keepers(), Generation: s.Settings.Members.Generation(),
+		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Eras: s.Eras.latest(legacyEras),
+	}
+	if m := s.Settings.Model(""); m != nil && l.RealModel {
+		l.DefaultModel = m.Name
+	}
+	return l
 }
 
 func LegacyOf(used *uplink.Used) (l legacy) {
@@ -48,13 +66,16 @@ func (s *State) HearFolders(logs []consensus.Identity) *Draft {
 		for i := range known {
 			s.HearInformant(d, &known[i])
 		}
-		r := cmp.Or(d.Change.Restoration, &s.Restoration) // which needs no version of its own
+		r := s.restorationIn(d) // which needs no version of its own
 		unknown := slices.DeleteFunc(slices.Clone(log.Restores), func(id uint64) bool { return slices.Contains(r.Restores, id) })
 		r.Restores = append(unknown, r.Restores...)
 		if config.OtherCluster(log.Cluster, s.Cluster) {
 			r.Replaces = append(r.Replaces, log.Cluster)
 			s.goAbove(d, &uplink.Used{Epoch: log.Epoch})
 		}
+	}
+	if d.Empty() { // so it won't be saved
+		s.Restoration = *s.restorationIn(d)
 	}
 	return d
 }
@@ -75,17 +96,17 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 	}
 	left := LegacyOf(used)
 	s.keepLimits(d, *left.Limits)
-	if s.Restoration.Unheard {
-		d.keepTypes(used.Limits.Types.Apply(nil))
-		s.keepRegistrars(d, left.Registrars)
-	}
+	s.keepRealModel(d, &left)
+	s.keepRegistrars(d, left.Registrars)
+	d.keepTags(left.Tags)
+	s.keepWhatRan(d, used, &left)
 	was := *cmp.Or(d.Change.Predecessors, &s.Predecessors)
 	if is := was.WithLater(left.Later); !slices.Equal(is.Later, was.Later) {
 		d.Change.Predecessors = &is
 		d.Note("clusters that came later under this one's tag stay uncounted")
 	}
 	for _, cluster := range left.Inherits {
-		if known := cmp.Or(d.Change.Restoration, &s.Restoration).Inherits; !slices.Contains(known, cluster) {
+		if known := s.restorationIn(d).Inherits; !slices.Contains(known, cluster) {
 			s.EditRestoration(d).Inherits = append(slices.Clone(known), cluster)
 			d.Note("the machines of cluster %s stay this one's", cluster)
 		}
@@ -119,59 +140,29 @@ func (s *State) keepLimits(d *Draft, heard limits.Limits) {
 	}
 }
 
-// keepRegistrars writes an informant's registrars into a draft, if they are the latest that the restore has heard of. The backup's
-// may have been replaced and still run. They lack the IDs that were won since, and would grant them again.
-func (s *State) keepRegistrars(d *Draft, heard members.Keepers) {
-	if heard.Number <= cmp.Or(d.Change.Restoration, &s.Restoration).Lineup {
+// keepWhatRan keeps what an informant knows of machines and requests, unless a version that descends from it has been heard.
+func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
+	heard := s.restorationIn(d).Heard
+	if heard.has(used.Epoch, used.Version) || len(s.Settings.Models) == 0 {
 		return
 	}
-	s.EditRestoration(d).Lineup = heard.Number
-	lists := d.Settings().MemberLists().WithKeepers(heard)
-	if given := s.Restoration.GivenRegistrars; lists.YieldTo(given) {
-		lists = lists.WithRegistrars(given)
+	s.EditRestoration(d).Heard = heard.with(left.Eras)
+	d.keepDebts(left)
+	types := used.Limits.Types.Apply(nil)
+	if s.Gathering || s.Rebuilding {
+		d.ListRunning(sightings(used.Limits, types))
 	}
-	d.EditSettings().SetMemberLists(lists)
-	d.Note("the registrars stay %s", strings.Join(lists.Registrars, ", "))
-}
-
-// HearRegistrars writes into a draft what the registrars themselves have told a restore.
-func (s *State) HearRegistrars(d *Draft, end members.TrailEnd) {
-	s.keepRegistrars(d, end.Latest)
-	if dismissed := d.Settings().Members.Dismissed; end.Led && len(dismissed) > 0 {
-		d.EditSettings().Members.Dismissed = nil
-		d.Note("registrars %s are left to the leader that they still have", strings.Join(dismissed, ", "))
-	}
-}
-
-// keepTypes adds to a draft the types that an informant has and the backup lacks. They are retiring, so machines of theirs are rated
-// and serve until they have been replaced, and no more are rented.
-func (d *Draft) keepTypes(types []catalog.Type) {
-	for _, t := range types {
-		s := *d.Settings()
-		tag := catalog.TagOf(t.Name)
-		// The machines of a version that the backup lacks too are rated as those of one that it has.
-		model := catalog.ParseModelID(tag).Model
-		if m := s.Model(model); m != nil && !slices.Contains(m.Tags(), tag) {
-			tag = m.Heaviest().Tag
-		} else if s.OpenTo(model) {
-			tag = ""
-		}
-		t.Name = catalog.Tagged(PlainType(t.Name), tag)
-		if s.Catalog.Find(t.Name) != nil || len(s.Catalog.TypesOf(tag)) == 0 {
-			continue
-		}
-		s.AddRetiring(t)
-		if s.Check() == nil {
-			*d.EditSettings() = s
-			d.Note("%s isn't in the backup, and stays until any machines of it have been replaced", t.Name)
-		}
+	isLatest := !slices.ContainsFunc(heard, func(e era) bool { return e.Epoch > used.Epoch })
+	if s.Restoration.Unheard && isLatest {
+		d.keepPrices(types)
+		d.startFrom(used.Limits.Running)
 	}
 }
 
 // goAbove makes a draft's number and epoch higher than those of a version that was given up.
 func (s *State) goAbove(d *Draft, used *uplink.Used) {
 	ch := &d.Change
-	if r := cmp.Or(ch.Restoration, &s.Restoration); used.Version < r.Version && used.Epoch < r.Epoch {
+	if r := s.restorationIn(d); used.Version < r.Version && used.Epoch < r.Epoch {
 		return
 	}
 	if used.Version >= ch.Base+ch.Skip {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -45,8 +46,29 @@ type era struct {
 	Last  uint64 `json:"last"`
 }
 
-// maxEras is how many are remembered.
-const maxEras = 1024
+// eras are oldest first.
+type eras []era
+
+// maxEras is how many are remembered, and legacyEras how many of the latest a version tells a restore.
+const maxEras, legacyEras = 1024, 8
+
+// has reports whether one of the eras has a version of that number in that epoch. An epoch of 0 matches any.
+func (all eras) has(epoch, version uint64) bool {
+	return slices.ContainsFunc(all, func(e era) bool {
+		covers := e.First <= version && version <= e.Last
+		return covers && (epoch == 0 || epoch == e.Epoch)
+	})
+}
+
+func (all eras) latest(n int) eras { return slices.Clone(all[max(0, len(all)-n):]) }
+
+// with returns the eras of two histories together.
+func (all eras) with(others eras) eras {
+	both := slices.SortedFunc(slices.Values(slices.Concat(all, others)), func(a, b era) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last))
+	})
+	return eras(slices.CompactFunc(both, func(a, b era) bool { return a.Epoch == b.Epoch && a.First == b.First })).latest(maxEras)
+}
 
 // noteEra adds a version to the eras.
 func (s *State) noteEra(epoch, version uint64) {
@@ -73,18 +95,13 @@ func (s *State) Has(used *uplink.Used) bool {
 }
 
 // InEra reports whether this history has had a version of that number in that epoch. An epoch of 0 matches any.
-func (s *State) InEra(epoch, version uint64) bool {
-	return slices.ContainsFunc(s.Eras, func(e era) bool {
-		covers := e.First <= version && version <= e.Last
-		return covers && (epoch == 0 || epoch == e.Epoch)
-	})
-}
+func (s *State) InEra(epoch, version uint64) bool { return s.Eras.has(epoch, version) }
 
 // Published returns what dispatchers get of the latest version. Its proof lets a later leader tell that they didn't make it up.
 func (s *State) Published() *config.Snapshot {
 	v := s.ConfigSnapshot()
 	v.Budget = new(s.Settings.Budget)
-	v.Origins = Encode(legacy{&s.Limits, s.Predecessors.Later, s.Restoration.Inherits, s.Settings.MemberLists().Keepers(), s.Settings.Members.Generation()})
+	v.Origins = Encode(s.legacy())
 	if s.Key != "" {
 		v.Proof = s.proof(s.describer.UsedOf(v))
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +11,7 @@ import (
 )
 
 // A restore brings back a backup's settings, and gives up the versions since. The pool comes from the cloud's listings
-// (package rebuild), and budget cuts and revocations from whatever still knows a later version (informants.go).
+// (package rebuild), and the facts (facts.go) from whatever still knows a later version (informants.go).
 
 // restoration is what the state keeps of its latest restore.
 type restoration struct {
@@ -24,8 +25,13 @@ type restoration struct {
 	Replaces []string `json:"replaces,omitempty"` // once for each folder
 	// Inherits names the clusters that lost most of their folders to a restore of this one. Their machines are this one's now.
 	Inherits []string `json:"inherits,omitempty"`
-	// Lineup is the number of the latest lineup of registrars that the source or an informant had. GivenRegistrars are those in the
+	// Heard has the eras of the source and of the informants so far.
+	Heard eras `json:"heard,omitempty"`
+	// Unnamed says that none of those had a name for the default model.
+	Unnamed bool `json:"unnamed,omitempty"`
+	// Lineup and Voters are of the latest lineup of registrars that the source or an informant had. GivenRegistrars are those in the
 	// restored controller's flags.
+	Voters          []string `json:"voters,omitempty"`
 	Lineup          uint64   `json:"lineup,omitempty"`
 	GivenRegistrars []string `json:"given_registrars,omitempty"`
 }
@@ -69,7 +75,7 @@ func Open(snapshot []byte) (*State, error) {
 	return s, s.Restore(snapshot)
 }
 
-// Renumber saves the version of a restore. It has no rented machines and no requests, and a halt ends.
+// Renumber saves the version of a restore. It has no rented machines, its requests become debts, and a halt ends.
 func (s *State) Renumber(version, id uint64) error {
 	version = max(version, s.Version.Number+1)
 	ch := Change{
@@ -92,10 +98,16 @@ func (s *State) Renumber(version, id uint64) error {
 	ch.Restoration = &restoration{
 		Epoch: ch.Epoch, Version: version, Unheard: true, Lineup: s.Settings.Members.Handover.Number,
 		Restores: append(slices.Clone(s.Restoration.Restores), id), Inherits: s.Restoration.Inherits,
+		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
+		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "",
+	}
+	s.Debts = s.owed()
+	for i, r := range s.Requests {
+		s.Debts[len(s.Debts)-len(s.Requests)+i].Request = &r
 	}
 	s.setRequests(nil)
 	s.Waits = Waits{}
-	s.Restored, s.Loss, s.Rebuilding = version, nil, true
+	s.Restored, s.Loss, s.Rebuilding, s.Gathering = version, nil, true, true
 	err, _ := s.Apply(Encode(ch.packed(&s.Config))).(error)
 	return err
 }
@@ -124,12 +136,29 @@ func (s *State) Identity() consensus.Identity {
 	}
 	return consensus.Identity{
 		Cluster: s.Cluster, Becomes: used.Cluster, Epoch: s.Epoch, Restores: s.Restoration.Restores, Replaces: s.Restoration.Replaces, Notes: Encode(known),
+		Restored: s.Restored,
 	}
+}
+
+// Lacks reports whether a snapshot's history lacks the version in another of the same cluster, though no restore gave that up.
+func Lacks(snapshot, other []byte) bool {
+	s, err := Open(snapshot)
+	o, otherErr := Open(other)
+	if err != nil || otherErr != nil || o.Cluster == "" || o.Cluster != s.Cluster {
+		return false
+	}
+	used := &uplink.Used{Version: o.Version.Number, Hash: o.Version.Hash, Epoch: o.Epoch}
+	return used.Version >= s.Eras[0].First && !s.Has(used) && !s.GivenUp(used)
 }
 
 // GivenUp reports whether the latest restore was meant to lose a version that the history lacks.
 func (s *State) GivenUp(used *uplink.Used) bool {
 	return s.Restoration.Unheard || used.Epoch < s.Restoration.Epoch
+}
+
+// restorationIn returns a draft's restoration, to read.
+func (s *State) restorationIn(d *Draft) *restoration {
+	return cmp.Or(d.Change.Restoration, &s.Restoration)
 }
 
 // EditRestoration returns a restoration that is the draft's own.

@@ -57,13 +57,17 @@ type Change struct {
 	// Requests are saved so that they may be sent. Settled has the tokens of those whose outcome this change saves.
 	Requests []provider.Request `json:"requests,omitempty"`
 	Settled  []string           `json:"settled,omitempty"`
-	// Rebuilt clears Config.Rebuilding, and CutUnmet sets Config.CutUnmet.
+	// Rebuilt clears Config.Rebuilding, Gathered clears Config.Gathering, and CutUnmet sets Config.CutUnmet.
+	Gathered bool `json:"gathered,omitempty"`
 	Rebuilt  bool `json:"counted,omitempty"`
 	CutUnmet bool `json:"cut_unmet,omitempty"`
 	// These set the Config's fields of the same names. Limits come from a restore's informants.
 	Limits       *limits.Limits       `json:"limits,omitempty"`
 	CountedEpoch uint64               `json:"counted_epoch,omitempty"`
 	Tag          string               `json:"tag,omitempty"`
+	Founding     *bool                `json:"founding,omitempty"`
+	OtherTags    *[]string            `json:"other_tags,omitempty"`
+	Debts        *[]ledger.Debt       `json:"debts,omitempty"`
 	Orphaned     *bool                `json:"orphaned,omitempty"`
 	Predecessors *ledger.Predecessors `json:"predecessors,omitempty"`
 	// Set names the settings that an operator gave.
@@ -101,7 +105,7 @@ type annals struct {
 	// Loss is set once the controllers have halted. Only a restore clears it.
 	Loss    *Loss                   `json:"loss,omitempty"`
 	Learnt  map[string]scale.Memory `json:"learnt,omitempty"` // by stream
-	Eras    []era                   `json:"eras,omitempty"`
+	Eras    eras                    `json:"eras,omitempty"`
 	Key     string                  `json:"key,omitempty"`  // of the proofs of versions
 	Waits   Waits                   `json:"waits,omitzero"` // as a leader last gave them
 	Applied AppliedFile             `json:"applied,omitzero"`
@@ -201,10 +205,13 @@ func (s *State) Apply(command []byte) any {
 	v.Hash = hex.EncodeToString(sum[:16])
 	s.Version = v
 	s.format = max(s.format, ch.Format)
+	s.Founding = *cmp.Or(ch.Founding, &s.Founding)
 	s.Lineage, s.Key = cmp.Or(ch.Lineage, s.Lineage), cmp.Or(s.Key, ch.Key)
 	s.Restoration = *cmp.Or(ch.Restoration, &s.Restoration)
 	s.noteEra(s.Epoch, v.Number)
 	s.Rebuilding, s.Tag = s.Rebuilding && !ch.Rebuilt, cmp.Or(ch.Tag, s.Tag)
+	s.Gathering = s.Gathering && !ch.Gathered
+	s.OtherTags, s.Debts = *cmp.Or(ch.OtherTags, &s.OtherTags), *cmp.Or(ch.Debts, &s.Debts)
 	s.CutUnmet = s.Rebuilding && (s.CutUnmet || ch.CutUnmet)
 	s.Predecessors, s.CountedEpoch = *cmp.Or(ch.Predecessors, &s.Predecessors), cmp.Or(ch.CountedEpoch, s.CountedEpoch)
 	s.Limits, s.Orphaned = *cmp.Or(ch.Limits, &s.Limits), *cmp.Or(ch.Orphaned, &s.Orphaned)

@@ -27,6 +27,7 @@ type listing struct {
 	split      bool
 	table      *config.Table[*track]
 	tracks     []*track
+	unlisted   []catalog.ModelID // for the next summary
 }
 
 // listedModel is one model.
@@ -152,6 +153,7 @@ func (d *Dispatcher) typeOf(plain string, m wire.Model, shared bool) (string, er
 	case t == nil && d.listing.open():
 		return "", fmt.Errorf("model %v is not one that the cluster serves, which is only %q: 'larkspur rollout %[1]v --demand QPS' adds it", m, d.snapshot.Models[0].Name)
 	case t == nil:
+		d.listing.noteUnlisted(m)
 		return "", fmt.Errorf("model %v is not one that the cluster serves: 'larkspur rollout %[1]v' adds it", m)
 	default:
 		name = catalog.Tagged(plain, t.Tag)
@@ -160,6 +162,17 @@ func (d *Dispatcher) typeOf(plain string, m wire.Model, shared bool) (string, er
 		return "", fmt.Errorf("the catalog has no type %q", name)
 	}
 	return name, nil
+}
+
+// noteUnlisted has the leader told of a worker's version. After a restore, it may be the only one that can serve its model.
+func (l *listing) noteUnlisted(declared wire.Model) {
+	m := l.routes.RunBy(declared)
+	if m == nil {
+		return
+	}
+	if id := (catalog.ModelID{Model: m.Name, Version: declared.Version}); id.Check() == nil && len(l.unlisted) < config.MaxUnlisted && !slices.Contains(l.unlisted, id) {
+		l.unlisted = append(l.unlisted, id)
+	}
 }
 
 // checkSharing returns why a shared machine would never get an order, or nil. One that has had an order is taken all the same: after
@@ -303,6 +316,7 @@ func (q *query) count(missed bool, took time.Duration) {
 
 // summarize adds what each model and version has been offered to a summary, and starts the counts again.
 func (l *listing) summarize(s *config.Summary) {
+	s.Unlisted, l.unlisted = l.unlisted, nil
 	for _, t := range l.tracks {
 		s.Offered = t.model.offered.take(s.Offered, t.model.Name)
 		if m := t.model; m.places != nil {

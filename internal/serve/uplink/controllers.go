@@ -47,9 +47,12 @@ func SendNotLeader(c node.Conn, controllers []string) {
 	checked.SendJSON(c, KindNotLeader, controllers)
 }
 
-func (l *Link) readNotLeader(body []byte) {
+// readReferral takes the addresses in a frame, and reports whether it could be read.
+func (l *Link) readReferral(kind byte, body []byte) bool {
 	var addrs []string
-	if checked.ReadJSON(KindNotLeader, body, &addrs) == nil {
-		l.referred = addrs
+	if checked.ReadJSON(kind, body, &addrs) != nil {
+		return false
 	}
+	l.referred = addrs
+	return true
 }

@@ -26,6 +26,7 @@ const (
 	KindSnapshot
 	KindAck       // controller, empty: answers each summary
 	KindNotLeader // controller: try another. See SendNotLeader
+	KindReferral  // leader: the controllers' addresses as JSON, which a restored cluster's versions lack
 )
 
 // Join asks for a place in the membership.
@@ -56,6 +57,16 @@ type Limits struct {
 	Origins json.RawMessage `json:"origins,omitempty"`
 	// Types let a restore rate machines of a type that its backup lacks.
 	Types catalog.Changes `json:"all_types,omitzero"`
+	// Running lets it keep the machines of a model version that its backup lacks.
+	Running []Running `json:"running,omitempty"`
+}
+
+// Running is a model version that has machines, or wants some. Its fields are as in config.ModelVersion.
+type Running struct {
+	catalog.ModelID
+	Weight   int     `json:"weight,omitempty"`
+	Tag      string  `json:"tag,omitempty"`
+	MemoryGB float64 `json:"memory_gb,omitempty"`
 }
 
 // UsedOf returns what a dispatcher says of a config snapshot that it uses.
@@ -72,7 +83,15 @@ func (d *Describer) UsedOf(v *config.Snapshot) Used {
 	if !delta.Same(d.types, v.Catalog.Types) {
 		d.types, d.packed = v.Catalog.Types, catalog.Compare(nil, v.Catalog.Types)
 	}
-	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins, d.packed}}
+	var running []Running
+	for _, m := range v.Models {
+		for _, x := range m.Versions {
+			if !x.Dormant {
+				running = append(running, Running{catalog.ModelID{Model: m.Name, Version: x.Version}, x.Weight, x.Tag, x.MemoryGB})
+			}
+		}
+	}
+	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins, d.packed, running}}
 }
 
 // SendSnapshot writes a whole config snapshot to a dispatcher, for a leader that keeps no log. One that lists no model gets an
@@ -211,8 +230,12 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 	case kind == KindAck && len(body) == 0: // with a body it is a config snapshot whose kind was damaged
 		l.relay.led, l.ackedAt = l.env.Now(), l.env.Now()
 	case kind == KindNotLeader:
-		l.readNotLeader(body)
+		l.readReferral(kind, body)
 		l.hangUp()
+	case kind == KindReferral:
+		if !l.readReferral(kind, body) {
+			l.hangUp()
+		}
 	case kind == wire.KindFirstDispatcher:
 		held, _ := wire.ParseHeartbeat(body) // 0 if it is malformed, which is safe
 		l.first, l.unusedAt = true, l.dialed+held

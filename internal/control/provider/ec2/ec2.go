@@ -32,10 +32,15 @@ const (
 	pingTimeout = 1400 * time.Millisecond
 	// maxLag is how long EC2 may deny that an instance exists.
 	maxLag = 10 * time.Minute
+	// maxUnlisted is how long it may deny one that it has launched, and has never listed. Nothing tells such an instance from one
+	// that ended and was forgotten while no controller could ask, so its money can't be held for good.
+	maxUnlisted = 24 * time.Hour
 	// maxPending is how long after its launch an instance that has run is taken to have begun to. It usually takes seconds.
 	maxPending = 5 * time.Minute
 	// signatureLife is how long after it was signed EC2 may still accept a call.
 	signatureLife = 15 * time.Minute
+	// listsEnded is how long an instance that has ended is taken to keep its tags. EC2 itself lists it for about an hour.
+	listsEnded = time.Minute
 	// minimumBill is the least time that EC2 bills a Linux instance for.
 	minimumBill = time.Minute
 )
@@ -60,9 +65,13 @@ type Options struct {
 // TagsByName reports whether the tag has the cluster's name in it, so that no other cluster can have used it.
 func (o *Options) TagsByName() bool { return strings.Contains(o.Cluster, idWord) }
 
+// deniesFor returns how long EC2 may deny that an instance exists.
+func (o *Options) deniesFor() time.Duration { return max(maxLag, 2*o.ListLag) }
+
 func (o *Options) terms() provider.Terms {
 	t := provider.Terms{
-		Tag: o.Cluster, ByInstanceType: true, Uncapped: true, MinimumBill: minimumBill, Launches: o.Launches, Lag: o.ListLag, Doubt: signatureLife + maxLag,
+		Tag: o.Cluster, ByInstanceType: true, Uncapped: true, MinimumBill: minimumBill, Launches: o.Launches, Lag: o.ListLag, Doubt: signatureLife + o.deniesFor(),
+		ListsEnded: listsEnded,
 	}
 	for _, subnet := range o.Subnets {
 		t.Zones = append(t.Zones, subnet[:max(0, strings.LastIndex(subnet, "="))])
@@ -108,6 +117,8 @@ type Provider struct {
 	mu sync.Mutex
 	// ours has the IDs of the live instances that are known to bear the cluster's tag.
 	ours map[string]bool
+	// launched has those of them that this cluster launched. The value is false once one is being released.
+	launched map[string]bool
 	// missingSince says since when EC2 has denied that an instance exists, by ID.
 	missingSince map[string]time.Time
 	// unnamed has the fleets in which some instances still lack their names, by token.
@@ -115,6 +126,7 @@ type Provider struct {
 	// mark is the latest from Sign, and marked the latest that was put in a tag.
 	mark, marked string
 	inherited    []string // as given to Sign
+	scope        provider.Scope
 }
 
 // New returns a provider whose calls end with ctx. It finds the region, the credentials and the endpoint as the AWS
@@ -134,7 +146,7 @@ func New(ctx context.Context, env node.Env, opts Options) (*Provider, error) {
 	cfg.Retryer = func() aws.Retryer { return aws.NopRetryer{} } // the controller backs off and repeats
 	return &Provider{
 		ctx: ctx, env: env, opts: opts, api: newAPI(cfg), terms: opts.terms(), stopWatching: func() {},
-		ours: map[string]bool{}, missingSince: map[string]time.Time{}, unnamed: map[string]fleet{},
+		ours: map[string]bool{}, launched: map[string]bool{}, missingSince: map[string]time.Time{}, unnamed: map[string]fleet{},
 	}, nil
 }
 
@@ -146,12 +158,13 @@ func call[T any](p *Provider, timeout time.Duration, work func(context.Context) 
 	var result T
 	var err error
 	unsigned := p.clusterTag() == ""
+	deadline := time.Now().Add(timeout) // so a controller that is frozen meanwhile doesn't make the call when it wakes
 	p.env.Go(func() {
 		if unsigned {
 			err = errUnsigned
 			return
 		}
-		ctx, cancel := context.WithTimeout(p.ctx, timeout)
+		ctx, cancel := context.WithDeadline(p.ctx, deadline)
 		defer cancel()
 		result, err = work(ctx)
 	}, func() { done(result, classify(err)) })

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -49,16 +50,16 @@ func (p *Provider) Ping(done func(error), ids ...string) {
 }
 
 func (p *Provider) listInput(size int32) *ec2.DescribeInstancesInput {
-	return &ec2.DescribeInstancesInput{MaxResults: &size, Filters: []types.Filter{{Name: new("tag:" + tagCluster), Values: p.listedTags()}}}
+	return &ec2.DescribeInstancesInput{MaxResults: &size, Filters: new(p.view()).filters()}
 }
 
 // read returns the cluster's instances in a reply, and remembers them.
 func (p *Provider) read(reply *ec2.DescribeInstancesOutput) (instances []provider.Instance) {
 	now, dated := middleware.GetServerTime(reply.ResultMetadata) // this host's clock may be ahead of EC2's
-	tags := p.listedTags()
+	shown := p.view()
 	for _, reservation := range reply.Reservations {
 		for _, i := range reservation.Instances {
-			if !slices.Contains(tags, tagValue(i.Tags, tagCluster)) {
+			if !shown.shows(i.Tags) {
 				continue
 			}
 			price, _ := strconv.ParseUint(tagValue(i.Tags, tagMaxPrice), 10, 40) // 0 if someone removed the tag
@@ -91,11 +92,16 @@ func hasEnded(s *types.InstanceState) bool {
 func (p *Provider) remember(instances []provider.Instance) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	cluster, _, _ := strings.Cut(p.mark, ":")
 	for _, i := range instances {
 		delete(p.missingSince, i.ID)
 		p.ours[i.ID] = true
+		if _, known := p.launched[i.ID]; !known && strings.HasPrefix(i.Token, cluster+":") {
+			p.launched[i.ID] = true
+		}
 		if i.Ended {
 			delete(p.ours, i.ID)
+			delete(p.launched, i.ID)
 		}
 	}
 }

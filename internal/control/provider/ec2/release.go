@@ -42,26 +42,42 @@ func (p *Provider) Sign(mark string, inherited ...string) {
 	p.mark, p.inherited = mark, slices.Clone(inherited)
 }
 
-// leaveMark tags one of the instances that are being released, unless another has this mark already. The release neither
-// waits for that nor depends on it. If EC2 refuses the tag, the next release tries again.
+// markedSurvivors is how many of the instances that stay get a release's mark too, since one that has ended may soon lose its tags.
+const markedSurvivors = 3
+
+// leaveMark tags one of the instances that are being released, and a few that stay, unless others have this mark already. The release
+// neither waits for that nor depends on it. If EC2 refuses a tag, the next release tries again.
 func (p *Provider) leaveMark(ids []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, id := range ids {
+		p.launched[id] = false
+	}
 	if len(ids) == 0 || p.mark == p.marked {
 		return
 	}
 	p.marked = p.mark
-	in := &ec2.CreateTagsInput{Resources: ids[:1], Tags: []types.Tag{tag(tagMark, p.mark)}}
-	go func() {
-		ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
-		defer cancel()
-		if _, err := p.api.CreateTags(ctx, in); err != nil {
-			p.env.Log().Warn("cannot mark an instance as released", "instance", ids[0], "err", err)
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			p.marked = ""
+	go p.putMark(ids[:1], p.mark)
+	var survivors []string
+	for id, stays := range p.launched {
+		if stays && p.ours[id] && len(survivors) < markedSurvivors {
+			survivors = append(survivors, id)
 		}
-	}()
+	}
+	if len(survivors) > 0 {
+		go p.putMark(survivors, p.mark)
+	}
+}
+
+func (p *Provider) putMark(ids []string, mark string) {
+	ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
+	defer cancel()
+	if _, err := p.api.CreateTags(ctx, &ec2.CreateTagsInput{Resources: ids, Tags: []types.Tag{tag(tagMark, mark)}}); err != nil {
+		p.env.Log().Warn("cannot leave the mark of a release", "instance", ids[0], "err", err)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.marked = ""
+	}
 }
 
 // where returns the IDs that are, or that aren't, known to be the cluster's live instances.
@@ -106,22 +122,23 @@ func (p *Provider) forEach(ctx context.Context, ids []string, call func(context.
 	return ended, cmp.Or(later, err)
 }
 
-// lookUp learns whose some instances are, and returns those of the cluster's that have ended. It names them, since a
+// lookUp learns whose some instances are, and returns those that have ended. It names them, since a
 // question by a filter fails while any zone is disrupted.
 func (p *Provider) lookUp(ctx context.Context, ids []string) (ended []string, err error) {
 	reply, err := p.api.DescribeInstances(ctx, &ec2.DescribeInstancesInput{InstanceIds: ids})
 	if err != nil {
 		return nil, err
 	}
-	for _, i := range p.read(reply) {
-		if i.Ended {
-			ended = append(ended, i.ID)
-		}
-	}
+	p.read(reply)
 	known := map[string]bool{}
 	for _, reservation := range reply.Reservations {
 		for _, i := range reservation.Instances {
-			known[aws.ToString(i.InstanceId)] = true
+			id := aws.ToString(i.InstanceId)
+			known[id] = true
+			if hasEnded(i.State) && slices.Contains(ids, id) { // whatever its tags, which it may have lost by now
+				ended = append(ended, id)
+				p.remember([]provider.Instance{{ID: id, Ended: true}})
+			}
 		}
 	}
 	return append(ended, p.purged(slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return known[id] }))...), nil
@@ -149,13 +166,23 @@ func (p *Provider) purged(missing []string) (ended []string) {
 	for _, id := range missing {
 		if since, ok := p.missingSince[id]; !ok {
 			p.missingSince[id] = time.Now()
-		} else if time.Since(since) >= maxLag {
+		} else if time.Since(since) >= p.opts.deniesFor() {
 			ended = append(ended, id)
 			delete(p.missingSince, id)
 			delete(p.ours, id)
+			delete(p.launched, id)
 		}
 	}
 	return ended
+}
+
+// Expect implements provider.DenialTimer. The first listing that shows an instance undoes it.
+func (p *Provider) Expect(instances []provider.Instance) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, i := range instances {
+		p.missingSince[i.ID] = time.Now().Add(maxUnlisted)
+	}
 }
 
 // Denied implements provider.DenialTimer.

@@ -2,6 +2,7 @@ package ec2
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,15 +50,52 @@ func (p *Provider) clusterTag() string {
 	return strings.ReplaceAll(p.opts.Cluster, idWord, name)
 }
 
-// listedTags returns the values of tagCluster that the cluster's instances may have: its own, and those of the clusters that it inherited.
-func (p *Provider) listedTags() []string {
-	tags := []string{p.clusterTag()}
+// SetScope implements provider.Scoped.
+func (p *Provider) SetScope(s provider.Scope) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, name := range p.inherited {
-		tags = append(tags, strings.ReplaceAll(p.opts.Cluster, idWord, name))
+	p.scope = s
+}
+
+// view is which instances the listings show.
+type view struct {
+	cluster string
+	// tags has the values of tagCluster under which every instance is shown, and former those under which only the cluster's own are.
+	tags, former []string
+	pattern      *regexp.Regexp // of more tags; nil but during a founding
+}
+
+// view covers the cluster's own tags, and those of the clusters that it has inherited or come after.
+func (p *Provider) view() view {
+	v := view{tags: []string{p.clusterTag()}}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v.cluster, _, _ = strings.Cut(p.mark, ":")
+	for _, name := range slices.Concat(p.inherited, p.scope.Predecessors) {
+		v.tags = append(v.tags, strings.ReplaceAll(p.opts.Cluster, idWord, name))
 	}
-	return slices.Compact(tags)
+	for _, tag := range p.scope.Tags {
+		v.former = append(v.former, strings.ReplaceAll(tag, idWord, v.cluster))
+	}
+	if p.scope.Founding {
+		v.pattern = regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(p.opts.Cluster), regexp.QuoteMeta(idWord), "[0-9a-f]{12}") + "$")
+	}
+	return v
+}
+
+// filters returns what narrows a listing to the view. No filter can match a pattern exactly, so a founding reads the whole account.
+func (v *view) filters() []types.Filter {
+	if v.pattern != nil {
+		return nil
+	}
+	return []types.Filter{{Name: new("tag:" + tagCluster), Values: slices.Compact(slices.Sorted(slices.Values(slices.Concat(v.tags, v.former))))}}
+}
+
+// shows reports whether an instance with some tags is in the view.
+func (v *view) shows(tags []types.Tag) bool {
+	tag := tagValue(tags, tagCluster)
+	isOwn := strings.HasPrefix(tagValue(tags, tagToken), v.cluster+":")
+	return slices.Contains(v.tags, tag) || (isOwn && slices.Contains(v.former, tag)) || (v.pattern != nil && v.pattern.MatchString(tag))
 }
 
 func tag(key, value string) types.Tag { return types.Tag{Key: &key, Value: &value} }

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/ledger"
+	"larkspur/internal/control/members"
+)
+
+// Each saved field is of one of three classes, which TestEverySavedFieldHasAClass lists.
+//
+//   - Intent is what the operator has asked for. A restore takes it from the backup.
+//   - A fact is something that has happened outside the log, and that no restore can undo. It goes into a version's legacy, and a
+//     restore joins what every informant knows of it, whenever that informant turns up.
+//   - An observation is what a leader has measured. The restored leader measures it again.
+//
+// No fact is taken merely from the informant with the highest number, since controllers on old disks begin a later epoch.
+// This file joins the facts, but for the limits (informants.go).
+
+// keepRealModel keeps that the model is real, and its name. A restored leader would otherwise rent simulated machines again, or
+// take another model's workers for the default one's.
+func (s *State) keepRealModel(d *Draft, left *legacy) {
+	if left.RealModel {
+		d.EndSimulation("the model was real before the restore")
+	}
+	// The leader may have named it meanwhile, by the workers that it saw.
+	if m := d.Settings().Model(""); left.DefaultModel != "" && s.restorationIn(d).Unnamed && m.Open() {
+		s.EditRestoration(d).Unnamed = false
+		d.EditModel("").Name = left.DefaultModel
+		d.Note("the default model stays %q", left.DefaultModel)
+	}
+}
+
+// Tags returns every tag under which the cluster may have machines, the present one first.
+func (c *Config) Tags() []string {
+	return slices.DeleteFunc(append([]string{c.Tag}, c.OtherTags...), func(tag string) bool { return tag == "" })
+}
+
+// keepTags has the listings cover an informant's tags too. So it doesn't matter which of them was the latest.
+func (d *Draft) keepTags(heard []string) {
+	for _, tag := range heard {
+		known := *cmp.Or(d.Change.OtherTags, &d.Base.OtherTags)
+		if tag != d.Base.Tag && !slices.Contains(known, tag) {
+			d.Change.OtherTags, d.Change.Orphaned = new(append(slices.Clip(known), tag)), new(true) // so nothing is rented before a listing
+			d.Note("machines that are tagged %s stay this cluster's", tag)
+		}
+	}
+}
+
+// owed returns the requests that this version may yet be billed for, and whose machines it lacks.
+func (c *Config) owed() []ledger.Debt {
+	debts := slices.Clone(c.Debts)
+	for _, r := range c.Requests {
+		debts = append(debts, ledger.Debt{Token: r.Token, Machines: len(r.Machines), MaxPrice: r.MaxPrice})
+	}
+	for i := range debts {
+		debts[i].Epoch, debts[i].Version, debts[i].Request = c.Epoch, c.Version.Number, nil
+	}
+	return debts
+}
+
+// keepDebts takes an informant's open requests, in place of those of any version that it descends from.
+func (d *Draft) keepDebts(left *legacy) {
+	was := *cmp.Or(d.Change.Debts, &d.Base.Debts)
+	is := slices.DeleteFunc(slices.Clone(was), func(old ledger.Debt) bool {
+		return left.Eras.has(old.Epoch, old.Version) || slices.ContainsFunc(left.Debts, func(x ledger.Debt) bool { return x.Token == old.Token })
+	})
+	for _, debt := range left.Debts {
+		if debt.Machines > 0 && debt.MaxPrice > 0 {
+			is = append(is, debt)
+		}
+	}
+	if !slices.Equal(is, was) {
+		d.Change.Debts = &is
+		d.Note("%d launches from before the restore may still land, and keep their money", len(is))
+	}
+}
+
+// keepPrices raises each price that a cloud doesn't enforce to an informant's. The budget holds only at what the cloud now charges.
+func (d *Draft) keepPrices(heard []catalog.Type) {
+	prices, raised := catalog.Prices(heard), map[string]catalog.Money{}
+	for _, t := range d.Settings().Catalog.Types {
+		if t.Preemptible || len(t.InstanceTypes) == 0 {
+			continue
+		}
+		if offer := t.Offer(); prices[offer] > max(t.Price, raised[offer]) {
+			raised[offer] = prices[offer]
+			d.Note("the price of %s stays raised to $%g an hour", PlainType(t.Name), prices[offer].USD())
+		}
+	}
+	if len(raised) > 0 {
+		d.EditSettings().Catalog.SetPrices(raised)
+	}
+}
+
+// keepRegistrars writes an informant's registrars into a draft, if they are the latest that the restore has heard of. The backup's
+// may have been replaced and still run. They lack the IDs that were won since, and would grant them again.
+func (s *State) keepRegistrars(d *Draft, heard members.Keepers) {
+	if heard.Number <= s.restorationIn(d).Lineup {
+		return
+	}
+	r, lists := s.EditRestoration(d), d.Settings().MemberLists()
+	known := r.Voters
+	r.Lineup, r.Voters = heard.Number, heard.Voters
+	switch {
+	case s.Restoration.Unheard:
+		lists = lists.WithKeepers(heard)
+	case slices.Equal(heard.Voters, known):
+		return
+	default:
+		lists = lists.WithLateKeepers(heard, known)
+	}
+	d.EditSettings().SetMemberLists(lists)
+	d.Note("the registrars stay %s", strings.Join(lists.Registrars, ", "))
+}
+
+// HearRegistrars writes into a draft what the registrars themselves have told a restore. It then starts the move to those that the
+// restored controller was given.
+func (s *State) HearRegistrars(d *Draft, end members.TrailEnd) {
+	if !s.Restoration.Unheard {
+		return
+	}
+	s.keepRegistrars(d, end.Latest)
+	if lists, note := d.Settings().MemberLists().MovingTo(s.Restoration.GivenRegistrars, end); note != "" {
+		d.EditSettings().SetMemberLists(lists)
+		d.Note("%s", note)
+	}
+}

@@ -1,0 +1,190 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+	"larkspur/internal/serve/uplink"
+)
+
+// A restore is a rollout, from what runs to what the backup wants. So it lists each version that machines may run, with the types
+// of those machines, and takes the backup's weights only as goals. Dispatchers would drop the machines of any other.
+
+// Sighting says that machines may run a model version. An informant, the cloud or a worker may say so.
+type Sighting struct {
+	catalog.ModelID
+	MemoryGB float64        // 0 if it isn't known
+	Types    []catalog.Type // of its machines, as far as they are known, under any tag
+}
+
+// Keeps returns the model of that name if a restore keeps its machines, and nil if the settings lack it or retire it.
+func (s *Settings) Keeps(model string) *Model {
+	if s.OpenTo(model) {
+		return &s.Models[0]
+	}
+	if m := s.Model(model); m != nil && model != "" && !m.Heaviest().Retired {
+		return m
+	}
+	return nil
+}
+
+// ListRunning lists those versions in a draft, with no weight. The types that the backup lacks are retiring, so their machines are
+// rated and serve until they have been replaced, and no more are rented.
+func (d *Draft) ListRunning(seen []Sighting) {
+	types := map[string][]catalog.Type{} // by tag. The catalog is copied only once, since a thousand versions may be new.
+	for _, x := range seen {
+		m := d.Settings().Keeps(x.Model)
+		if m == nil {
+			continue
+		}
+		v := m.Version(x.Version)
+		switch {
+		case m.Open() || x.Version == "":
+			v = m.Heaviest()
+		case x.Check() != nil:
+			continue
+		case v == nil || (d.Settings().SharesMachines && v.MemoryGB == 0):
+			m, v = d.listSighted(m, x, types)
+		}
+		d.keepTypes(m, d.Settings().PoolTag(v.Tag), x.Types, types)
+	}
+	if len(types) == 0 {
+		return
+	}
+	c := &d.EditSettings().Catalog
+	c.Types = slices.DeleteFunc(slices.Clone(c.Types), func(t catalog.Type) bool { return types[catalog.TagOf(t.Name)] != nil })
+	for _, ofTag := range types {
+		c.Types = append(c.Types, ofTag...)
+	}
+	slices.SortStableFunc(c.Types, func(a, b catalog.Type) int { return cmp.Compare(catalog.TagOf(a.Name), catalog.TagOf(b.Name)) })
+}
+
+// listSighted lists a version, like the one with most weight but for what the sighting says.
+func (d *Draft) listSighted(m *Model, x Sighting, types map[string][]catalog.Type) (*Model, *ModelVersion) {
+	m = d.EditModel(m.Name)
+	s, like := d.Settings(), *m.Heaviest()
+	if m.Version(x.Version) == nil {
+		m.Versions = append(m.Versions, ModelVersion{Version: x.Version, Tag: m.Name + "/" + x.Version})
+	}
+	v := m.Version(x.Version)
+	d.Note("%s isn't in the backup, and serves until any machines of it have been replaced", m.ID(v))
+	if s.SharesMachines {
+		v.MemoryGB = like.MemoryGB
+		if x.MemoryGB > 0 && s.AsPool().Lasting().Holds(x.MemoryGB) {
+			v.MemoryGB = x.MemoryGB
+		}
+		return m, v
+	}
+	lasting := catalog.Retagged(new(s.PoolSettings(m, like.Tag)).Lasting().Types, v.Tag)
+	types[v.Tag], v.Profiled = lasting, like.Profiled
+	if own, differ := withOwnProfiles(lasting, catalog.Retagged(x.Types, v.Tag)); differ && s.canPlan(m, own) {
+		types[v.Tag], v.Profiled = own, true
+	}
+	d.GiveSlot(m, v.Version)
+	layout := LayoutOf(d.Membership(), m, v)
+	layout.Cells = LayoutOf(d.Membership(), m, &like).Cells // or all its machines would move to one dispatcher
+	d.SetLayout(m, v.Version, layout)
+	return m, v
+}
+
+// withOwnProfiles returns some types with the profiles of their namesakes among others, and whether that changes any curve.
+func withOwnProfiles(types, others []catalog.Type) (_ []catalog.Type, differ bool) {
+	c := catalog.Catalog{Types: slices.Clone(types)}
+	for _, p := range others {
+		if t := c.Type(p.Name); t != nil {
+			differ = differ || t.Slots != p.Slots || !slices.Equal(t.Curve, p.Curve)
+			t.Slots, t.Curve, t.NoiseCV, t.Burst, t.Whole = p.Slots, p.Curve, p.NoiseCV, p.Burst, p.Whole
+		}
+	}
+	return c.Types, differ
+}
+
+// keepTypes adds to a tag's types those that it lacks, as retiring ones.
+func (d *Draft) keepTypes(m *Model, tag string, seen []catalog.Type, types map[string][]catalog.Type) {
+	for _, t := range catalog.Retagged(seen, tag) {
+		s, known := d.Settings(), types[tag]
+		if known == nil {
+			known = s.Catalog.TypesOf(tag)
+		}
+		isNew := !slices.ContainsFunc(known, func(k catalog.Type) bool { return k.Name == t.Name })
+		fits := !s.SharesMachines || (t.MemoryGB > 0 && t.CheckSharedServer() == nil)
+		if !isNew || !fits || !s.canPlan(m, append(slices.Clip(known), t)) {
+			continue
+		}
+		types[tag] = append(slices.Clip(known), t)
+		d.EditSettings().Retiring = append(slices.Clip(s.Retiring), t.Name)
+		d.Note("%s isn't in the backup, and stays until any machines of it have been replaced", t.Name)
+	}
+}
+
+// canPlan reports whether a pool of some types can be planned for a model.
+func (s *Settings) canPlan(m *Model, types []catalog.Type) bool {
+	p := s.AsPool()
+	p.Traffic, p.Catalog.Types = *s.TrafficOf(m), types
+	return len(types) > 0 && p.Check() == nil
+}
+
+// sightings returns the versions that had machines when an informant last knew.
+func sightings(known *uplink.Limits, types []catalog.Type) (seen []Sighting) {
+	c := catalog.Catalog{Types: types}
+	for _, v := range known.Running {
+		seen = append(seen, Sighting{v.ModelID, v.MemoryGB, c.TypesOf(v.Tag)})
+	}
+	return seen
+}
+
+// startFrom gives each model the weights that an informant knew, since those are what its machines were rented for.
+func (d *Draft) startFrom(running []uplink.Running) {
+	byModel := map[string]map[string]int{}
+	for _, v := range running {
+		if byModel[v.Model] == nil {
+			byModel[v.Model] = map[string]int{}
+		}
+		byModel[v.Model][v.Version] = v.Weight
+	}
+	for _, m := range d.Settings().Models {
+		d.StartFrom(&m, byModel[m.Name])
+	}
+}
+
+// StartFrom gives a model's versions those weights, if they are whole. Its goals stay as they are.
+func (d *Draft) StartFrom(m *Model, byVersion map[string]int) {
+	var weights []int
+	sum, differ := 0, false
+	for _, v := range m.Versions {
+		weight := min(max(0, byVersion[v.Version]), config.WholeWeight)
+		weights, sum, differ = append(weights, weight), sum+weight, differ || weight != v.Weight
+	}
+	if differ && sum == config.WholeWeight && !m.Heaviest().Retired {
+		m = d.EditModel(m.Name)
+		m.StartFrom(weights)
+		if d.Settings().TrafficOf(m).DemandQPS == 0 {
+			m.HoldQPS = 1 // until its machines have been rated. With none, each version would want the whole budget
+		}
+		d.Note("%s's weights return to the backup's as its machines allow", m.Name)
+	}
+}
+
+// MendTypes gives each version that has no types those of another. Release 6f59a2f6 could save such a version after a restore.
+// first are the types to fall back on.
+func (d *Draft) MendTypes(first []catalog.Type) {
+	d.Base.Settings.EachPool(func(m *Model, v *ModelVersion) {
+		s := d.Settings()
+		if !m.WantsMachines(v) || len(s.Catalog.TypesOf(v.Tag)) > 0 {
+			return
+		}
+		for _, t := range slices.Concat(s.PoolSettings(m, m.Tags()...).Catalog.Types, s.Catalog.Types, first) {
+			like := s.Catalog.TypesOf(catalog.TagOf(t.Name))
+			if len(like) == 0 {
+				like = (&catalog.Catalog{Types: first}).TypesOf(catalog.TagOf(t.Name))
+			}
+			if s.canPlan(m, like) {
+				d.EditSettings().SetTypes(v.Tag, like)
+				d.Note("%s had lost its types, and is given others: check them, and set them with 'larkspur catalog --model'", m.ID(v))
+				return
+			}
+		}
+	})
+}
