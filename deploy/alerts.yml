@@ -91,6 +91,7 @@ groups:
               or sum by (job, model, version) (rate(larkspur_model_queries_total{outcome="in_time"}[30m]))
                 / sum by (job, model, version) (rate(larkspur_model_queries_total{outcome!="rejected"}[30m])) < 0.99
             )
+            unless on (job) (job:offered_qps:above_rating unless on (job) larkspur_model_version_rated_qps)
             unless job_model_version:offered_qps:above_rating
             unless on (job) (job:offered_qps:above_rating and on (job) larkspur_dispatchers_limit_rating == 1)
             unless on (job) (job:offered_qps:above_rating and on (job) larkspur_registrars_limit_rating == 1)

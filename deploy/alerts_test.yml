@@ -271,6 +271,22 @@ tests:
           - exp_labels: {severity: page, job: hidden, model: slow, version: "1"}
             exp_annotations: {summary: "Only 90% of queries for slow/1 are in time, though the load is within the rating."}
 
+  - name: an overload of a cluster that lists no models only raises a ticket
+    interval: 15s
+    input_series:
+      - {series: 'larkspur_controller_leading{job="open"}', values: 1+0x40}
+      - {series: 'larkspur_rated_qps{job="open"}', values: 100+0x40}
+      - {series: 'larkspur_offered_queries_total{job="open"}', values: 0+2250x40}
+      - {series: 'larkspur_queries_total{job="open",outcome="in_time"}', values: 0+1500x40}
+      - {series: 'larkspur_queries_total{job="open",outcome="overloaded"}', values: 0+750x40}
+      - {series: 'larkspur_model_queries_total{job="open",model="ranker",outcome="in_time"}', values: 0+1500x40}
+      - {series: 'larkspur_model_queries_total{job="open",model="ranker",outcome="refused"}', values: 0+750x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="LarkspurLoadAboveRating"}', value: 1}
+
   - name: a certificate raises an alert in the last tenth of its life, or its last 30 days
     interval: 15s
     input_series:

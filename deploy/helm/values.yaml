@@ -60,7 +60,7 @@ workers: {}
 # No role has a CPU limit by default, since a throttled process misses deadlines.
 controller:
   replicas: 3  # 1, 3 or 5. It is fixed at the first install.
-  storage: {size: 1Gi, className: ""}
+  storage: {size: 1Gi, className: ""}  # fixed too
   resources:
     requests: {cpu: 500m, memory: 768Mi}
     limits: {memory: 768Mi}

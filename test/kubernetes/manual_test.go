@@ -66,6 +66,7 @@ func TestTheManualFromInstallToUninstall(t *testing.T) {
 	}
 
 	tokens, certificate, pods := u.secret("larkspur-tokens"), u.secret("larkspur-dispatcher-nodes"), u.pods()
+	u.expectFixedValuesRefused()
 	u.follow("Upgrade", 0)
 	u.awaitReplaced(pods)
 	if !maps.EqualFunc(tokens, u.secret("larkspur-tokens"), bytes.Equal) || !maps.EqualFunc(certificate, u.secret("larkspur-dispatcher-nodes"), bytes.Equal) {

@@ -5,6 +5,19 @@
 {{- if ne $founded (toString $replicas) }}
   {{- fail (printf "the cluster has %s controllers, and an upgrade can't change that, since it would start or stop them behind the back of their majority: set controller.replicas back" $founded) }}
 {{- end }}
+{{- /* That of the release that this chart goes with. A chart that noted none had 5. */}}
+{{- $protocol := "6" }}
+{{- if $running }}
+  {{- $speaks := dig "spec" "template" "metadata" "annotations" "larkspur/protocol" "5" $running }}
+  {{- if ne $speaks $protocol }}
+    {{- fail (printf "the cluster speaks node protocol %s and this release %s, so its pods can't be replaced one at a time: follow the changelog's steps" $speaks $protocol) }}
+  {{- end }}
+  {{- $claim := (first $running.spec.volumeClaimTemplates).spec }}{{ $wanted := .Values.controller.storage }}
+  {{- $size := $claim.resources.requests.storage }}{{ $class := get $claim "storageClassName" }}
+  {{- if or (ne (include "larkspur.bytes" $size) (include "larkspur.bytes" $wanted.size)) (ne $class ($wanted.className | default "")) }}
+    {{- fail (printf "Kubernetes lets no StatefulSet change its claims: set controller.storage back to the size %s and the className %q, and enlarge each PersistentVolumeClaim itself" $size $class) }}
+  {{- end }}
+{{- end }}
 
 {{- $args := list
   (print "--controllers=" (include "larkspur.addresses" (list $ "controller" $replicas 7000)))
@@ -20,7 +33,7 @@
 {{- end }}
 
 {{- $values := deepCopy .Values.controller }}
-{{- $_ := set $values "podAnnotations" (merge (dict "larkspur/controllers" (toString $replicas)) ($values.podAnnotations | default dict)) }}
+{{- $_ := set $values "podAnnotations" (merge (dict "larkspur/controllers" (toString $replicas) "larkspur/protocol" $protocol) ($values.podAnnotations | default dict)) }}
 {{- if .Values.newClusterUntil }}
   {{- $args = append $args (print "--new-cluster-until=" .Values.newClusterUntil) }}
 {{- else if eq .Values.credentials.tokens "chart" }}

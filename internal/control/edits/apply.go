@@ -146,8 +146,10 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 	inFile := file.ModelsByName()
 	for i := range s.Settings.Models {
 		m := &s.Settings.Models[i]
-		if asked := inFile[m.Name]; asked != nil && maps.Equal(asked.Weights, m.Abandoned()) {
+		if asked := inFile[m.Name]; asked != nil && m.Revives(asked.Weights) {
 			refuse(versionField(m.Name), "it has been rolled back", 0)
+		}
+		if asked := inFile[m.Name]; asked != nil && maps.Equal(asked.Weights, m.Abandoned()) {
 			r.RolledBack = append(r.RolledBack, m.Name+"/"+m.Rollout.Version)
 		}
 	}

@@ -151,8 +151,14 @@ func (f *Fleet) warned(d *store.Draft, m store.Machine) {
 		d.Move(m, store.Draining, "reclaimed") // a release confirms the end sooner than a listing that lags
 	case f.dead(m):
 		d.Move(m, store.Draining, "dead")
+	case known && f.env.Now() >= at+overstay, !known && f.env.Now() >= f.presence.Began()+usualNotice+overstay:
+		d.Move(m, store.Draining, "outlived their notice")
 	}
 }
+
+// overstay is how long a warned machine may go on running past its notice. A notice can be called off, and the machine, which is no
+// longer rated, holds its replacement's money. A leader that was never told a notice's end allows for usualNotice.
+const overstay, usualNotice = 10 * time.Second, 2 * time.Minute
 
 // reclaimed deals with a machine that the cloud has ended. It keeps its place in the budget until its minimum bill is over.
 func (f *Fleet) reclaimed(d *store.Draft, m store.Machine) {

@@ -53,14 +53,15 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 		return
 	}
 	out := sink(ch)
-	out.gauge("controller_leading", "1 on the leader.", one(r.Controller.Leading))
+	leads := r.Controller.Leading && r.Controller.Recovering == "" // one that has halted hears from no dispatcher
+	out.gauge("controller_leading", "1 on the leader, unless the controllers have halted.", one(leads))
 	out.gauge("controller_recovering", "1 while a restarted controller can't vote yet.", one(r.Controller.Recovering != ""))
 	out.gauge("controller_term", "The Raft term.", float64(r.Controller.Term))
 	out.gauge("saved_version", "The last version that this controller has applied.", float64(r.Version))
 	out.totals(&r.Totals)
 	out.tenantTotals(r.Totals.Tenants)
 	out.versionTotals(r.Totals.Versions)
-	if r.Controller.Leading && r.Version > 0 {
+	if leads && r.Version > 0 {
 		out.cluster(&r.Status)
 		out.zones(&r.Status)
 		out.wanted(&r.Status)

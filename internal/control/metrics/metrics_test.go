@@ -21,9 +21,21 @@ import (
 
 func scrape(t *testing.T, leading bool) string {
 	t.Helper()
+	return scrapeOf(t, telemetry.Controller{Leading: leading})
+}
+
+func TestAHaltedControllerNeitherLeadsNorBlamesTheDispatchers(t *testing.T) {
+	text := scrapeOf(t, telemetry.Controller{Leading: true, Recovering: "saved versions were lost"})
+	if !strings.Contains(text, "\nlarkspur_controller_leading 0") || strings.Contains(text, "larkspur_dispatcher") {
+		t.Error(text)
+	}
+}
+
+func scrapeOf(t *testing.T, controller telemetry.Controller) string {
+	t.Helper()
 	r := Reading{
 		Status: telemetry.Status{
-			Controller: telemetry.Controller{Leading: leading}, Version: 3, BudgetUSD: 6.5,
+			Controller: controller, Version: 3, BudgetUSD: 6.5,
 			Types:  []telemetry.Type{{Name: `a "box"`, Warned: 2}},
 			Recent: telemetry.Recent{Machines: []telemetry.Culprit{{Name: "gpu-7", Causes: telemetry.Causes{"model": 4}}}},
 			Workers: telemetry.Workers{Workers: []telemetry.Worker{

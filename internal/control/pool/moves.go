@@ -193,7 +193,7 @@ func (m *Moves) dropSpare() {
 			m.DropIdle[i] = min(spare, k.Coming+k.Missing)
 			m.DropServing[i] = spare - m.DropIdle[i]
 		}
-		if behind == 0 && m.Settings.DemandQPS > 0 && !m.Target.Short {
+		if behind == 0 && (m.Settings.DemandQPS > 0 || len(m.Settings.Pool) > 0) && !m.Target.Short {
 			m.DropWarned[i] = k.Warned
 		}
 	}

@@ -3,6 +3,7 @@ package rollout
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,6 +50,7 @@ func (m *Model) Hold(ratedQPS, demandQPS float64) {
 
 // Start sets the goals for a rollout that has been prepared, and whose version is listed.
 func (m *Model) Start(c Command) {
+	m.noteTakenBack(c)
 	was, v := m.Rollout, m.Version(c.Version)
 	m.Rollout = Rollout{Version: c.Version, Weight: c.Weight, Bake: c.Bake, Phase: Shifting}
 	// A version that has a larger share already is compared at that. One that is to gain nothing needs no canary.
@@ -59,6 +61,32 @@ func (m *Model) Start(c Command) {
 		m.Rollout.Phase, first = Canary, canary
 	}
 	m.aim(first)
+}
+
+// maxTakenBack bounds Model.TakenBack.
+const maxTakenBack = 64
+
+// noteTakenBack comes before a rollout takes the place of the latest one.
+func (m *Model) noteTakenBack(next Command) {
+	var fresh []string
+	if m.Rollout.Phase == RollingBack || m.Rollout.Phase == RolledBack {
+		fresh = append(fresh, m.Rollout.Version)
+	}
+	place := slices.IndexFunc(m.Versions, func(v Version) bool { return v.Version == next.Version })
+	for _, later := range m.Versions[place+1:] {
+		if later.Before > 0 && next.Weight == config.WholeWeight && !slices.Contains(fresh, later.Version) {
+			fresh = append(fresh, later.Version)
+		}
+	}
+	all := append(slices.DeleteFunc(slices.Clone(m.TakenBack), func(v string) bool { return slices.Contains(fresh, v) }), fresh...)
+	all = slices.DeleteFunc(all, func(v string) bool { return v == next.Version })
+	m.TakenBack = append([]string(nil), all[max(0, len(all)-maxTakenBack):]...)
+}
+
+// Revives reports whether some weights would bring back a rollout or a version that was taken back.
+func (m *Model) Revives(weights map[string]int) bool {
+	aims := m.Aims()
+	return maps.Equal(weights, m.Abandoned()) || slices.ContainsFunc(m.TakenBack, func(v string) bool { return weights[v] > aims[v] })
 }
 
 // RollBack aims for the weights from before the latest rollout. With now, it moves them at once, whatever that does to the rating.

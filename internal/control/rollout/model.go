@@ -37,6 +37,8 @@ type Model struct {
 	Traffic  *pool.Traffic `json:"traffic,omitempty"`
 	Versions []Version     `json:"versions"`
 	Rollout  Rollout       `json:"rollout,omitzero"` // the latest
+	// TakenBack names the versions that were rolled back, or left for an earlier one, as of the latest rollout's start. The oldest is first.
+	TakenBack []string `json:"taken_back,omitempty"`
 	// Share is its declared part of a demand that several models have in common. It is 0 if its demand is its own.
 	Share float64 `json:"share,omitempty"`
 	// GivenShare is its Share as a file gave it, before the shares were scaled to sum to 1.
