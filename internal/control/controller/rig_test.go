@@ -65,6 +65,8 @@ type rig struct {
 	// givenTag makes the first founding wait for the listings. Otherwise its tag is new, as the cloud is.
 	givenTag bool
 	newTag   bool // the controllers say so, whatever the cloud has seen
+	// dawn is what the controllers' clocks read at the start, in milliseconds.
+	dawn int64
 	// slowness is added to the planner's time.
 	slowness time.Duration
 	// around, if set, is put around every rent call.
@@ -128,7 +130,7 @@ func (r *rig) start(i int) {
 		Consensus: consensus.Options{Peers: peers, Index: i, Disk: &r.disks[i], NewCluster: true},
 		Provider:  p,
 		Initial:   r.initial, Dispatchers: len(r.dispatchers), OnSaved: r.onSaved, NewTag: r.newTag || (len(r.store.Entries) == 0 && !r.givenTag),
-		Clock: func() time.Time { return time.Unix(0, 0).Add(r.Now()) },
+		Clock: func() time.Time { return time.UnixMilli(r.dawn).Add(r.Now()) },
 	})
 	r.must(err)
 	r.nodes[i], r.controllers[i] = n, c
