@@ -175,6 +175,20 @@ func TestARestoreUnloadsNoVersionBeforeTheBackupsHasLoaded(t *testing.T) {
 	})
 }
 
+func TestARestoreWithNoInformantKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	r.change(r.edited(withoutCheap))
+	r.RunFor(30 * time.Second)
+	backup := r.leader().Snapshot()
+	r.change(r.edited(func(c *catalog.Catalog) { c.Types = r.initial.Catalog.Types[1:] }))
+	r.RunFor(30 * time.Second)
+	ran := sets.Sorted(r.live)
+	r.restoreWith(noInformant, backup)
+	r.RunFor(30 * time.Second)
+	r.expect(r.stillRented(ran) == len(ran) && r.latest().RatedQPS > 0, "%d of %d machines are left", r.stillRented(ran), len(ran))
+	r.await("the backup's type", 2*time.Minute, func() bool { return r.steady() && r.stillRented(ran) == 0 })
+}
+
 func TestARestoreRevivesNoModelThatItsBackupRetires(t *testing.T) {
 	r := ready(t, quick(100, 300))
 	r.addModel("ads", 100)

@@ -74,7 +74,7 @@ func (r *rebuilder) weighed(d *store.Draft) bool {
 	return true
 }
 
-// sightings returns the versions that orphans run. A type is described as it is for the model's version with most weight.
+// sightings returns the versions that orphans run.
 func sightings(s *store.Settings, orphans []provider.Instance) (seen []store.Sighting) {
 	kinds := map[string]provider.Instance{}
 	for _, got := range orphans {
@@ -82,13 +82,33 @@ func sightings(s *store.Settings, orphans []provider.Instance) (seen []store.Sig
 	}
 	for _, kind := range sets.Sorted(kinds) {
 		got := kinds[kind]
-		if m := s.Keeps(got.Runs.Model); m != nil {
-			if t := s.Catalog.Find(catalog.Tagged(got.Type, s.PoolTag(m.Heaviest().Tag))); t != nil {
-				seen = append(seen, store.Sighting{ModelID: got.Runs, Types: []catalog.Type{*t}})
-			}
+		id := got.Runs
+		if id == (catalog.ModelID{}) || id == catalog.SharedModels {
+			id = catalog.ModelID{Model: cmp.Or(s.Model("").Name, s.Catalog.First().Model)}
+		}
+		if m := s.Keeps(id.Model); m != nil && got.Type != "" && got.MaxPrice > 0 {
+			seen = append(seen, store.Sighting{ModelID: id, Types: describe(got, s.Catalog.TypesOf(s.PoolTag(m.Heaviest().Tag)))})
 		}
 	}
 	return seen
+}
+
+// describe returns an instance's type, from among some that its model has. If they lack it, nobody knows its profile. It then gets
+// that of the type with the nearest price, which the leader corrects as it measures the machines' speed.
+func describe(got provider.Instance, known []catalog.Type) []catalog.Type {
+	if i := slices.IndexFunc(known, func(t catalog.Type) bool { return store.PlainType(t.Name) == got.Type }); i >= 0 {
+		return known[i : i+1]
+	}
+	if len(known) == 0 {
+		return nil
+	}
+	gap := func(t catalog.Type) catalog.Money { return max(t.Price-got.MaxPrice, got.MaxPrice-t.Price) }
+	t := slices.MinFunc(known, func(a, b catalog.Type) int { return cmp.Compare(gap(a), gap(b)) })
+	t.Name, t.Price, t.InstanceTypes = got.Type, got.MaxPrice, nil
+	if t.Zone != "" {
+		t.Zone = cmp.Or(got.Zone, t.Zone)
+	}
+	return []catalog.Type{t}
 }
 
 // withVersion names the version of an instance that runs the cluster's first one, if the settings no longer say which that was.
