@@ -93,6 +93,8 @@ type LoadFailure struct {
 	Reason string `json:"reason"`
 	// Crashed says that it brought down a server which held other versions too.
 	Crashed bool `json:"crashed,omitempty"`
+	// InLoad says that it crashed the server before it was held, and so not by a query.
+	InLoad bool `json:"in_load,omitempty"`
 	// Absent says that nothing was tried, since the machine's server has a fixed set of models. Another machine may have this one.
 	Absent bool `json:"absent,omitempty"`
 }

@@ -20,7 +20,8 @@ const maxDoublings = 5
 type crash struct {
 	reason  string
 	at      time.Duration
-	earlier int // tries that ended so too
+	earlier int  // tries that ended so too
+	inLoads bool // no query was running in any of them, so the copies that have loaded may serve on
 }
 
 // noteCrashes takes the crashes that are new in a machine's report.
@@ -33,6 +34,7 @@ func (t *Tracker) noteCrashes(was *wire.Holdings, is *config.Holdings, now time.
 		if repeated && now >= c.at+retryAfter {
 			c.earlier++
 		}
+		c.inLoads = f.InLoad && (c.inLoads || !repeated)
 		c.reason, c.at = "it failed on "+is.Machine+": "+f.Reason, now
 		t.crashes[f.String()] = c
 	}
@@ -53,7 +55,7 @@ func (t *Tracker) barCrashers(versions []place.Version, now time.Duration) {
 		}
 		if now < until {
 			versions[i].Barred, t.versions[v.ID].failure = true, c.reason
-			t.versions[v.ID].crashedLately = true
+			t.versions[v.ID].crashedLately = !c.inLoads
 			t.wakeAt(until)
 		}
 	}

@@ -42,6 +42,11 @@ func TestAVersionHasItsDebutInOneCell(t *testing.T) {
 	expect("at first", 0, map[wire.Debut]int{wire.Here: 1, wire.Elsewhere: 2})
 
 	crashed := holds
+	crashed.Failed = []wire.LoadFailure{{Wanted: wanted, Crashed: true, InLoad: true}}
+	report(config.Holdings{Machine: "d", Holdings: crashed})
+	r.Forget("d")
+	expect("after a crash in a load", time.Second, map[wire.Debut]int{wire.Here: 1, wire.Elsewhere: 2})
+
 	crashed.Failed = []wire.LoadFailure{{Wanted: wanted, Crashed: true}}
 	report(config.Holdings{Machine: "a", Holdings: crashed})
 	r.Forget("a")

@@ -38,6 +38,7 @@ type store struct {
 	overdue []wire.Wanted // these are still loading, and take memory, but nothing waits for them
 	failed  []wire.LoadFailure
 	calling bool // an Unload is under way, or a Load that isn't overdue
+	warm    bool // an order has been carried out to its end
 }
 
 type loaded struct {
@@ -148,6 +149,7 @@ func (s *store) fail(v wire.Wanted, cause error) {
 	if !known && s.order.Find(v.Key()) != nil {
 		f := wire.LoadFailure{Wanted: v, Reason: wire.ErrorText(cause.Error())}
 		f.Crashed, f.Absent = errors.Is(cause, ErrCrashedServer), errors.Is(cause, ErrAbsent)
+		f.InLoad = f.Crashed && (s.loading.Key() == v.Key() || slices.ContainsFunc(s.overdue, func(o wire.Wanted) bool { return o.Key() == v.Key() }))
 		s.failed = append(s.failed, f)
 	}
 }
@@ -204,10 +206,17 @@ func (s *store) loadNext() {
 			return
 		}
 	}
+	s.warm = s.warm || (s.order.Number > 0 && len(s.overdue) == 0)
 }
+
+// Warm reports whether the machine has loaded what it was first to hold, so that the next one may be restarted.
+func (w *Worker) Warm() bool { return w.queue.store.loader == nil || w.queue.store.warm }
 
 func (s *store) loadEnded(wanted wire.Wanted, m wire.Model, err error) {
 	v := loaded{Wanted: wanted, key: wanted.Key(), model: m}
+	if err != nil {
+		s.fail(wanted, err)
+	}
 	if i := slices.Index(s.overdue, wanted); i >= 0 {
 		s.overdue = slices.Delete(s.overdue, i, i+1)
 	} else {
@@ -215,7 +224,6 @@ func (s *store) loadEnded(wanted wire.Wanted, m wire.Model, err error) {
 	}
 	switch {
 	case err != nil:
-		s.fail(v.Wanted, err)
 	case m.Key() != v.key:
 		s.fail(v.Wanted, fmt.Errorf("the server loaded %v in its place", m))
 		s.retire(v)

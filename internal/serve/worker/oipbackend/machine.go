@@ -53,6 +53,9 @@ func Serve(env node.Env, model *Model, t *catalog.Type, trial Trial, o worker.Op
 	return m
 }
 
+// Warm is as for a worker.Worker.
+func (m *Machine) Warm() bool { return m.worker != nil }
+
 // Dispatcher names the dispatcher whose batches the machine takes, or is empty.
 func (m *Machine) Dispatcher() string {
 	if m.worker == nil {

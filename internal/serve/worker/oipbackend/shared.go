@@ -52,6 +52,9 @@ func Share(env node.Env, o Sharing) *Shared {
 	return s
 }
 
+// Warm is as for a worker.Worker.
+func (s *Shared) Warm() bool { return s.loader != nil && s.loader.worker.Warm() }
+
 // Dispatcher names the dispatcher whose batches the machine takes, or is empty.
 func (s *Shared) Dispatcher() string {
 	if s.loader == nil {
