@@ -15,16 +15,13 @@ var (
 	// its open queries, the gateway's bodies and answers, and the gateway's open RPCs, and 64 MiB for unread replies.
 	gatewayNeed   = memory.Need{Least: 512 << 20, Full: 1536 << 20, Heap: 1 << 30}
 	workerNeed    = memory.Need{Least: 128 << 20, Full: 768 << 20}
-	registrarNeed = memory.Need{Least: 2 * registrarBaseBytes} // its one large bound is registrarKeys
+	registrarNeed = memory.Need{Least: 2 * registrar.BaseBytes} // its one large bound is registrarKeys
 )
 
-// registrarBaseBytes is what a registrar takes with no IDs.
-const registrarBaseBytes = 64 << 20
-
-// registrarKeys returns the most IDs that a registrar holds under a memory limit, given its --max-keys or 0. By default they
-// take no more than half of the host, so one of 10 GB has room for a million IDs a second from Go clients.
-func registrarKeys(asked int, limit int64) (int, error) {
-	fit := int((limit - registrarBaseBytes) / 4 * 3 / registrar.BytesPerKey)
+// registrarKeys returns the most IDs that a registrar holds under a memory limit, given its --max-keys or 0. By default, it and the
+// others that share its host and its limit take no more than half of the host.
+func registrarKeys(asked int, limit int64, sharing int) (int, error) {
+	fit := registrar.KeysWithin(limit)
 	if asked > fit {
 		return 0, fmt.Errorf("--max-keys: the memory limit of %d MiB has room for %d IDs", limit>>20, fit)
 	}
@@ -35,5 +32,5 @@ func registrarKeys(asked int, limit int64) (int, error) {
 	if unix.Sysinfo(&host) == nil {
 		fit = min(fit, int(host.Totalram*uint64(host.Unit)/2/registrar.BytesPerKey))
 	}
-	return min(fit, registrar.MaxKeys), nil
+	return min(fit/max(sharing, 1), registrar.MaxKeys), nil
 }

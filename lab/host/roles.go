@@ -75,7 +75,7 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	case node.Cloud:
 		return []string{"cloud", "--listen=" + listen[0], "--dir=" + h.disk(), "--scatter=" + strconv.FormatBool(c.Scatter), scenario}, nil
 	case node.Registrar:
-		return []string{"registrar", "--listen=" + listen[0], "--fresh=" + strconv.FormatBool(s.First)}, nil
+		return append([]string{"registrar", "--listen=" + listen[0], "--fresh=" + strconv.FormatBool(s.First)}, c.registrarRoom(s.Addrs[0])...), nil
 	case node.Dispatcher:
 		return []string{
 			"dispatcher", "--listen=" + listen[0], "--http=" + listen[1], "--grpc=" + listen[2], "--advertise=" + a.opts.Advertise, controllers,
@@ -95,4 +95,20 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 		"controller", index, controllers, "--listen=" + listen[0], "--admin=" + listen[1], "--dir=" + h.disk(), "--cloud=" + c.Cloud,
 		"--registrars=" + strings.Join(c.Registrars, ","), "--new-cluster=" + strconv.FormatBool(s.First), "--policy=" + c.Policy, scenario,
 	}, nil
+}
+
+// registrarRoom returns the flags that divide a host's memory among its registrars, and fit their room to the length of the load.
+func (c *Cluster) registrarRoom(addr string) []string {
+	own, _, _ := net.SplitHostPort(addr)
+	sharing := 0
+	for _, other := range c.Registrars {
+		if host, _, _ := net.SplitHostPort(other); host == own {
+			sharing++
+		}
+	}
+	flags := []string{"--sharing=" + strconv.Itoa(sharing)}
+	if c.Generators > 0 && len(c.Scenario.Load) > 0 {
+		flags = append(flags, "--load-lasts="+c.Scenario.Load.End().String())
+	}
+	return flags
 }

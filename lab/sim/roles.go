@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -61,7 +62,9 @@ func (s *stage) bootCloud(p *process, _ scenario.Disk) (err error) {
 }
 
 func (s *stage) bootRegistrar(p *process, _ scenario.Disk) error {
-	_, err := registrar.New(p.Node, registrar.Options{Listen: p.Self().Name, Fresh: s.founds(p), MaxKeys: s.opts.MaxKeys, OnVoting: func() { s.becomeReady(p) }})
+	_, err := registrar.New(p.Node, registrar.Options{
+		Listen: p.Self().Name, Fresh: s.founds(p), MaxKeys: cmp.Or(s.opts.MaxKeys, registrar.MaxKeys), OnVoting: func() { s.becomeReady(p) },
+	})
 	return err
 }
 

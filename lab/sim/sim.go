@@ -32,7 +32,7 @@ type Options struct {
 	// Threads is how many cores a large run may keep busy. It does not change the outcome.
 	Threads int
 	Hosts   Hosts
-	// MaxKeys is each registrar's. 0 means its default.
+	// MaxKeys is each registrar's. 0 means the most that it may have.
 	MaxKeys int
 	// Log, if set, receives every node's log, with the virtual time.
 	Log slog.Handler

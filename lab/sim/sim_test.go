@@ -167,5 +167,5 @@ events:
   - {at: 3s, partition: {role: dispatcher, count: 1, for: 1s}}
 `
 
-// fewKeys is enough for 290,000 queries a second.
-const fewKeys = 1 << 25
+// fewKeys is enough for 520,000 queries a second.
+const fewKeys = 1 << 30

@@ -13,7 +13,7 @@ const (
 	// succession, the connections from before must not be trusted.
 	MaxSleepBacklog = time.Second
 	// sleepsKeptFor is how long a sleep is remembered. No query that is older than this can win its ID.
-	sleepsKeptFor = 62 * time.Minute
+	sleepsKeptFor = 66 * time.Minute
 )
 
 // Sleep notices, from peers' clocks, that this node's own has stood still. That happens while a virtual machine is paused or

@@ -33,11 +33,15 @@ type Clock struct {
 	// Registrars, now and then, has each registrar's uptime, or node.Never. By those a client can tell that it hasn't slept since
 	// before it first heard from this dispatcher.
 	Registrars []time.Duration
+	Deep       bool // as registrar.Reserver.Deep
 }
 
 // Send writes the clock.
 func (m *Clock) Send(c node.Conn) {
-	b := c.Reserve(KindClock, 16+8*len(m.Registrars), 0)
+	b := c.Reserve(KindClock, 16+8*len(m.Registrars)+int(flag(m.Deep)), 0)
+	if m.Deep {
+		b[len(b)-1] = 1
+	}
 	putTime(b, m.Echo)
 	putTime(b[8:], m.Now)
 	for i, uptime := range m.Registrars {
@@ -47,10 +51,12 @@ func (m *Clock) Send(c node.Conn) {
 
 // Parse reads a clock.
 func (m *Clock) Parse(b []byte) error {
+	deep := len(b)%8 == 1 && b[len(b)-1] == 1
+	b = b[:len(b)-int(flag(deep))]
 	if len(b) < 16 || len(b)%8 != 0 {
 		return ErrMalformed
 	}
-	*m = Clock{Echo: getTime(b), Now: getTime(b[8:])}
+	*m = Clock{Echo: getTime(b), Now: getTime(b[8:]), Deep: deep}
 	for b = b[16:]; len(b) > 0; b = b[8:] {
 		m.Registrars = append(m.Registrars, getTime(b))
 	}

@@ -60,7 +60,7 @@ func newCluster(t *testing.T, seed uint64, registrars, dispatchers int) *cluster
 		disks: map[string]*consensus.MemoryDisk{}, registrars: map[string]*registrar.Server{}, dispatchers: map[string]*dispatcher{},
 	}
 	c.start(slices.Concat(firstControllers, names("r", registrars), names("d", dispatchers))...)
-	c.RunFor(registrar.Keep + time.Second)
+	c.RunFor(registrar.Recent + time.Second)
 	return c
 }
 
@@ -85,7 +85,7 @@ func (c *cluster) start(names ...string) {
 		case 'c':
 			c.controllers[name], err = controller.New(n, c.controllerOptions(name))
 		case 'r':
-			c.registrars[name], err = registrar.New(n, registrar.Options{Listen: name, MaxKeys: 1 << 16})
+			c.registrars[name], err = registrar.New(n, registrar.Options{Listen: name, MaxKeys: 1 << 22})
 		default:
 			c.dispatchers[name] = newDispatcher(c, n)
 		}
@@ -233,7 +233,7 @@ func (c *cluster) step() config.Step { return c.saved.Settings.Members.Handover.
 
 func (c *cluster) awaitEnd() {
 	c.t.Helper()
-	c.await("complete", 2*registrar.Keep, func() bool {
+	c.await("complete", 2*registrar.Recent, func() bool {
 		return !c.saved.Settings.Members.Changing() && !c.saved.Settings.Members.Succession.Untold
 	})
 }

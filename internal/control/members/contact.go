@@ -63,6 +63,10 @@ func (c *contact) answers() bool { return c.heard }
 
 func (c *contact) counts() bool { return c.heard && c.account.Briefed }
 
+func (c *contact) isAccepted() bool {
+	return c.heard && c.account.Accepted && c.account.Lineup.Number == c.driver.lineup.Number
+}
+
 func (c *contact) canVote() bool { return c.counts() && c.account.CanVote() }
 
 // isTold reports whether the registrar can't go by an earlier lineup. One that is stopped has none, and must be briefed if it starts.
@@ -136,10 +140,10 @@ func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
 	}
 	c.account, c.heard, c.asking, c.stopped = account, true, false, false
 	c.timer.Set(c.nextAskAt())
-	if !account.Briefed {
+	if !account.Briefed && !c.mayBrief {
 		// A deposed leader could hold a lineup from before one that this registrar knew in its last run.
 		c.driver.member.Confirm(func(err error) {
-			if err == nil && c.conn == conn {
+			if err == nil && c.conn == conn && !c.mayBrief {
 				c.mayBrief = true
 				c.hurry()
 			}

@@ -63,6 +63,9 @@ func (d *Driver) connectingWaitsFor() string {
 			return strings.Join(apart, ", ") + " to reach " + addr
 		}
 	}
+	if apart := d.shortOfMajority(d.lineup.Next, (*contact).isAccepted); apart != "" {
+		return apart + " to reach the other registrars, and be reached by them"
+	}
 	return ""
 }
 
@@ -92,11 +95,11 @@ func (d *Driver) memoryAdvice() string {
 	}
 	slices.Sort(memories)
 	spare := len(memories) - (len(d.lineup.Addrs)+1)/2
-	if len(d.lineup.Next) >= len(d.lineup.Addrs) || spare < 0 || memories[spare] >= registrar.Keep {
+	if len(d.lineup.Next) >= len(d.lineup.Addrs) || spare < 0 || memories[spare] >= registrar.Recent {
 		return ""
 	}
-	left := (registrar.Keep - memories[spare]).Round(time.Second)
-	return fmt.Sprintf(". They can do so %v after most registrars lost their memory, which is in about %v", registrar.Keep, left)
+	left := (registrar.Recent - memories[spare]).Round(time.Second)
+	return fmt.Sprintf(". They can do so %v after most registrars lost their memory, which is in about %v", registrar.Recent, left)
 }
 
 // dispatchersNot names the dispatchers of the membership whose last report doesn't match.

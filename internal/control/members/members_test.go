@@ -89,7 +89,7 @@ func leftBehind(t *testing.T, restart ...string) *cluster {
 	c.RunFor(time.Second)
 	c.start(restart...)
 	heal()
-	c.RunFor(registrar.Keep + 5*time.Second)
+	c.RunFor(registrar.Recent + 5*time.Second)
 	return c
 }
 

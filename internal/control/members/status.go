@@ -42,9 +42,9 @@ func (d *Driver) Registrars(seen []telemetry.Registrar) []telemetry.Registrar {
 		r := telemetry.Registrar{Name: addr, Addr: addr, State: telemetry.RegistrarSilent}
 		if i := slices.IndexFunc(seen, func(r telemetry.Registrar) bool { return r.Addr == addr }); i >= 0 {
 			r = seen[i]
-		} else if d.contact(addr).canVote() {
+		} else if c := d.contact(addr); c.answers() && c.account.Voting {
 			r.State = telemetry.RegistrarVoting
-		} else if d.contact(addr).answers() {
+		} else if c.answers() {
 			r.State = telemetry.RegistrarRecovering
 		}
 		if r.State != telemetry.RegistrarSilent && !slices.Contains(d.lineup.Voters(), addr) {

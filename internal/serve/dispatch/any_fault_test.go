@@ -23,7 +23,7 @@ func (r *rig) kill(name string) (restart func()) {
 	}
 	r.nodes[name].Kill()
 	return func() {
-		_, err := registrar.New(r.start(node.Registrar, name), registrar.Options{Listen: "127.0.0.1:720" + name[1:], MayBeFresh: true, MaxKeys: 1 << 12})
+		_, err := registrar.New(r.start(node.Registrar, name), registrar.Options{Listen: "127.0.0.1:720" + name[1:], MayBeFresh: true, MaxKeys: fewKeys})
 		must(r.t, err)
 	}
 }

@@ -1,6 +1,9 @@
 package dispatch
 
-import "larkspur/internal/base/wire"
+import (
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
+)
 
 // cause is why a query ended as it did.
 type cause uint8
@@ -26,6 +29,7 @@ const (
 	lateElsewhere
 	seenBefore
 	unreserved
+	noRoomForID
 	lapsed
 	unread
 	noRoom
@@ -54,6 +58,7 @@ var causes = [...]struct {
 	refusedElsewhere: {wire.Overloaded, wire.MissOtherCell, []byte("the cell that it was passed to refused it")},
 	lateElsewhere:    {wire.DeadlineExceeded, wire.MissOtherCell, []byte("the cell that it was passed to did not score it in time")},
 	seenBefore:       {wire.Duplicate, wire.NoMiss, []byte("duplicate ID")},
+	noRoomForID:      {wire.Unavailable, wire.MissID, []byte(registrar.CauseNoRoom)},
 	unreserved:       {wire.Unavailable, wire.MissID, []byte("no majority of registrars could say that its ID is new")},
 	lapsed:           {wire.Unavailable, wire.MissID, []byte("the registrars could not be reached to hold its ID for so long")},
 	unread:           {wire.Overloaded, wire.MissDispatcherFull, []byte("too many answers wait to be read")},

@@ -63,7 +63,6 @@ type client struct {
 	hungUp    bool // the connection has ended at its end too, so nothing more can reach it
 
 	proxy          bool              // it passes its answers on to stock clients
-	lastReserved   time.Duration     // when it last had an ID reserved or renewed
 	toRegistrar    *registrar.Tunnel // nil unless the connection is one
 	won            wire.Won          // its queries whose IDs are won, and which it hasn't been told of
 	seesRegistrars bool              // as its last ping said
@@ -89,7 +88,6 @@ func (c *client) Closed(_ node.Conn, err error) {
 	if c.toRegistrar != nil {
 		c.toRegistrar.Close()
 	}
-	c.noteSilence(c.d.env.Now())
 	c.closed, c.hungUp = true, c.hungUp || err != nil
 	c.d.clients = remove(c.d.clients, c)
 }
@@ -108,7 +106,6 @@ func (c *client) Pieces(_ node.Conn, kind byte, pieces [][]byte) {
 // handle takes a frame. Only a query's may have later pieces.
 func (c *client) handle(kind byte, body []byte, later [][]byte) {
 	now := c.d.env.Now()
-	c.noteSilence(now)
 	c.heard = now
 	if c.fromBeforeSleep() {
 		c.close()

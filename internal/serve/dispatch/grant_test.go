@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 // longQuery has x send "same" to a cell whose one machine will take about 20 s to get to it.
@@ -54,11 +55,11 @@ func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
 	// The repeats come when a grant from the query's start, and then one from its scoring, would have been forgotten.
 	t.Run("its answer waits for a paused client", func(t *testing.T) {
 		r, table, y := longQuery(t)
-		y.send(registrar.Keep+5*time.Second, "same", time.Minute, "b")
-		y.send(registrar.Keep+35*time.Second, "same", time.Minute, "a")
+		y.send(registrar.Recent+5*time.Second, "same", time.Minute, "b")
+		y.send(registrar.Recent+35*time.Second, "same", time.Minute, "a")
 		r.world.RunFor(19 * time.Second)
 		r.nodes["x"].Pause()
-		r.world.RunFor(registrar.Keep + 55*time.Second)
+		r.world.RunFor(registrar.Recent + 55*time.Second)
 		expectKinds(t, table["same"], wire.Duplicate, wire.Duplicate)
 	})
 }
@@ -106,16 +107,18 @@ func (s *sender) post(id string, within time.Duration, to string, change func(*r
 // unless it has outlasted their memory.
 func expectNoSecondResponse(t *testing.T, got []route.Result, waited time.Duration) {
 	t.Helper()
-	if waited >= pastEveryPin || !slices.Equal(kinds(got), []wire.Outcome{wire.Predicted, wire.Duplicate}) {
+	if waited >= untilForgotten || !slices.Equal(kinds(got), []wire.Outcome{wire.Predicted, wire.Duplicate}) {
 		expectKinds(t, got, wire.Predicted, wire.Unavailable)
 	}
 }
 
-// pastEveryPin is a wait after which the registrars have forgotten any ID.
-const pastEveryPin = 2*wire.MaxDeadline + registrar.Keep + time.Second
+// untilForgotten is a wait after which the registrars have forgotten any ID.
+const untilForgotten = 2*wire.MaxDeadline + registrar.LongestMemory + time.Second
 
 func TestARepeatThatWaitedInItsClientGetsNoResponse(t *testing.T) {
-	for _, wait := range []time.Duration{4600 * ms, registrar.Keep - 3400*ms, pastEveryPin} {
+	long.Test(t)
+	t.Parallel()
+	for _, wait := range []time.Duration{4600 * ms, registrar.Recent - 3400*ms, untilForgotten} {
 		repeatAfterAWaitInItsClient(t, wait)
 	}
 }
@@ -149,7 +152,7 @@ func repeatAfterAWaitInItsClient(t *testing.T, wait time.Duration) {
 func TestAnIDIsJudgedByWhenItsQueryWasSent(t *testing.T) {
 	r, table := newRig(t, few), outcomes{}
 	x := r.sender("x", table)
-	r.world.RunFor(registrar.Keep)
+	r.world.RunFor(registrar.Recent)
 	for id, c := range map[string]struct {
 		due, sent time.Duration
 		want      wire.Outcome

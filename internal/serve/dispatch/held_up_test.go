@@ -30,8 +30,8 @@ func episodeSeeds(usual int) uint64 {
 func TestNoCopyThatIsHeldUpGetsASecondResponse(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	// One outlasts the age at which a query is too old, and the other the registrars' memory.
-	for _, fault := range []time.Duration{70 * time.Second, registrar.Keep + 5*time.Second} {
+	// One outlasts the age at which a query is too old, and the other the time in which a registrar becomes whole.
+	for _, fault := range []time.Duration{70 * time.Second, registrar.Recent + 5*time.Second} {
 		for seed := range episodeSeeds(40) {
 			t.Run(fmt.Sprint("rolling ", seed, " ", fault), func(t *testing.T) {
 				t.Parallel()
@@ -130,7 +130,7 @@ func (e *episode) holdUpCopies(undatedFor, longestFault time.Duration, victims [
 		for range 3 {
 			sent, dated, held := first+e.span(0, registrar.Window), e.random.IntN(2) == 0, oneOf(e.random, undatedFor, e.span(0, undatedFor))
 			if dated {
-				held = oneOf(e.random, e.span(0, registrar.Keep), e.span(0, longest))
+				held = oneOf(e.random, e.span(0, registrar.Recent), e.span(0, longest))
 			}
 			e.world.At(sent+held, func() { e.arrive(id, sent, dated) })
 		}

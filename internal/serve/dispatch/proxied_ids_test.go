@@ -6,8 +6,10 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 )
 
@@ -48,8 +50,10 @@ func (p *stockProxy) ask(id string) wire.Outcome {
 }
 
 // A proxy that is cut off resets its caller's connection, and the caller's library sends its copy to another.
-func TestAnExpiredIDIsADuplicateOnlyAfterAProxyWasCutOff(t *testing.T) {
-	for isCutOff, want := range map[bool]wire.Outcome{false: wire.Predicted, true: wire.Duplicate} {
+func TestAProxysIDIsKeptAndThenComesFree(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for _, isCutOff := range []bool{false, true} {
 		r := newRig(t, few)
 		x, y := r.stockProxy("x"), r.stockProxy("y")
 		x.ask("same")
@@ -57,9 +61,11 @@ func TestAnExpiredIDIsADuplicateOnlyAfterAProxyWasCutOff(t *testing.T) {
 		if isCutOff {
 			x.Cut(cut.Rule{ID: 1})
 		}
-		r.world.RunFor(5 * time.Minute)
-		if got := y.ask("same"); got != want {
-			t.Errorf("cut off: %v, and the ID is %v", isCutOff, got)
+		r.world.RunFor(registrar.Keep)
+		kept := y.ask("same")
+		r.world.RunFor(registrar.LongestMemory - registrar.Keep)
+		if later := y.ask("same"); kept != wire.Duplicate || later != wire.Predicted {
+			t.Errorf("cut off: %v, and the ID is %v, and then %v", isCutOff, kept, later)
 		}
 	}
 }

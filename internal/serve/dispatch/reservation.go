@@ -40,23 +40,18 @@ func (q *query) reserve(now time.Duration, in *wire.Query) {
 // request returns what to ask the registrars for one of the client's queries, given its ID, and the earliest that it may
 // have been sent on the client's clock.
 func (c *client) request(key uint64, digest wire.Digest, of *share.Party, attempt uint32, sent, by time.Duration) registrar.Request {
-	c.lastReserved = c.heard
+	sender := of.Sender()
+	if of.Tenant == nil {
+		sender = uint32(c.opened) // it tells the connections apart
+	}
 	sentAfter := min(c.heard, c.local(sent)) - wire.MaxFirstTrip
-	return registrar.Request{Key: registrar.KeyOf(of.Tenant, key, digest), Attempt: attempt, SentAfter: sentAfter, By: by, Stock: c.proxy}
+	return registrar.Request{Key: registrar.KeyOf(of.Tenant, key, digest), Attempt: attempt, Sender: sender, SentAfter: sentAfter, By: by, Stock: c.proxy}
 }
 
 // fromBeforeSleep reports whether this host has slept for long since the connection opened. What the client sent meanwhile
 // may arrive at any time, and its pings would make it look new.
 func (c *client) fromBeforeSleep() bool {
 	return !c.gateway && c.d.reserver != nil && c.d.reserver.Sleep().LongSince(c.opened)
-}
-
-// noteSilence tells the registrars of a proxy that went unheard for so long that its holds may have lapsed.
-func (c *client) noteSilence(now time.Duration) {
-	mayHoldIDs := c.proxy && c.lastReserved > 0 && c.heard-c.lastReserved < registrar.Window
-	if mayHoldIDs && now-c.heard > registrar.HarmlessSilence && c.d.reserver != nil {
-		c.d.reserver.ProxyLost()
-	}
 }
 
 // checkGrant keeps a response from leaving once the ID's grants have lapsed, since another attempt may have had one.
@@ -136,11 +131,14 @@ func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 		d.repeats.Note(v)
 	}
 	why := q.cause
-	if v == registrar.Duplicate {
+	switch v {
+	case registrar.Duplicate:
 		why = seenBefore
-	} else if v != registrar.Won {
+	case registrar.Unknown:
 		why = unreserved
-	} else {
+	case registrar.NoRoom:
+		why = noRoomForID
+	case registrar.Won:
 		q.shareHold()
 	}
 	if why != undecided {
@@ -165,7 +163,9 @@ func (q *query) shareHold() {
 // tellWon tells the client which of its queries have won their IDs. Call it when a write to the client is due anyway.
 func (c *client) tellWon() { c.won.Flush(c.conn) }
 
-var holders = [...]wire.Holder{registrar.Won: wire.ThisAttempt, registrar.Duplicate: wire.AnotherAttempt, registrar.Unknown: wire.UnknownHolder}
+var holders = [...]wire.Holder{
+	registrar.Won: wire.ThisAttempt, registrar.Duplicate: wire.AnotherAttempt, registrar.Unknown: wire.UnknownHolder, registrar.NoRoom: wire.UnknownHolder,
+}
 
 // reserve wins or renews an ID that the client holds itself. The clock comes before the verdict, so the client counts none by a
 // clock that has stood still.
@@ -187,7 +187,7 @@ func (c *client) tellTime(asked time.Duration) {
 		return
 	}
 	c.echoed = max(c.echoed, asked)
-	m := wire.Clock{Echo: asked, Now: c.d.reserver.Uptime()}
+	m := wire.Clock{Echo: asked, Now: c.d.reserver.Uptime(), Deep: c.proxy && c.d.reserver.Deep()}
 	if c.heard >= c.uptimesAt {
 		m.Registrars = c.d.reserver.Uptimes()
 		if m.Registrars != nil {

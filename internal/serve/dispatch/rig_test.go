@@ -25,8 +25,8 @@ import (
 
 const deadline = 60 * time.Millisecond
 
-// fewKeys is enough for 130,000 queries a second.
-const fewKeys = 1 << 23
+// fewKeys is enough for a burst of 3 million queries, and 32,000 a second.
+const fewKeys = 1 << 26
 
 // rig is two dispatchers with real registrars, workers and a client, under a controller that only hands out config snapshots.
 type rig struct {

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 func TestServiceResumesAfterAHostIsSuspended(t *testing.T) {
@@ -36,7 +37,7 @@ func TestServiceResumesAfterAHostIsSuspended(t *testing.T) {
 
 // The repeat is sent as its dispatcher's host is suspended. It arrives when that wakes, or later, as TCP tries again.
 func TestARepeatThatWaitedForASuspendedDispatcherGetsNoResponse(t *testing.T) {
-	for _, length := range []time.Duration{9 * time.Second, pastEveryPin} {
+	for _, length := range []time.Duration{9 * time.Second, untilForgotten} {
 		repeatForASuspendedDispatcher(t, length)
 	}
 }
@@ -65,7 +66,9 @@ func repeatForASuspendedDispatcher(t *testing.T, length time.Duration) {
 
 // The repeat is written only once the client has noticed its sleep, and its frames look prompt again.
 func TestARepeatThatOutlastsItsClientsSleepGetsNoResponse(t *testing.T) {
-	for _, length := range []time.Duration{5 * time.Second, time.Minute, pastEveryPin} { // after which its connections have been closed
+	long.Test(t)
+	t.Parallel()
+	for _, length := range []time.Duration{5 * time.Second, time.Minute, untilForgotten} { // after which its connections have been closed
 		r, table := newRig(t, few), outcomes{}
 		x := r.sender("x", table)
 		x.send(0, "same", time.Minute, "a")

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 )
 
@@ -76,16 +77,18 @@ func TestAQueryFromBeforeARestartGoesThereThoughNoOtherDispatcherIsLeft(t *testi
 }
 
 func TestAnAnswerThatWaitedForAPausedClientIsNotASecondResponse(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	for _, c := range []struct {
 		within, pause time.Duration
 		want          []wire.Outcome
 	}{
 		{deadline, 3 * time.Second, []wire.Outcome{wire.Duplicate, wire.Predicted}},
 		{deadline, 9 * time.Second, []wire.Outcome{wire.Duplicate, wire.Unavailable}},
-		{deadline, registrar.Keep + time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
+		{deadline, registrar.LongestMemory + time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
 		{time.Minute, 4900 * ms, []wire.Outcome{wire.Duplicate, wire.Predicted}},
 		{time.Minute, 50 * time.Second, []wire.Outcome{wire.Duplicate, wire.Unavailable}},
-		{5 * time.Second, registrar.Keep + 50*time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
+		{5 * time.Second, registrar.LongestMemory + 50*time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
 	} {
 		r, table := newRig(t, few), outcomes{}
 		x, y := r.sender("x", table), r.sender("y", table)
@@ -102,7 +105,9 @@ func TestAnAnswerThatWaitedForAPausedClientIsNotASecondResponse(t *testing.T) {
 
 // The registrars have forgotten the ID by the time that the client wakes, so they would renew it.
 func TestAClientsHoldThatLapsedInASleepIsNotRenewed(t *testing.T) {
-	const length = registrar.Keep + 12*time.Second
+	long.Test(t)
+	t.Parallel()
+	const length = registrar.LongestMemory + 12*time.Second
 	r := newRig(t, few)
 	x := r.start(node.Client, "x")
 	var router *route.Router
@@ -132,18 +137,20 @@ func TestAClientsHoldThatLapsedInASleepIsNotRenewed(t *testing.T) {
 }
 
 func TestALongQuerysIDIsKeptForTwoDeadlinesAndThenAsAnyOther(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	r, table := newRig(t, few), outcomes{}
 	x := r.sender("x", table)
 	x.send(0, "same", time.Minute, "a")
 	x.send(2*time.Minute+registrar.Cover+registrar.MaxAge, "same", deadline, "b")
-	x.send(pastEveryPin, "same", deadline, "b")
-	r.world.RunFor(pastEveryPin + time.Second)
+	x.send(untilForgotten, "same", deadline, "b")
+	r.world.RunFor(untilForgotten + time.Second)
 	expectKinds(t, table["same"], wire.Predicted, wire.Duplicate, wire.Predicted)
 }
 
 // Until the registrars can tell a new query from one that waited out the sleep, load is better left with the other.
 func TestADispatcherThatWakesTakesNoLoadWhileItWouldRefuseIt(t *testing.T) {
-	const length = registrar.Keep + 4*time.Second
+	const length = registrar.Recent + 4*time.Second
 	r := newRig(t, few)
 	r.nodes["a"].Cut(cut.Rule{ID: 1})
 	r.nodes["a"].Pause()

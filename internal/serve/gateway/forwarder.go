@@ -14,7 +14,7 @@ const lookEvery = 50 * time.Millisecond
 
 var (
 	causeTooOld     = []byte("the request may have waited for so long that its ID has been answered and forgotten")
-	causeDateTooOld = []byte("its date, or the last proof that its connection was open, is about a minute old, or older")
+	causeDateTooOld = []byte("its date is about a minute old, or older")
 	causeYielded    = []byte("queries of a higher priority need the room")
 )
 
@@ -94,7 +94,7 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 	switch {
 	case q.Returned():
 		j.turnAway(wire.Duplicate, []byte(route.CauseReturned))
-	case dated && j.isOverAge():
+	case dated && time.Since(j.sending.date)+maxAhead > registrar.MaxAge:
 		j.turnAway(wire.Unavailable, causeDateTooOld)
 	default:
 		f.accept(j)

@@ -222,10 +222,9 @@ func TestAQueryThatWasReadLateIsStillRefused(t *testing.T) {
 }
 
 func TestAnIDIsJudgedByWhenItCanHaveBeenSentAndByNoMargin(t *testing.T) {
-	const drift = registrar.LongestMemory / 500
-	const oldest = registrar.MaxAge + registrar.LongestMemory - drift - time.Second
+	const oldest = registrar.MaxProvedAge + registrar.LongestMemory - registrar.Keep - time.Second
 	w, n, f := beforeARefuser(t, nil, func(State) {})
-	w.RunFor(registrar.Keep + registrar.LongestMemory)
+	w.RunFor(registrar.Recent + registrar.LongestMemory)
 	for i, c := range []struct {
 		age, onItsWay time.Duration
 		lag           time.Duration

@@ -181,10 +181,9 @@ func (c *lateFinish) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// untilForgotten outlasts the registrars' memory of a Go client's ID.
-const untilForgotten = registrar.Keep + 2*time.Second
+// untilWhole is a wait after which registrars that have lost their memory vouch for any request that is under a minute old.
+const untilWhole = registrar.Recent + 2*time.Second
 
-// byGoClient is the first attempt whose ID the registrars forget soonest.
 func byGoClient(t *testing.T, d tiny.Dispatcher) asker {
 	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: tiny.Deadline})
 	if err != nil {
@@ -246,10 +245,15 @@ func heldByHTTP2(fault func(*partition) (heal func())) func(*testing.T) {
 		c, creds := withTLS(t, 0)
 		p := new(partition)
 		direct := func(id string) reply { return resending(t, c.Dispatchers[1].HTTP, creds)(id) }
-		heldCopy(t, resending(t, p.before(t, c.Dispatchers[0].HTTP), creds), direct, 70*time.Second, func() func() {
-			c.RestartRegistrars()
-			return fault(p)
-		})
+		heldCopy(t, resending(t, p.before(t, c.Dispatchers[0].HTTP), creds), direct, 70*time.Second, afterALoss(c, func() func() { return fault(p) }))
+	}
+}
+
+// afterALoss has the registrars forget every ID just before a fault begins.
+func afterALoss(c *tiny.Cluster, fault func() (end func())) func() func() {
+	return func() func() {
+		c.RestartRegistrars()
+		return fault()
 	}
 }
 
@@ -296,9 +300,8 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 			}
 			time.Sleep(70 * time.Second)
 			expect(t, d, inferPath, request, 503, "its date")
-			time.Sleep(untilForgotten - 70*time.Second)
+			time.Sleep(untilWhole - 70*time.Second)
 			expect(t, d, inferPath, request, 503, "its date")
-			expectRefusedForItsAge(t, "dated", gotNoResponse, direct)
 		},
 		"a long-lived channel": func(t *testing.T) {
 			service := dialGRPC(t, d, insecure.NewCredentials())
@@ -312,18 +315,19 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 	}
 	for name, connect := range stockClients {
 		cases[name+" in a TCP proxy"] = func(t *testing.T) {
-			p := new(partition)
-			heldCopy(t, connect(t, p.relay(t, d)), byGoClient(t, other), untilForgotten, p.cut)
+			p, own := new(partition), tiny.Start(t, tiny.Options{})
+			heldCopy(t, connect(t, p.relay(t, own.Dispatchers[0])), byGoClient(t, own.Dispatchers[1]), untilWhole, afterALoss(own, p.cut))
 		}
 		cases[name+" before a paused gateway"] = func(t *testing.T) {
-			own := tiny.Start(t, tiny.Options{}).Dispatchers
-			heldCopy(t, connect(t, own[0]), byGoClient(t, own[1]), untilForgotten, own[0].Gateway.FreezeFronts)
+			own := tiny.Start(t, tiny.Options{})
+			d := own.Dispatchers[0]
+			heldCopy(t, connect(t, d), byGoClient(t, own.Dispatchers[1]), untilWhole, afterALoss(own, d.Gateway.FreezeFronts))
 		}
 		if name != "HTTP/1.1" { // whose connection ends first
-			cases[name+" stands still for longer than any ID is sure to be kept"] = func(t *testing.T) {
+			cases[name+" stands still for two minutes"] = func(t *testing.T) {
 				ask := connect(t, d)
 				ask(name + " before")
-				time.Sleep(untilForgotten)
+				time.Sleep(untilWhole)
 				if got := ask(name + " after"); got != gotPrediction {
 					t.Errorf("a new ID got %s", got)
 				}

@@ -25,9 +25,7 @@ func (w twoWaits) play(t *testing.T, connect func() asker, direct asker, lock fu
 	}
 	time.Sleep(100 * time.Millisecond)
 	time.AfterFunc(w.onConnection, lock())
-	if got := held(id); w.inBalancer+w.onConnection >= untilForgotten {
-		expectRefusedForItsAge(t, id, got, direct)
-	} else if got != gotNoResponse {
+	if got := held(id); got != gotNoResponse {
 		t.Errorf("the copy got %s", got)
 	}
 }
@@ -39,8 +37,8 @@ func TestACopyThatWaitsInABalancerAndThenBehindAPartitionOrAPauseGetsNoSecondRes
 	cases := map[string]func(*testing.T){}
 	for _, w := range []twoWaits{
 		{50 * time.Second, 20 * time.Second},
-		{55 * time.Second, 57 * time.Second},                // nearly the longest that its connection doesn't show to be too old
-		{55 * time.Second, untilForgotten - 55*time.Second}, // nearly the shortest that finds its ID forgotten
+		{55 * time.Second, 57 * time.Second},
+		{55 * time.Second, untilWhole - 55*time.Second},
 	} {
 		for client, connect := range stockClients {
 			name := fmt.Sprint(client, " for ", w.onConnection)

@@ -26,6 +26,7 @@ const registrarsStartWithin = 16 * time.Second
 var (
 	causeNoRegistrars = []byte("too few registrars can be reached to tell whether the ID is new")
 	causeNoVerdict    = []byte("too few registrars answered in time to tell whether the ID is new")
+	causeNoRoomForID  = []byte(registrar.CauseNoRoom)
 	causeNoDispatcher = []byte("no dispatcher can be reached")
 	causeNoCPU        = []byte("this server is short of CPU")
 )
@@ -154,7 +155,10 @@ func (p *pool) Start(job *Job) {
 	if !j.won {
 		// A query that is late already still gets a short try, so that it can be refused.
 		wait := max(route.GiveUpReservedAfter(q.Deadline), p.env.Now()-q.Due+q.Deadline/4)
-		request := registrar.Request{Key: registrar.KeyOf(j.tenant.declared(), q.Key, q.Digest), Attempt: p.env.Rand().Uint32(), SentAfter: q.Sent, By: q.Due + wait, Stock: true}
+		request := registrar.Request{
+			Key: registrar.KeyOf(j.tenant.declared(), q.Key, q.Digest), Attempt: p.env.Rand().Uint32(), Sender: q.Sender,
+			SentAfter: q.Sent, By: q.Due + wait, Stock: true,
+		}
 		p.reserver.WritesAtOnce = len(p.jobs) > 1 // a lone query's batch goes first, since it has the longer way
 		p.reserver.Reserve(request, &j.hold, q.Handle)
 	}
@@ -233,6 +237,8 @@ func (p *pool) decided(handle uint64, v registrar.Verdict) {
 		}
 	case registrar.Duplicate:
 		j.result = route.LocalResult(handle, wire.Duplicate, nil)
+	case registrar.NoRoom:
+		j.result = route.LocalResult(handle, wire.Unavailable, causeNoRoomForID)
 	case registrar.Unknown:
 		j.result = route.LocalResult(handle, wire.Unavailable, causeNoVerdict)
 	}

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -22,7 +23,8 @@ type briefing struct {
 	// briefed is set by the leader's word or by most dispatchers', and stays set for the run.
 	briefed bool
 	// heard has the version of each dispatcher's membership, until the registrar is briefed.
-	heard map[string]uint64
+	heard    map[string]uint64
+	keepsake *Keepsake
 }
 
 // membership sums up the one that a dispatcher knows.
@@ -32,29 +34,88 @@ type membership struct {
 	Unlisted bool   `json:"unlisted,omitempty"` // the dispatcher isn't in it
 }
 
+// hearWord takes what a dispatcher or a leader has said of the lineup, and reports whether that is this registrar's cluster's.
+//
+// A registrar serves one cluster. A controller that has founded another by mistake would otherwise take it from the dispatchers
+// that use it. It goes over only once its own cluster is silent, and dispatchers come before a leader that has none.
+func (n *session) hearWord() bool {
+	s, h, role := n.server, n.word, n.conn.Peer().Role
+	if s.briefing.addr != "" && h.Lineup.Founded != s.briefing.lineup.Founded {
+		keepsIt := func(o *session) bool {
+			own := o.word != nil && o.word.Lineup.Founded == s.briefing.lineup.Founded
+			uses := o.conn.Peer().Role == node.Dispatcher && s.env.Now()-o.heard < forgetAfter
+			return own && (uses || (role != node.Dispatcher && o.leads()))
+		}
+		if slices.ContainsFunc(s.sessions, keepsIt) {
+			return false
+		}
+		s.learn(h.Lineup, h.You)
+		for _, o := range s.sessions {
+			if o.word != nil && o.word.Lineup.Founded == h.Lineup.Founded {
+				o.hearWord()
+			}
+		}
+	}
+	s.learn(h.Lineup, h.You)
+	if role == node.Dispatcher {
+		s.briefing.hearDispatcher(h.Dispatcher, h.Membership)
+		s.quota.divide(h.Shares)
+	}
+	return true
+}
+
 // learn takes a lineup from anyone, since only saved ones are ever passed on.
 func (s *Server) learn(lineup config.Lineup, addr string) {
-	isNews := s.briefing.addr == "" || lineup.Number > s.briefing.lineup.Number
-	if !isNews || len(lineup.Addrs) == 0 {
+	b := &s.briefing
+	isFirst, isOthers := b.addr == "", b.addr != "" && lineup.Founded != b.lineup.Founded
+	if isNews := isFirst || isOthers || lineup.Number > b.lineup.Number; !isNews || len(lineup.Addrs) == 0 {
 		return
 	}
-	if s.wasHandedNothing(lineup, addr) {
-		s.recovery.startAgain()
-		s.voting, s.votingAt = false, node.Never
-		s.opts.MayBeFresh = false // the first dispatcher may still run, and say that the cluster was new when this registrar started
+	if isOthers {
+		s.env.Log().Warn("this registrar now serves another cluster, since its own is silent")
+		b.briefed, b.heard, b.keepsake, s.quota.version = false, map[string]uint64{}, nil, 0
 	}
-	s.briefing.lineup, s.briefing.addr, s.briefing.since = lineup, addr, s.keys.now
-	if s.stop == nil {
-		s.recovery.follow(lineup, addr)
+	votes := slices.Contains(lineup.Voters(), addr)
+	lacksKeys := isOthers || (votes && s.wasHandedNothing(lineup))
+	b.lineup, b.addr, b.since = lineup, addr, s.keys.now
+	s.peers.follow()
+	if lacksKeys {
+		s.startAgain()
+		return
+	}
+	// If nobody has come for so long, the address may have led to another process until now.
+	if isFirst && votes && !s.opts.Fresh && s.env.Now()-s.started > introducedWithin {
+		s.recovery.startAgain()
+	}
+	s.recover()
+}
+
+// startAgain has the registrar act as if it had just restarted, though it keeps its keys.
+func (s *Server) startAgain() {
+	s.recovery.startAgain()
+	s.voting, s.votingAt = false, node.Never
+	s.opts.MayBeFresh = false // the first dispatcher may still run, and say that the cluster was new when this registrar started
+	s.recover()
+}
+
+func (s *Server) recover() {
+	if s.stop == nil && !s.retired {
+		s.recovery.follow(s.briefing.lineup, s.briefing.addr)
 	}
 }
 
-// wasHandedNothing reports whether a restore may have made this registrar a voter of a new list. The IDs that the earlier list
-// granted are then at no majority of this one, however long its registrars have run, so each acts as if it had just restarted.
-func (s *Server) wasHandedNothing(lineup config.Lineup, addr string) bool {
-	nothingToForget := s.opts.Fresh && s.briefing.addr == ""
-	return !nothingToForget && lineup.BreaksWith(s.briefing.lineup) && slices.Contains(lineup.Voters(), addr)
+// wasHandedNothing reports whether a lineup makes this registrar a voter without the earlier voters' keys: by a restore that lost
+// those, or before it has copied them.
+func (s *Server) wasHandedNothing(lineup config.Lineup) bool {
+	b := &s.briefing
+	if b.addr == "" {
+		return !s.opts.Fresh && lineup.BreaksWith(b.lineup)
+	}
+	return lineup.BreaksWith(b.lineup) || !(slices.Contains(b.lineup.Voters(), b.addr) || s.recovery.tookOver())
 }
+
+// counts reports whether the registrar's grants count.
+func (s *Server) counts() bool { return s.briefing.briefed && !s.retired }
 
 // hearDispatcher counts the word of a dispatcher whose lineup has been learned.
 func (b *briefing) hearDispatcher(name string, m membership) {
@@ -76,7 +137,15 @@ type Inquiry struct {
 	// Brief says that a majority of controllers has confirmed the leader since this connection's first Account.
 	Brief bool `json:"briefing,omitempty"`
 	// Copy tells one of the lineup's copiers to begin.
-	Copy bool `json:"copy,omitempty"`
+	Copy     bool      `json:"copy,omitempty"`
+	Keepsake *Keepsake `json:"keepsake,omitempty"`
+}
+
+// Keepsake is what a leader leaves with a registrar, as evidence for controllers that come back with old disks. The registrar keeps
+// its cluster's latest, and doesn't read it.
+type Keepsake struct {
+	Version uint64          `json:"version"`
+	Data    json.RawMessage `json:"data"`
 }
 
 // Account is what a registrar says of itself.
@@ -88,31 +157,49 @@ type Account struct {
 	Lineup  config.Lineup `json:"lineup"`
 	Copied  bool          `json:"copied,omitempty"`
 	Briefed bool          `json:"briefed,omitempty"`
-	// Remembers is how far back its memory reaches, up to Keep. Stranded says that no copies can make that whole.
+	Voting  bool          `json:"voting,omitempty"` // as Server.Voting
+	// Accepted says that it makes a majority of the next registrars, with those that accept it.
+	Accepted bool `json:"accepted,omitempty"`
+	// Remembers is how far back its memory reaches. Stranded says that no copies can make that whole.
 	Remembers time.Duration `json:"remembers,omitempty"`
 	Stranded  bool          `json:"stranded,omitempty"`
 	// Room is how many IDs a second it can take for good.
 	Room float64 `json:"room,omitempty"`
 	// Led says that a leader is connected, and has lately sent it a lineup.
 	Led bool `json:"led,omitempty"`
+	// Keepsake goes only to an Inquiry without a lineup.
+	Keepsake *Keepsake `json:"keepsake,omitempty"`
 }
 
 // CanVote reports whether the registrar's memory lets its votes count.
 func (a Account) CanVote() bool {
-	return a.Remembers >= Keep || (a.Stranded && a.Remembers >= LookBack)
+	return a.Remembers >= Recent || (a.Stranded && a.Remembers >= LookBack)
 }
 
-// account takes a leader's inquiry, and returns the answer.
-func (s *Server) account(q Inquiry) Account {
-	s.learn(q.Lineup, q.You)
-	s.briefing.briefed = s.briefing.briefed || q.Brief
-	if q.Copy && q.Lineup.Number == s.briefing.lineup.Number && s.stop == nil {
+// account takes a leader's inquiry, and returns the answer. To another cluster's leader, the registrar is not briefed.
+func (n *session) account(q Inquiry) Account {
+	s, isOwn := n.server, true
+	n.word = nil
+	if len(q.Lineup.Addrs) > 0 {
+		n.word = &hello{Lineup: q.Lineup, You: q.You}
+		isOwn = n.hearWord()
+	}
+	s.briefing.briefed = s.briefing.briefed || (q.Brief && isOwn)
+	if q.Copy && isOwn && q.Lineup.Number == s.briefing.lineup.Number && s.stop == nil {
 		s.opts.MayBeFresh = false // it may have run since the founding, but now remembers only as far back as its copies reach
 		s.recovery.takeOver(s.briefing.lineup, s.briefing.addr)
 	}
+	var shown *Keepsake
+	if kept := s.briefing.keepsake; n.word == nil {
+		shown = kept
+	} else if isOwn && q.Keepsake != nil && (kept == nil || q.Keepsake.Version > kept.Version) {
+		s.briefing.keepsake = q.Keepsake
+	}
+	leadsOwn := func(o *session) bool { return o.leads() && o.word.Lineup.Founded == s.briefing.lineup.Founded }
 	return Account{
-		Run: s.run, Room: RoomOf(s.keys.limit * len(s.keys.shards)), Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, (*session).leads),
-		Copied: s.recovery.tookOver(), Briefed: s.briefing.briefed, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
+		Run: s.run, Room: s.quota.rate, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, leadsOwn),
+		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
+		Voting: s.voting && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown,
 	}
 }
 
@@ -120,4 +207,6 @@ func (s *Server) account(q Inquiry) Account {
 const leadsFor = 2 * time.Second
 
 // leads reports whether the session is a leader's that has lately been heard.
-func (n *session) leads() bool { return n.isLeaders && n.server.env.Now()-n.heard < leadsFor }
+func (n *session) leads() bool {
+	return n.word != nil && n.conn.Peer().Role == node.Controller && n.server.env.Now()-n.heard < leadsFor
+}

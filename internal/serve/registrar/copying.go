@@ -11,13 +11,8 @@ import (
 const (
 	// copyAfter its start, a registrar begins to copy. Each reservation that its last run granted has long reached the others by then.
 	copyAfter = LookBack
-	// A piece of a copy ends with the shard that brings it to pieceKeys, and the next is asked for pieceGap later. So neither end
-	// holds up a vote for more than about a millisecond.
-	pieceKeys, pieceGap = 8192, 2 * time.Millisecond
 	// A source that has owed an answer for downAfter counts as down.
 	downAfter = 500 * time.Millisecond
-	// settledTicks is the age from which a grant is copied in any case. A younger one may yet be given back.
-	settledTicks = 8
 )
 
 // copying pulls the keys of a lineup's voters into a registrar's table.
@@ -25,14 +20,16 @@ type copying struct {
 	recovery *recovery
 	lineup   config.Lineup
 	sources  []*source
+	// own is the registrar's horizon before the job first moved it, or else Never.
+	own time.Duration
 }
 
 // newCopying starts to ask every voter but this registrar.
 func newCopying(r *recovery, lineup config.Lineup, self string) *copying {
-	c := &copying{recovery: r, lineup: lineup}
+	c := &copying{recovery: r, lineup: lineup, own: node.Never}
 	for _, addr := range lineup.Voters() {
 		if addr != self {
-			s := &source{job: c, addr: addr, asked: node.Never}
+			s := &source{job: c, addr: addr, asked: node.Never, horizon: node.Never, reach: node.Never}
 			s.timer = r.env.NewTimer(s.step)
 			s.timer.Set(r.env.Now())
 			c.sources = append(c.sources, s)
@@ -58,17 +55,26 @@ func (c *copying) copies() int { return c.count(func(s *source) bool { return s.
 
 // stranded reports whether too many sources are down, or have lost their own memory, for the copies to be whole.
 func (c *copying) stranded() bool {
-	return c != nil && c.count(func(s *source) bool { return !s.down && !s.partial }) < c.needs()
+	return c != nil && c.count(func(s *source) bool { return (!s.down || s.reach != node.Never) && !s.partial }) < c.needs()
 }
 
 // isNewcomers reports whether the registrar that copies is none of the voters.
 func (c *copying) isNewcomers() bool { return len(c.sources) == len(c.lineup.Voters()) }
 
-// mayImprove reports whether some copy is partial, and another source may yet give one that reaches further back.
+// mayImprove reports whether some copy isn't deep, and another source may yet give one that reaches further back.
 func (c *copying) mayImprove() bool {
-	partial := c.count(func(s *source) bool { return s.copied && s.partial })
-	awaited := c.count(func(s *source) bool { return !s.copied && !s.down })
-	return partial > 0 && awaited > 0
+	return slices.ContainsFunc(c.sources, func(made *source) bool {
+		isBetter := func(s *source) bool {
+			return !s.copied && !s.down && (made.partial || s.horizon < made.horizon-LookBack)
+		}
+		return made.copied && c.recovery.env.Now()-made.reach < Keep && slices.ContainsFunc(c.sources, isBetter)
+	})
+}
+
+// countsOwn reports whether the registrar's own memory counts as one of a handover's copies.
+func (c *copying) countsOwn() bool {
+	r := c.recovery
+	return c.isHandover() && !c.isNewcomers() && r.whole() && (r.copied || r.deep() || r.server.peers.needMe())
 }
 
 // presumeStranded makes the job stranded until its sources have answered.
@@ -85,7 +91,7 @@ func (c *copying) done() bool {
 	if c.isHandover() {
 		return c.recovery.tookOver()
 	}
-	return c.recovery.whole()
+	return c.recovery.deep()
 }
 
 // stop may be called on nil.
@@ -101,19 +107,24 @@ func (c *copying) stop() {
 // moveHorizon sets how far back the registrar remembers, once it has enough copies. That is as far as the best needs()
 // of them all reach, since a key may be in only one of those.
 func (c *copying) moveHorizon() {
+	r := c.recovery
 	var horizons []time.Duration
 	for _, s := range c.sources {
-		if s.copied {
-			horizons = append(horizons, s.horizon)
+		if s.copied || (s.reach != node.Never && !c.isHandover()) {
+			horizons = append(horizons, s.reach)
 		}
+	}
+	if c.isHandover() && !c.isNewcomers() {
+		c.own = min(c.own, r.horizon)
+		horizons = append(horizons, c.own)
 	}
 	if len(horizons) < c.needs() {
 		return
 	}
 	slices.Sort(horizons)
-	// A newcomer has the voters' keys only as far back as its copies reach, however long it has run.
-	if reach := horizons[c.needs()-1]; reach < c.recovery.horizon || c.isNewcomers() {
-		c.recovery.horizon = reach
+	// After a handover it must have the other voters' keys too, and has those only as far back as its copies reach.
+	if reach := horizons[c.needs()-1]; reach < r.horizon || c.isHandover() {
+		r.horizon = reach
 	}
 }
 
@@ -123,16 +134,16 @@ type source struct {
 	addr string
 	conn node.Conn // nil between attempts
 	// timer runs step.
-	timer   node.Timer
-	asked   time.Duration // Never unless it owes an answer
-	copying bool          // what it was asked for is keys
-	next    uint32        // shard
-	horizon time.Duration // its own, as the copy began
-	partial bool          // it wasn't whole then, or when it last answered before
-	settled bool          // as in kindKeys, by its last answer on this connection
+	timer       node.Timer
+	asked       time.Duration // Never unless it owes an answer
+	copying     bool          // what it was asked for is keys
+	pieceHeader               // its last on this connection
+	horizon     time.Duration // its own, as the copy began
+	partial     bool          // it wasn't whole then, or when it last answered before
+	reach       time.Duration // from when on all its keys have been taken; Never until the recent ones have
 	// down says that it has failed, or has owed an answer for downAfter. Its next good answer clears that.
 	down bool
-	// copied says that its last shard has been taken.
+	// copied says that its last piece has been taken.
 	copied bool
 }
 
@@ -143,7 +154,7 @@ type source struct {
 func (s *source) mayBegin() bool {
 	r := s.job.recovery
 	reachesFarEnough := !s.partial || (s.job.isNewcomers() && s.job.stranded())
-	if r.env.Now()-r.started < copyAfter {
+	if r.env.Now()-r.started < copyAfter || !s.noRival {
 		return false
 	}
 	return !s.job.isHandover() || (s.settled && reachesFarEnough)
@@ -157,8 +168,7 @@ func (s *source) step() {
 		s.job.stop()
 	case s.asked == node.Never:
 		if s.conn == nil {
-			s.conn, s.next, s.settled = r.env.Dial(s.addr, node.Registrar, s), 0, false
-			node.SendJSON(s.conn, kindHello, hello{Lineup: s.job.lineup, You: s.addr})
+			s.conn, s.pieceHeader = r.server.dial(s.addr, s), pieceHeader{}
 		}
 		s.asked, s.copying = now, s.next != 0 || s.mayBegin()
 		if s.copying {
@@ -193,19 +203,23 @@ func (s *source) Closed(node.Conn, error) {
 
 // Frame takes one piece of a copy, or an answer that says only how far back the source remembers.
 func (s *source) Frame(c node.Conn, kind byte, b []byte) {
-	r, now := s.job.recovery, s.job.recovery.env.Now()
-	expected := kind == kindKeys && s.asked != node.Never
-	if !expected || len(b)%copiedBytes != keysHeader || !r.adopt(b[keysHeader:]) {
+	r, now := s.job.recovery, s.job.recovery.server.advance()
+	expected := kind == kindKeys && s.asked != node.Never && len(b) >= keysHeader
+	if !expected || !r.server.keys.adoptAll(b[keysHeader:]) {
 		r.env.Log().Warn("a copy from another registrar is malformed, or has more keys than this one may keep", "addr", s.addr)
 		s.down = true
 		s.hangUp(now + redialAfter)
 		return
 	}
-	if s.next == 0 {
-		s.horizon, s.partial = now-min(readTime(b), Keep), readTime(b) < Keep
+	isFirst, wasPastRecent := s.next == 0, s.next != 0 && s.pastRecent
+	s.pieceHeader, s.asked, s.down = readPieceHeader(b), node.Never, false
+	if isFirst {
+		s.horizon, s.partial = now-min(s.remembers, Keep), s.remembers < Recent
 	}
-	s.asked, s.down = node.Never, false
-	s.next, s.settled = le.Uint32(b[8:]), b[keysHeader-1] != 0
+	if s.copying && s.pastRecent && !wasPastRecent {
+		s.reach = min(s.reach, max(s.horizon, now-recentKeys))
+		s.job.moveHorizon()
+	}
 	switch {
 	case !s.copying && now < r.started+copyAfter:
 		s.timer.Set(min(now+heartbeatEvery, r.started+copyAfter))
@@ -215,7 +229,10 @@ func (s *source) Frame(c node.Conn, kind byte, b []byte) {
 		s.timer.Set(now + pieceGap)
 	default:
 		r.env.Log().Info("copied a registrar's keys", "from", c.Peer().Name, "whole", !s.partial)
-		s.copied = true
+		s.copied, s.reach = true, min(s.reach, max(s.horizon, now-Keep))
+		if s.short {
+			r.server.quota.spare = 0
+		}
 		s.hangUp(node.Never)
 		s.job.moveHorizon()
 	}

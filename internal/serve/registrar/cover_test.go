@@ -21,7 +21,7 @@ func TestNoCopyWinsAfterAWaitUnseenAndAnyWaitThatIsSeen(t *testing.T) {
 			c.winWithout(2)
 			upset(c)
 			c.Run(seen)
-			for key := uint64(8); c.Now() < seen+Keep; key++ {
+			for key := uint64(8); c.Now() < seen+Recent; key++ {
 				age := c.Now() - seen
 				if c.verdictOn(7, age) == Won {
 					t.Fatalf("the copy won at an age of %v", age)

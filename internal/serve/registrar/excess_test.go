@@ -54,7 +54,7 @@ func newFlood(t *testing.T, seed uint64) *flood {
 	addrs := []string{"r0", "r1", "r2"}
 	for _, addr := range addrs {
 		f.registrars = append(f.registrars, f.Start(node.Peer{Role: node.Registrar, Name: addr}))
-		if _, err := New(&slowCore{Node: f.registrars[len(f.registrars)-1]}, Options{Listen: addr, Fresh: true, MaxKeys: 1 << 20}); err != nil {
+		if _, err := New(&slowCore{Node: f.registrars[len(f.registrars)-1]}, Options{Listen: addr, Fresh: true}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -11,13 +11,21 @@ import (
 const (
 	// Window is the promise: of the queries with one ID that are sent within this time, at most one is responded to.
 	Window = 5 * time.Second
-	// Keep is how long a registrar keeps a key after its last grant: the Window in which the response may leave, and both the
-	// waits of a copy. It may wait for Cover in a balancer, and then for a minute behind a partition, where it looks like the request
-	// of a caller that has stood still. A registrar that remembers so far back is called whole.
-	Keep = Window + Cover + time.Minute
-	// MaxAge is the age past which another attempt may have won a query's ID, and its key have expired.
-	// A query's age leaves out any wait that no one saw, so it must leave room for Cover.
-	MaxAge = Keep - Window - Cover - Keep/driftDivisor
+	// Keep is the least time for which a registrar keeps a key after its last grant. A response can wait for LongestSilence in the
+	// kernel of a gateway that has stopped. A copy that is sent then can wait unseen for 20 minutes of partition and 2 of TCP's
+	// back-off, and then be seen to wait for MaxProvedAge. A registrar that remembers so far back is called deep.
+	Keep = 30 * time.Minute
+	// LongestMemory is how long a registrar with little load keeps a key.
+	LongestMemory = 90 * time.Minute
+	// MaxProvedAge is the age up to which a stock request without a date can win its ID. Registrars that keep their keys for longer
+	// than Keep allow as much more.
+	MaxProvedAge = 5 * time.Minute
+	// Recent is the memory that comes back first after a restart: the Window in which a response may leave, a copy's wait of Cover in
+	// a balancer, and a minute behind a partition. A registrar that remembers so far back is called whole.
+	Recent = Window + Cover + time.Minute
+	// MaxAge is the age up to which a query that is dated, or from the Go client, can win its ID. For an older one, a registrar must
+	// remember Cover more than the Window before it.
+	MaxAge = Recent - Window - Cover - Recent/driftDivisor
 	// Cover is how long a request without a date may have waited before it reached a connection of ours, while the registrars are whole.
 	Cover = 50 * time.Second
 	// LeastCover is the least age that a request without a date is taken to have. It may have waited where no one saw it.
@@ -36,56 +44,51 @@ const (
 
 // Frame kinds. Numbers are little-endian.
 const (
-	// kindHello, from a reserver or a registrar that copies, holds a hello.
+	// kindHello, from a reserver or a registrar, holds a hello.
 	kindHello byte = iota + 1
-	// kindReservation, from a reserver: its clock (8 bytes), its report (12), then for each reservation its key (8) and its
-	// holder (4). With none it is a heartbeat.
+	// kindReservation, from a reserver: its clock (8 bytes), its report (12), then for each reservation its key (12), its
+	// sender (4) and its holder (4). With none it is a heartbeat.
 	kindReservation
-	// kindSpaces and kindPins are columns. Each has a number (4 bytes) for each key of the reserver's next frame, and is left out
-	// if all are 0. A pin is for how many ticks more than Keep the key must be kept, and may have the flag overAge.
-	kindSpaces
-	kindPins
+	// kindCall, from a registrar, is empty, and kindPresent answers it with a presence. See peers.go.
+	kindCall
+	kindPresent
 	// kindVotes answers each kindReservation in order: a standing, then for each key that was not granted its index (4), why (1)
 	// and the attempt that has it (4).
 	kindVotes
-	// kindGiveBack, from a reserver: a tick (4), then keys that it was granted in that tick (8 each).
+	// kindGiveBack, from a reserver: a tick (4), then each key (12) that it was granted in that tick, with its sender (4).
 	kindGiveBack
 	// kindUnused is empty. A reserver knows that the cluster had granted no key when this registrar started.
 	kindUnused
 	// kindReminder holds the registrar's uptime (8 bytes), and goes to a reserver that has fallen silent. If its host is suspended,
 	// it then finds the time in its socket, beside the results that it would otherwise send on.
 	kindReminder
-	// kindCopy, from a registrar that copies, names the next shard that it wants (4 bytes), or is empty to want none.
+	// kindCopy, from a registrar that copies, names the next place that it wants (4 bytes), or is empty to want none. The places are
+	// each shard's recent keys, and then each shard's older ones.
 	kindCopy
-	// kindKeys answers it: how far back the source remembers (8 bytes), the next shard or 0 after the last (4), whether it has
-	// known its lineup for settledTicks (1), and for each key its hash (8), its space (4) and the ticks that it has left (2).
+	// kindKeys answers it: a pieceHeader, and for each key itself (12 bytes) and its age in ticks (2).
 	kindKeys
 	// kindLineup holds a config.Lineup as JSON. It goes ahead of the votes to a reserver that uses an earlier one.
 	kindLineup
 	// KindInquiry holds an Inquiry as JSON, and KindAccount the Account that answers it.
 	KindInquiry
 	KindAccount
-	// kindProxyLost is empty. See Reserver.ProxyLost.
-	kindProxyLost
+	// kindCard holds a card as JSON. It goes to a reserver ahead of the first votes, and whenever it changes.
+	kindCard
 	// kindNewcomer is empty. See Reserver.announce.
 	kindNewcomer
 )
 
-// overAge marks the pin of a request that may be older than MaxAge.
-const overAge uint32 = 1 << 31
-
 const (
 	// These are the sizes of the frames' parts, in bytes.
 	reservationHeader = 8 + reportBytes
-	votesHeader       = 58 + seatBytes + reportBytes
+	votesHeader       = 60 + seatBytes + reportBytes
 	reportBytes       = 12
 	refusalBytes      = 9
 	giveBackHeader    = 4
-	keyBytes          = 8
 	numberBytes       = 4
-	reservationBytes  = keyBytes + numberBytes
-	keysHeader        = 8 + numberBytes + 1
-	copiedBytes       = keyBytes + numberBytes + 2
+	givenBackBytes    = keyBytes + numberBytes
+	reservationBytes  = keyBytes + 2*numberBytes
+	copiedBytes       = keyBytes + 2
 )
 
 // hello is what a reserver tells a registrar as their connection opens, and again when any of it changes.
@@ -95,6 +98,10 @@ type hello struct {
 	// Dispatcher names the sender, which a tunnel would hide.
 	Dispatcher string     `json:"dispatcher,omitempty"`
 	Membership membership `json:"membership,omitzero"`
+	Shares     shares     `json:"shares,omitzero"`
+	// From and Run are the address and the run of a sender that is a registrar.
+	From string `json:"from,omitempty"`
+	Run  uint64 `json:"run,omitempty"`
 	// Remind is asked of only one registrar. If its reminders are lost, TCP holds up that connection's next votes for seconds.
 	Remind bool `json:"remind"`
 	// Roster is the latest that the sender has heard of. Seat came with the last votes on its last connection, SeatAge ago.
@@ -107,7 +114,8 @@ type hello struct {
 type standing struct {
 	// uptime is the registrar's clock. By it a reserver notices that its own host has slept.
 	uptime    time.Duration
-	remembers time.Duration // at most Keep
+	remembers time.Duration // as recovery.remembers
+	oldest    time.Duration // as Server.oldest
 	tick      uint32        // of these grants
 	excess    uint16        // see excess.go
 	stranded  bool          // as recovery.stranded
@@ -116,8 +124,9 @@ type standing struct {
 	// survey sums up what all dispatchers report. See survey.go.
 	survey report
 
-	recalled      time.Duration // as Server.recalled
-	seat          seat          // see roster.go
+	caughtUp      bool // as recovery.caughtUp
+	needed        bool // as peers.needMe
+	seat          seat // see roster.go
 	introduced    bool
 	sinceLastRun  time.Duration // as member.sinceLastRun
 	sinceNewcomer time.Duration // since roster.lastNewcomer
@@ -132,20 +141,21 @@ func (s *standing) put(b []byte) {
 	le.PutUint16(b[20:], s.excess)
 	b[22], b[23], b[24] = flag(s.stranded), flag(s.ready), flag(s.briefed)
 	b[25] = flag(s.introduced)
-	le.PutUint64(b[26:], uint64(s.recalled))
+	le.PutUint64(b[26:], uint64(s.oldest))
 	le.PutUint64(b[34:], uint64(s.sinceLastRun))
 	le.PutUint64(b[42:], uint64(s.sinceNewcomer))
 	le.PutUint64(b[50:], uint64(s.wallClock))
-	s.seat.put(b[58:])
-	s.survey.put(b[58+seatBytes:])
+	b[58], b[59] = flag(s.caughtUp), flag(s.needed)
+	s.seat.put(b[60:])
+	s.survey.put(b[60+seatBytes:])
 }
 
 func readStanding(b []byte) standing {
 	return standing{
 		uptime: readTime(b), remembers: readTime(b[8:]), tick: le.Uint32(b[16:]), excess: le.Uint16(b[20:]),
 		stranded: b[22] != 0, ready: b[23] != 0, briefed: b[24] != 0, introduced: b[25] != 0,
-		recalled: readTime(b[26:]), sinceLastRun: readTime(b[34:]), sinceNewcomer: readTime(b[42:]),
-		wallClock: readTime(b[50:]), seat: readSeat(b[58:]), survey: readReport(b[58+seatBytes:]),
+		oldest: readTime(b[26:]), sinceLastRun: readTime(b[34:]), sinceNewcomer: readTime(b[42:]),
+		wallClock: readTime(b[50:]), caughtUp: b[58] != 0, needed: b[59] != 0, seat: readSeat(b[60:]), survey: readReport(b[60+seatBytes:]),
 	}
 }
 
@@ -158,19 +168,21 @@ func flag(on bool) byte {
 	return 0
 }
 
-// holder is the attempt that a key is reserved for or granted to, and three flags.
+// holder is the attempt that a key is reserved for or granted to, and four flags.
 type holder uint32
 
 const (
+	// renewed marks a renewal, and a grant that has had one. Only a winner renews.
+	renewed holder = 1 << 28
 	// bare marks a key that was copied from another registrar. It is no attempt's, since the source may have granted it to a loser.
 	bare holder = 1 << 29
 	// byClient marks a reservation that a client asked for. Only such a reservation shares a grant with another for the same attempt.
-	// If any two could share, one ordinary duplicate in 2^28 would win because its number happened to match.
+	// If any two could share, one ordinary duplicate in 2^27 would win because its number happened to match.
 	byClient holder = 1 << 30
 	// shared marks a renewal, and a grant that two reservations rest on. Neither can give that back: a frozen dispatcher would do so
 	// on waking, after the client had responded.
 	shared      holder = 1 << 31
-	attemptMask        = bare - 1
+	attemptMask        = renewed - 1
 	// givenBack is the holder of a key that a loser has returned. A copied key differs, since it is shared too.
 	givenBack = bare
 )
@@ -195,7 +207,8 @@ type vote uint8
 const (
 	granted vote = iota
 	held         // by an earlier reservation
-	passed       // not recorded: the registrar is full, or the reservation was stale
+	passed       // not recorded, since the reservation was stale
+	full         // not recorded, since its sender has had its share of the room
 )
 
 var le = binary.LittleEndian

@@ -27,14 +27,13 @@ type Hold struct {
 	index    int
 	key      Key
 	holder   holder
-	leastPin uint32 // its reservation's
-	answered bool   // see Answered
+	answered bool // see Answered
 	// until is a time on the node's clock. It is atomic for Until's sake.
 	until atomic.Int64
 	// renewAt is when the next renewal is due.
-	renewAt    time.Duration
-	end        time.Duration // no renewal starts later
-	pinnedTill time.Duration // 0 unless its renewals pin the key
+	renewAt     time.Duration
+	end         time.Duration // no renewal starts later
+	awaitedTill time.Duration // 0 unless it has been confirmed
 	// confirmBy is when a Confirm that is still waiting fails.
 	confirmBy time.Duration
 	confirmed func(bool)  // set while Confirm waits
@@ -59,7 +58,7 @@ func (h *Hold) endRenewal() {
 func (c *Reserver) hold(h *Hold, won *reservation, asked, now time.Duration) {
 	h.Release()
 	h.reserver, h.index, c.holds = c, len(c.holds), append(c.holds, h)
-	h.key, h.holder, h.leastPin, h.end = won.key, won.holder, won.pin, asked+longestHold
+	h.key, h.holder, h.end = won.key, won.holder, asked+longestHold
 	h.extend(now, asked+Window)
 }
 
@@ -80,13 +79,13 @@ func (h *Hold) Until() time.Duration { return time.Duration(h.until.Load()) }
 // lapsed, the caller's connection would have to be reset, and its library would send the requests that wait on it again as new.
 func (h *Hold) Answered() { h.answered, h.end = true, node.Never }
 
-// Confirm is for a response that is about to be written, and may be waited for until pinnedTill. It renews the hold now, which alone
-// shows that this host's clock has not stood still since the last renewal. It also pins the key: the registrars keep it as if it were
-// renewed until then, since the response can outlive its writer. It calls done, later, with whether it could by that time.
-func (h *Hold) Confirm(pinnedTill, by time.Duration, done func(bool)) {
+// Confirm is for a response that is about to be written, and may be waited for until awaitedTill. It renews the hold now, which alone
+// shows that this host's clock has not stood still since the last renewal.
+// It calls done, later, with whether it could by that time.
+func (h *Hold) Confirm(awaitedTill, by time.Duration, done func(bool)) {
 	c := h.reserver
 	now := c.env.Now()
-	h.confirmed, h.confirmBy, h.pinnedTill, h.renewAt = done, by, pinnedTill, now
+	h.confirmed, h.confirmBy, h.awaitedTill, h.renewAt = done, by, awaitedTill, now
 	c.renewHold(h, now)
 	c.flushConfirmations.Set(c.renewed + hurryEvery)
 }
@@ -98,13 +97,13 @@ func (h *Hold) confirm(ok bool) {
 	}
 }
 
-// Linger goes on pinning the key, if it is pinned, though h is released: until the pin's end, or until waits says that the response
+// Linger goes on renewing a confirmed key, though h is released: while its response is waited for, or until waits says that it
 // has arrived. That reaches a majority which restarts meanwhile, and in time, since it abstains for longer.
 func (h *Hold) Linger(waits func() bool) {
-	if c := h.reserver; c != nil && h.pinnedTill != 0 {
+	if c := h.reserver; c != nil && h.awaitedTill != 0 {
 		rest := &Hold{waits: waits}
-		c.hold(rest, &reservation{key: h.key, holder: h.holder, pin: h.leastPin}, h.Until()-Window, c.env.Now())
-		rest.pinnedTill, rest.end = h.pinnedTill, h.pinnedTill
+		c.hold(rest, &reservation{key: h.key, holder: h.holder}, h.Until()-Window, c.env.Now())
+		rest.awaitedTill, rest.end = h.awaitedTill, h.awaitedTill
 	}
 }
 
@@ -118,7 +117,7 @@ func (h *Hold) Release() {
 	moved := c.holds[last]
 	c.holds[h.index], moved.index = moved, h.index
 	c.holds[last], c.holds = nil, c.holds[:last]
-	h.reserver, h.pinnedTill, h.answered = nil, 0, false
+	h.reserver, h.awaitedTill, h.answered = nil, 0, false
 	h.endRenewal()
 }
 
@@ -152,7 +151,6 @@ func (c *Reserver) renewHold(h *Hold, now time.Duration) {
 	if h.waits != nil { // no response rests on it any more, so a gap doesn't matter
 		cl.sentAfter, cl.by = node.Never, now+Patience
 	}
-	cl.pin = max(h.leastPin, uint32(max(h.pinnedTill-now, 0)/tickLength))
 	cl.tell = func(v Verdict) {
 		if this.hold == nil {
 			return
@@ -176,7 +174,7 @@ func (c *Reserver) addRenewal(cl reservation) {
 		c.renewing = c.newBatch()
 		c.renewing.renews = true
 	}
-	cl.holder, cl.contestEnds = cl.holder|shared, node.Never
+	cl.holder, cl.contestEnds = cl.holder|shared|renewed, node.Never
 	c.renewing.add(cl)
 	if len(c.renewing.reservations) == maxBatch {
 		c.flushRenewals()

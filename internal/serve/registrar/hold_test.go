@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/lab/cut"
+	"larkspur/lab/virtual"
 )
 
 // held wins key 7 at the first reserver, and holds it.
@@ -22,7 +23,7 @@ func (c *cluster) held() *Hold {
 func TestAHeldKeyHasNoOtherWinnerUntilItIsReleased(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
 	h := c.held()
-	for range 30 { // longer than Keep
+	for range 30 { // longer than Recent
 		c.RunFor(4 * time.Second)
 		c.expect(1, 7, Duplicate, ms)
 		if !h.Stands(c.nodes[0].Now()) {
@@ -32,7 +33,7 @@ func TestAHeldKeyHasNoOtherWinnerUntilItIsReleased(t *testing.T) {
 	h.Release()
 	c.RunFor(Cover + MaxAge)
 	c.expect(1, 7, Duplicate, ms)
-	c.RunFor(Keep)
+	c.RunFor(LongestMemory)
 	c.expect(1, 7, Won, ms)
 }
 
@@ -44,7 +45,7 @@ func TestAHoldOutlastsARestartOfEachRegistrarInTurn(t *testing.T) {
 		c.start(i, false)
 		c.RunFor(Window)
 	}
-	c.RunFor(Keep - Window + time.Second) // over Keep after the last restart, and still within longestHold
+	c.RunFor(Recent - Window + time.Second) // over Recent after the last restart, and still within longestHold
 	c.expect(1, 7, Duplicate, ms)
 	if !h.Stands(c.nodes[0].Now()) {
 		t.Error("the hold has lapsed")
@@ -53,23 +54,23 @@ func TestAHoldOutlastsARestartOfEachRegistrarInTurn(t *testing.T) {
 
 // No clock shows the sleep: the first registrar shares the host, and the others restart once the repeat has been answered.
 func TestAHoldIsNotRenewedByRegistrarsThatRestartedInItsSleep(t *testing.T) {
-	const length = 2 * Keep
+	const length = 2 * LongestMemory
 	c := newCluster(t, 1, 3, 2)
-	c.RunFor(3 * Keep) // or their new clocks would be ahead of the old
+	c.RunFor(3 * LongestMemory) // or their new clocks would be ahead of the old
 	h := c.held()
 	c.nodes[0].Pause()
 	c.registrars[0].Pause()
-	c.RunFor(Keep + time.Second)
+	c.RunFor(LongestMemory + time.Second)
 	c.expect(1, 7, Won, ms)
 	for i := 1; i < 3; i++ {
 		c.registrars[i].Kill()
 		c.start(i, false)
 	}
-	c.RunFor(length - Keep - time.Second - 150*ms)
+	c.RunFor(length - LongestMemory - time.Second - 150*ms)
 	c.nodes[0].Wake(length)
 	c.registrars[0].Wake(length)
 	until := h.Until()
-	c.RunFor(Keep)
+	c.RunFor(Recent)
 	if h.Until() > until {
 		t.Error("the hold has been renewed")
 	}
@@ -81,15 +82,18 @@ func TestALapsedHoldNeverStandsAgain(t *testing.T) {
 			c.nodes[0].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
 			return func() { c.nodes[0].Heal(1) }
 		},
-		"paused":    func(c *cluster) func() { c.nodes[0].Pause(); return c.nodes[0].Resume },
-		"suspended": func(c *cluster) func() { c.nodes[0].Pause(); return func() { c.nodes[0].Wake(2*Keep + Window) } },
+		"paused": func(c *cluster) func() { c.nodes[0].Pause(); return c.nodes[0].Resume },
+		"suspended": func(c *cluster) func() {
+			c.nodes[0].Pause()
+			return func() { c.nodes[0].Wake(2*LongestMemory + Window) }
+		},
 	} {
 		c := newCluster(t, 1, 3, 2)
 		h := c.held()
 		back, from := lose(c), c.Now()
-		c.RunFor(Keep + time.Second)
+		c.RunFor(LongestMemory + time.Second)
 		c.expect(1, 7, Won, ms)
-		c.Run(from + 2*Keep + Window) // so the other winner is forgotten too
+		c.Run(from + 2*LongestMemory + Window) // so the other winner is forgotten too
 		back()
 		for range 100 {
 			c.RunFor(2 * heartbeatEvery)
@@ -164,7 +168,7 @@ func TestAHoldIsConfirmedOnlyIfNoSleepHasOutlastedIt(t *testing.T) {
 			n.Wake(length)
 			c.RunFor(cutFor)
 			n.Heal(1)
-			c.RunFor(Keep)
+			c.RunFor(Recent)
 			if len(got) != 1 || got[0] != want {
 				t.Errorf("after a sleep of %v and a cut of %v more, it is confirmed: %v", length, cutFor, got)
 			}
@@ -172,8 +176,8 @@ func TestAHoldIsConfirmedOnlyIfNoSleepHasOutlastedIt(t *testing.T) {
 	}
 }
 
-// pinned is held, with the key pinned for half a minute.
-func (c *cluster) pinned() *Hold {
+// confirmed is held, and confirmed for half a minute.
+func (c *cluster) confirmed() *Hold {
 	h, n, confirmed := c.held(), c.nodes[0], false
 	n.Post(func() { h.Confirm(n.Now()+30*time.Second, n.Now()+time.Second, func(ok bool) { confirmed = ok }) })
 	c.RunFor(10 * ms)
@@ -183,10 +187,10 @@ func (c *cluster) pinned() *Hold {
 	return h
 }
 
-func TestAPinnedKeyOutlastsItsHolderUntilThePinEnds(t *testing.T) {
-	for _, pause := range []time.Duration{0, Keep + time.Second} {
+func TestAConfirmedKeyOutlastsItsHolder(t *testing.T) {
+	for _, pause := range []time.Duration{0, Recent + time.Second} {
 		c := newCluster(t, 1, 3, 2)
-		c.pinned()
+		c.confirmed()
 		c.nodes[0].Kill()
 		for _, r := range c.registrars {
 			r.Pause()
@@ -194,24 +198,24 @@ func TestAPinnedKeyOutlastsItsHolderUntilThePinEnds(t *testing.T) {
 		}
 		c.RunFor(30*time.Second + Cover + MaxAge - 200*ms)
 		c.expect(1, 7, Duplicate, ms)
-		c.RunFor(Keep)
+		c.RunFor(LongestMemory)
 		c.expect(1, 7, Won, ms)
 	}
 }
 
-func TestAPinIsNotShortenedByItsHoldsEndOrAnotherRenewal(t *testing.T) {
+func TestAConfirmedKeyIsNotFreedByItsHoldsEndOrAnotherRenewal(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
-	h, n := c.pinned(), c.nodes[0]
+	h, n := c.confirmed(), c.nodes[0]
 	n.Post(func() { h.Confirm(n.Now(), n.Now()+time.Second, func(bool) { h.Release() }) })
 	c.RunFor(30*time.Second + Cover + MaxAge)
 	c.expect(1, 7, Duplicate, ms)
-	c.RunFor(Keep - Cover - MaxAge + 2*tickLength)
+	c.RunFor(LongestMemory - Cover - MaxAge + 2*tickLength)
 	c.expect(1, 7, Won, ms)
 }
 
-func TestAPinThatLingersIsMadeAgainAtRegistrarsThatRestart(t *testing.T) {
+func TestAHoldThatLingersIsRenewedAtRegistrarsThatRestart(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
-	h := c.pinned()
+	h := c.confirmed()
 	h.Linger(func() bool { return true })
 	h.Release()
 	for _, r := range c.registrars {
@@ -228,17 +232,22 @@ func TestAPinThatLingersIsMadeAgainAtRegistrarsThatRestart(t *testing.T) {
 // What is written to a host that is suspended may be lost, and TCP then holds up all that follows.
 func TestAMajorityWritesNothingToAReserverThatIsAsleep(t *testing.T) {
 	for _, registrars := range []int{1, 3, 5} {
-		c := newCluster(t, 1, registrars, 1)
-		c.nodes[0].Pause()
-		c.RunFor(10 * ms)
-		var before []uint64
-		for _, r := range c.registrars {
-			before = append(before, r.Writes())
+		writes := func(stop func(*virtual.Node)) []uint64 {
+			c, counts := newCluster(t, 1, registrars, 1), make([]uint64, registrars)
+			stop(c.nodes[0])
+			c.RunFor(10 * ms)
+			for i, r := range c.registrars {
+				counts[i] = r.Writes()
+			}
+			c.RunFor(Recent)
+			for i, r := range c.registrars {
+				counts[i] = r.Writes() - counts[i]
+			}
+			return counts
 		}
-		c.RunFor(Keep)
-		quiet := 0
-		for i, r := range c.registrars {
-			if r.Writes() == before[i] {
+		quiet, toEachOther := 0, writes((*virtual.Node).Kill)
+		for i, count := range writes((*virtual.Node).Pause) {
+			if count == toEachOther[i] {
 				quiet++
 			}
 		}

@@ -26,3 +26,12 @@ func KeyOf(t *config.Tenant, key uint64, digest wire.Digest) Key {
 	sum := sha256.Sum256(append(append(b, digest[:]...), name...))
 	return Key{le.Uint64(sum[:]), le.Uint32(sum[8:])}
 }
+
+const keyBytes = 12
+
+func (k Key) put(b []byte) {
+	le.PutUint64(b, k.Hash)
+	le.PutUint32(b[8:], k.Rest)
+}
+
+func readKey(b []byte) Key { return Key{le.Uint64(b), le.Uint32(b[8:])} }

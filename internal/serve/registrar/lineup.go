@@ -9,7 +9,7 @@ import (
 	"larkspur/internal/base/node"
 )
 
-// A reserver uses the latest lineup that it has heard of, from its dispatcher or from any registrar. A registrar that knows a later
+// A reserver uses the latest lineup of its cluster that it has heard of, from its dispatcher or from any registrar. A registrar that knows a later
 // one sends that ahead of its votes. So once a majority of a lineup's voters knows the next, nobody wins by the old one alone,
 // however long they were paused or cut off.
 
@@ -51,6 +51,10 @@ func (c *Reserver) followConfig() {
 	}
 	v := latest()
 	c.use(v.Lineup())
+	if !slices.Equal(c.tenants, v.Tenants) {
+		c.tenants, c.shares = v.Tenants, sharesOf(v)
+		c.greetAll()
+	}
 	if m := &v.Membership; m.Version != c.membership.Version {
 		isSelf := func(d config.Dispatcher) bool { return d.Name == c.env.Self().Name }
 		c.membership = membership{m.Version, len(m.Dispatchers), !slices.ContainsFunc(m.Dispatchers, isSelf)}
@@ -58,9 +62,9 @@ func (c *Reserver) followConfig() {
 	}
 }
 
-// use switches to a lineup, if it is later than the one in use.
+// use switches to a lineup, if it is later than the one in use. Only the dispatcher's version may bring another cluster's.
 func (c *Reserver) use(lineup config.Lineup) {
-	if lineup.Number > c.lineup.Number {
+	if lineup.Number > c.lineup.Number || lineup.Founded != c.lineup.Founded {
 		c.connect(lineup)
 		c.greetAll()
 		c.settleAt(c.env.Now())
@@ -120,7 +124,7 @@ func (l *link) greet() {
 	c := l.reserver
 	remind := l == c.links[0] && c.voters.majority < c.voters.members.count()
 	node.SendJSON(l.conn, kindHello, hello{
-		Lineup: c.lineup, You: l.addr, Dispatcher: c.env.Self().Name, Membership: c.membership, Remind: remind,
+		Lineup: c.lineup, You: l.addr, Dispatcher: c.env.Self().Name, Membership: c.membership, Shares: c.shares, Remind: remind,
 		Roster: l.latest.seat.Roster, Seat: l.earlier.seat, SeatAge: c.env.Now() - l.earlier.came,
 	})
 }

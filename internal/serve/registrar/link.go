@@ -32,13 +32,12 @@ type link struct {
 	owed   []*batch // sent and not answered, oldest first
 	// lastSent is when its latest batch or heartbeat went.
 	lastSent     time.Duration
-	standing     standing      // as of its last votes
-	horizon      time.Duration // the earliest time of sending that those counted for
+	standing     standing // as of its last votes
 	latest       lastVotes
 	earlier      lastVotes // that, as this connection was dialled
 	announcement uint64    // the first on this connection, or 0
 	answers      answers
-	givenBack    []Key // of one batch, not yet sent
+	givenBack    []byte // of one batch, as in kindGiveBack, not yet sent
 	// clock follows the registrar's uptime against this host's clock.
 	clock *node.PeerClock
 }
@@ -49,7 +48,7 @@ func (l *link) dial() {
 	l.heartbeat()
 }
 
-// heartbeat also pins again the keys of the answers that should have been dropped, and have not been yet. A gateway that is paused
+// heartbeat also renews the keys of the answers that should have been dropped, and have not been yet. A gateway that is paused
 // again and again may wake for long enough to be heard, and not for long enough to drop them.
 func (l *link) heartbeat() {
 	c := l.reserver
@@ -62,7 +61,7 @@ func (l *link) heartbeat() {
 			c.stamp(b)
 		}
 		if h.answered && b.sent > h.Until() {
-			b.reservations = append(b.reservations, reservation{key: h.key, holder: h.holder | shared, pin: h.leastPin, tally: tally{ended: true}})
+			b.reservations = append(b.reservations, reservation{key: h.key, holder: h.holder | shared | renewed, tally: tally{ended: true}})
 		}
 	}
 	l.send(b)
@@ -72,37 +71,22 @@ func (l *link) heartbeat() {
 func (l *link) send(b *batch) {
 	b.awaited |= l.bit
 	l.owed, l.lastSent = append(l.owed, b), b.sent
-	l.sendColumn(kindPins, len(b.reservations), func(i int) uint32 { return b.reservations[i].pin })
-	l.sendColumn(kindSpaces, len(b.reservations), func(i int) uint32 { return uint32(b.reservations[i].key.Rest) })
 	f := l.conn.Reserve(kindReservation, reservationHeader+reservationBytes*len(b.reservations), 0)
 	le.PutUint64(f, uint64(b.stamp))
 	l.reserver.report.put(f[8:])
 	for i := range b.reservations {
 		at := f[reservationHeader+reservationBytes*i:]
-		le.PutUint64(at, b.reservations[i].key.Hash)
-		le.PutUint32(at[keyBytes:], uint32(b.reservations[i].holder))
-	}
-}
-
-// sendColumn sends a number for each key of the next frame, unless all are 0.
-func (l *link) sendColumn(kind byte, keys int, of func(i int) uint32) {
-	first := 0
-	for first < keys && of(first) == 0 {
-		first++
-	}
-	if first == keys {
-		return
-	}
-	f := l.conn.Reserve(kind, 4*keys, 0)
-	for i := range keys {
-		le.PutUint32(f[4*i:], of(i))
+		cl := &b.reservations[i]
+		cl.key.put(at)
+		le.PutUint32(at[keyBytes:], cl.sender)
+		le.PutUint32(at[keyBytes+numberBytes:], uint32(cl.holder))
 	}
 }
 
 // giveBack returns a lost reservation's grant, if this registrar made one, so that the client's retry can win.
 func (l *link) giveBack(b *batch, cl *reservation) {
 	if b.answered&^cl.refused&l.bit != 0 {
-		l.givenBack = append(l.givenBack, cl.key)
+		l.givenBack = le.AppendUint32(le.AppendUint32(le.AppendUint64(l.givenBack, cl.key.Hash), cl.key.Rest), cl.sender)
 	}
 }
 
@@ -110,12 +94,9 @@ func (l *link) giveBack(b *batch, cl *reservation) {
 // and could never catch up if each came in a frame of its own.
 func (l *link) sendGivenBack(b *batch) {
 	if len(l.givenBack) > 0 && l.conn != nil {
-		l.sendColumn(kindSpaces, len(l.givenBack), func(i int) uint32 { return uint32(l.givenBack[i].Rest) })
-		f := l.conn.Reserve(kindGiveBack, giveBackHeader+keyBytes*len(l.givenBack), 0)
+		f := l.conn.Reserve(kindGiveBack, giveBackHeader+len(l.givenBack), 0)
 		le.PutUint32(f, b.ticks[l.index])
-		for i, key := range l.givenBack {
-			le.PutUint64(f[giveBackHeader+keyBytes*i:], key.Hash)
-		}
+		copy(f[giveBackHeader:], l.givenBack)
 	}
 	l.givenBack = l.givenBack[:0]
 }
@@ -172,6 +153,7 @@ func (l *link) drop() {
 	l.conn.Close()
 	l.conn, l.opened, l.announcement = nil, false, 0
 	c.introduced &^= l.bit
+	c.cards.set(l.index, nil)
 	l.lose()
 	// The next connection may reach a restarted registrar, whose ticks start again: nothing may be given back there.
 	for _, b := range c.sent {
@@ -204,6 +186,10 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 		cmp.Or(c.direct, c).suspect(c.sleep.AtLeast(l.clock, readTime(f), c.env.Now()))
 		return
 	}
+	if kind == kindCard && l.hearCard(f) {
+		c.noteReached()
+		return
+	}
 	if kind == kindLineup && l.hearLineup(f) {
 		return
 	}
@@ -221,9 +207,7 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	if l.standing.excess > 0 || c.excess > 0 {
 		c.reviewExcess()
 	}
-	if first := cmp.Or(c.direct, c); first.firstReached == node.Never && c.Reached() {
-		first.firstReached = c.env.Now()
-	}
+	c.noteReached()
 	for i := 0; b.lost > 0 && i < len(b.reservations); i++ {
 		if cl := &b.reservations[i]; cl.lost {
 			l.giveBack(b, cl)
@@ -241,13 +225,21 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	c.recycle(b)
 }
 
+func (c *Reserver) noteReached() {
+	if first := cmp.Or(c.direct, c); first.firstReached == node.Never && c.Reached() {
+		first.firstReached = c.env.Now()
+	}
+}
+
 // hearLineup reports whether the frame was well formed.
 func (l *link) hearLineup(f []byte) bool {
 	var lineup config.Lineup
 	if json.Unmarshal(f, &lineup) != nil {
 		return false
 	}
-	l.reserver.use(lineup)
+	if c := l.reserver; lineup.Founded == c.lineup.Founded {
+		c.use(lineup)
+	}
 	return true
 }
 
@@ -274,7 +266,8 @@ func (l *link) hearUptime(uptime time.Duration) {
 
 // record notes the votes in a frame, and reports whether it was well formed.
 func (l *link) record(b *batch, f []byte) bool {
-	if len(f) < votesHeader || (len(f)-votesHeader)%refusalBytes != 0 {
+	c, shown := l.reserver, l.reserver.cards.of[l.index]
+	if shown == nil || len(f) < votesHeader || (len(f)-votesHeader)%refusalBytes != 0 {
 		return false
 	}
 	l.standing = readStanding(f)
@@ -286,24 +279,24 @@ func (l *link) record(b *batch, f []byte) bool {
 		}
 		cl := &b.reservations[i]
 		cl.refused |= l.bit
+		cl.full = cl.full.with(l.bit, vote(r[4]) == full)
 		if vote(r[4]) == held {
 			cl.heldAt(l.bit, holder(le.Uint32(r[5:])))
 		}
 	}
-	c, remembers := l.reserver, l.standing.remembers
-	// It voted before now, so it remembers from earlier than this supposes.
-	b.ticks[l.index], l.horizon = l.standing.tick, c.env.Now()-oldestFor(remembers)
+	b.ticks[l.index] = l.standing.tick
 	l.hearSeat(b)
 	b.awaited &^= l.bit
 	b.answered |= l.bit
-	c.briefed = c.briefed.with(l.bit, l.standing.briefed)
+	c.briefed = c.briefed.with(l.bit, l.standing.briefed && shown.Cluster == c.lineup.Founded)
 	b.briefed |= c.briefed & l.bit
-	c.whole = c.whole.with(l.bit, remembers >= Keep)
-	c.stranded = c.stranded.with(l.bit, remembers >= LookBack && l.standing.stranded)
-	// For a renewal its memory doesn't matter. If its clock shows that the ID is still held, no other attempt can have won it.
-	b.whole = b.whole.with(l.bit, remembers >= Keep || b.renews)
-	b.stranded |= c.stranded & l.bit
-	if !l.vouches(b, b.sentAfter, 0) {
+	b.cards.set(l.index, shown)
+	c.depths.note(l.bit, &l.standing)
+	b.depths.note(l.bit, &l.standing)
+	if b.renews { // its memory doesn't matter. If its clock shows that the ID is still held, no other attempt can have won it
+		b.depths.note(l.bit, &standing{remembers: Keep, caughtUp: true})
+	}
+	if !l.vouches(b, b.sentAfter, false) {
 		for i := range b.reservations {
 			l.weigh(b, &b.reservations[i])
 		}
@@ -311,19 +304,15 @@ func (l *link) record(b *batch, f []byte) bool {
 	return true
 }
 
-// oldestFor returns the age of the oldest query that a memory of that length speaks for.
+// oldestFor returns the age of the oldest query that a memory of that length speaks for, up to MaxAge.
 func oldestFor(memory time.Duration) time.Duration {
 	return min(memory-memory/driftDivisor-Window, MaxAge)
 }
 
 // weigh notes on what ground the registrar's vote speaks for a reservation, if on any.
 func (l *link) weigh(b *batch, cl *reservation) {
-	var recalled time.Duration
-	if cl.pin&overAge != 0 {
-		recalled = l.standing.recalled - l.standing.recalled/driftDivisor
-	}
 	switch {
-	case l.vouches(b, cl.sentAfter, recalled):
+	case l.vouches(b, cl.sentAfter, cl.stock):
 	case l.vouchesByRoster(b, cl):
 		cl.byRoster |= l.bit
 	default:
@@ -332,10 +321,13 @@ func (l *link) weigh(b *batch, cl *reservation) {
 }
 
 // vouches reports whether the registrar's vote speaks for a query that was sent, or whose hold was last renewed, at that time.
-// It has looked among the keys that expired up to recalled ago.
-func (l *link) vouches(b *batch, sentAfter, recalled time.Duration) bool {
-	c := l.reserver
+func (l *link) vouches(b *batch, sentAfter time.Duration, stock bool) bool {
+	c, oldest := l.reserver, l.standing.oldest
+	if !stock {
+		oldest = min(oldest, MaxAge)
+	}
 	// No query with an ID was taken before a majority was first reached.
 	awake := l.clock.Vouches(max(sentAfter, cmp.Or(c.direct, c).firstReached))
-	return awake && (b.renews || c.sleep.Earliest(sentAfter) >= l.horizon-recalled)
+	// It voted before now, so it remembers from earlier than this supposes.
+	return awake && (b.renews || c.sleep.Earliest(sentAfter) >= c.env.Now()-oldest)
 }

@@ -19,7 +19,7 @@ func (c *cluster) restart(i int) *Server {
 // roll restarts each registrar in turn, as soon as the last says that it votes.
 func (c *cluster) roll() {
 	for i := range c.registrars {
-		c.RunUntil(2*Keep, c.restart(i).Voting)
+		c.RunUntil(2*Recent, c.restart(i).Voting)
 	}
 }
 
@@ -109,9 +109,9 @@ func TestRegistrarsThatRestartTogetherDoNotVouchForEachOther(t *testing.T) {
 	c.winWithout(2)
 	won := c.Now()
 	c.restart(0)
-	c.RunUntil(Keep, c.restart(1).Voting)
-	c.RunUntil(Keep, c.restart(2).Voting)
-	for c.Now() < won+2*Keep {
+	c.RunUntil(Recent, c.restart(1).Voting)
+	c.RunUntil(Recent, c.restart(2).Voting)
+	for c.Now() < won+2*Recent {
 		if c.verdictOn(7, c.Now()-won-Window) == Won {
 			t.Fatalf("a copy won after %v", c.Now()-won)
 		}
@@ -124,7 +124,7 @@ func TestFiveRegistrarsRollWithOneDead(t *testing.T) {
 	won := c.Now()
 	c.registrars[4].Kill()
 	for i := range 4 {
-		c.RunUntil(Keep, c.restart(i).Voting)
+		c.RunUntil(Recent, c.restart(i).Voting)
 	}
 	if again, other := c.verdictOn(7, 0), c.verdictOn(8, c.Now()-won); again != Duplicate || other != Won || c.Now() > won+time.Minute/2 {
 		t.Errorf("after %v the key is %v, and another as old is %v", c.Now()-won, again, other)
@@ -140,7 +140,7 @@ func TestALosersGrantIsNotCopiedAsItsOwn(t *testing.T) {
 	c.nodes[2].Pause()
 	c.reserve(1, 8, 100*ms) // or the winner would be its second attempt
 	c.winWithout(1)
-	c.RunUntil(Keep, c.restart(0).Voting)
+	c.RunUntil(Recent, c.restart(0).Voting)
 	got, n := Unknown, c.nodes[1]
 	r := Request{Key: Key{Hash: 7}, SentAfter: n.Now() - 10*time.Second, By: n.Now() + Patience}
 	n.Post(func() { c.reservers[1].ReserveForClient(r, false, func(v Verdict) { got = v }) })
@@ -187,7 +187,7 @@ func TestARegistrarWithNoRoomForItsCopyIsNotWhole(t *testing.T) {
 	c.RunFor(time.Second)
 	c.registrars[0].Kill()
 	s := must(New(c.Start(c.registrars[0].Self()), Options{Listen: c.addrs[0], MaxKeys: 50}))
-	c.RunFor(Keep - time.Second)
+	c.RunFor(Recent - time.Second)
 	if s.Voting() {
 		t.Error("it says that it has its memory back")
 	}
@@ -256,8 +256,8 @@ func (r replier) Frame(c node.Conn, _ byte, _ []byte) {
 
 // FuzzFrames gives one frame to each end of each kind of connection. None may panic, and a reservation still gets one verdict.
 func FuzzFrames(f *testing.F) {
-	for kind := range kindKeys + 2 {
-		for _, size := range []int{0, 4, 8, keysHeader + copiedBytes, reservationHeader + reservationBytes, votesHeader, votesHeader + refusalBytes} {
+	for kind := range kindNewcomer + 2 {
+		for _, size := range []int{0, 4, 8, presenceHeader + 8, keysHeader + copiedBytes, reservationHeader + reservationBytes, votesHeader, votesHeader + refusalBytes} {
 			f.Add(kind, bytes.Repeat([]byte{0xff}, size))
 			f.Add(kind, bytes.Repeat([]byte{0x7f}, size))
 		}

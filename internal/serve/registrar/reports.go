@@ -20,8 +20,8 @@ func (c *Reserver) Reports() []config.RegistrarReport {
 			l.answers.slowest = max(l.answers.slowest, c.env.Now()-l.owed[0].sent)
 		}
 		reports = append(reports, config.RegistrarReport{
-			Addr: l.addr, Name: l.answers.name, Answering: c.live&l.bit != 0, Voting: l.standing.ready && l.standing.briefed,
-			Slowest: l.answers.slowest,
+			Addr: l.addr, Name: l.answers.name, Answering: c.live&l.bit != 0, Slowest: l.answers.slowest,
+			Voting: l.standing.ready && c.briefed&l.bit != 0 && !c.cards.isTwin(l.index),
 		})
 		l.answers.slowest = 0
 	}

@@ -16,9 +16,10 @@ const (
 	Won       Verdict = iota // this attempt, and no other, may get a response
 	Duplicate                // another attempt has won the key, or is left to win it
 	Unknown                  // too few registrars answered in time; the query must not be accepted
+	NoRoom                   // like Unknown, but because its sender has had its share of the registrars' room
 )
 
-func (v Verdict) String() string { return [...]string{"won", "duplicate", "unknown"}[v] }
+func (v Verdict) String() string { return [...]string{"won", "duplicate", "unknown", "no room"}[v] }
 
 // MaxRegistrars is the most registrars that a Reserver talks to. Any more count as unreachable.
 const MaxRegistrars = 16
@@ -49,17 +50,18 @@ func (v voters) with(one voters, in bool) voters { return v&^one | one*voters(fl
 type Request struct {
 	Key     Key
 	Attempt uint32 // it must differ from other attempts'
+	// Sender says whose share of the room the key takes: its tenant's config.Tenant.Sender, or without tenants any number for its caller.
+	Sender uint32
 	// SentAfter is the earliest that the query may have been sent. Only the registrars count that remember a Window before then.
 	SentAfter time.Duration
 	// By is the latest time for the verdict, which is Unknown if it is read any later. Patience bounds it too.
 	By time.Duration
-	// Stock says that the response goes to a stock client, which takes whatever reaches it. A gateway or proxy that runs drops an
-	// answer whose hold has lapsed. One that is paused can't, and its kernel goes on sending. So the key is pinned for LongestSilence.
+	// Stock says that it comes from a stock client, and so may be older than MaxAge.
 	Stock bool
 }
 
 func (r Request) reservation() reservation {
-	return reservation{key: r.Key, holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter, pin: longestPin * uint32(flag(r.Stock))}
+	return reservation{key: r.Key, holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter, sender: r.Sender, stock: r.Stock}
 }
 
 // reservation is a Request or a renewal, from when it is asked for until its verdict.
@@ -74,8 +76,9 @@ type reservation struct {
 	sentAfter   time.Duration // its query was sent, or its hold renewed, no earlier
 	contestEnds time.Duration // Never until the votes have split
 	holder      holder
-	pin         uint32 // as in kindPins
-	answered    bool   // it renews the key of an answer that is on its way to a stock client
+	sender      uint32
+	stock       bool
+	answered    bool // it renews the key of an answer that is on its way to a stock client
 	tally
 }
 
@@ -85,6 +88,7 @@ type tally struct {
 	held      voters // where an earlier reservation has it
 	rivalled  voters // where that is rival's
 	refused   voters // where it wasn't granted, for any reason
+	full      voters // where it wasn't for want of room
 	forgetful voters // that may have forgotten an attempt sent within Window of this one
 	byRoster  voters // that would be so, but for their last run's roster
 	// ended says that it has had its verdict, or has been asked again in a later batch.
@@ -110,13 +114,14 @@ type batch struct {
 	renews      bool          // it has only renewals
 	soonest     time.Duration // no open reservation's time is up before this
 	// awaited has the registrars that still owe their votes.
-	awaited         voters
-	answered        voters // on a connection that is still open
-	whole, stranded voters // answered, and were so
-	briefed         voters // the same
-	introduced      voters // answered, and had introduced this reserver
-	announcement    uint64 // the one that it follows, or 0
-	voters          quorum // as it was sent
+	awaited      voters
+	answered     voters // on a connection that is still open
+	depths       depths // of those that answered, as they did
+	cards        cards  // the same
+	briefed      voters // answered, and were so
+	introduced   voters // answered, and had introduced this reserver
+	announcement uint64 // the one that it follows, or 0
+	voters       quorum // as it was sent
 	// ticks has the tick of each registrar's grants, by link.index. Giving a grant back needs it.
 	ticks     [MaxRegistrars]uint32
 	sentAfter time.Duration // the earliest of its reservations'
@@ -147,8 +152,11 @@ type Reserver struct {
 	lineup            config.Lineup
 	voters, recorders quorum // of the lineup
 	membership        membership
+	tenants           config.Tenants
+	shares            shares // of those
 	live              voters // answering promptly
-	whole, stranded   voters // as of their last votes
+	depths            depths // as of their last votes
+	cards             cards  // the same
 	briefed           voters // the same
 	introduced        voters // those that have introduced this reserver; see roster.go
 	announcements     uint64 // so far
@@ -219,14 +227,13 @@ func (c *Reserver) Reserve(r Request, h *Hold, handle uint64) {
 // whether or not that has reserved the key for the query. With renews, the client has won already, and last asked at r.SentAfter.
 func (c *Reserver) ReserveForClient(r Request, renews bool, tell func(Verdict)) {
 	cl := r.reservation()
-	cl.tell = tell
+	cl.tell, cl.holder = tell, cl.holder|byClient
 	if renews {
 		cl.by = min(cl.by, c.env.Now()+Patience)
 		cl.answered = r.Stock
 		c.addRenewal(cl)
 		return
 	}
-	cl.holder |= byClient
 	c.way().add(cl)
 	c.Hurry()
 }
@@ -313,20 +320,11 @@ func (c *Reserver) Reachable() bool {
 // Reached reports whether a majority of registrars is answering and voting, and in a handover, recording too.
 func (c *Reserver) Reached() bool {
 	voting, recording := c.voting(), c.live&c.briefed
-	return c.voters.metBy(voting) && c.voters.inTheOpen(voting&c.introduced, recording) && c.recorders.metBy(recording)
+	return c.cards.meet(c.voters, voting) && c.voters.inTheOpen(voting&c.introduced, recording) && c.cards.meet(c.recorders, recording)
 }
 
 // voting returns the registrars whose votes would count now.
-func (c *Reserver) voting() voters { return c.live & c.briefed & c.counting(c.whole, c.stranded) }
-
-// counting returns the voters whose votes count. A request may have waited unseen, so one that isn't whole counts only when it and this
-// reserver both see no whole majority. Otherwise one that has just restarted, and one that missed a key, would grant that again.
-func (c *Reserver) counting(whole, stranded voters) voters {
-	if c.voters.metBy(c.live & c.briefed & c.whole) {
-		return whole & c.voters.members
-	}
-	return (whole | stranded) & c.voters.members
-}
+func (c *Reserver) voting() voters { return c.live & c.briefed & c.counting(&c.depths) }
 
 // Close disconnects. Open and later reservations end Unknown.
 func (c *Reserver) Close() {
@@ -346,7 +344,6 @@ func (c *Reserver) add(cl reservation) {
 	if c.refuse(cl, now) {
 		return
 	}
-	c.markIfOverAge(&cl, now)
 	b.add(cl)
 	at := min(c.lastSent+batchEvery, now+(cl.by-now)/batchDivisor)
 	// A caller that sends one query after another would otherwise wait for company that never comes.

@@ -38,10 +38,14 @@ type cluster struct {
 	nodes        []*virtual.Node
 	reservers    []*Reserver
 	reservations []*asked
+	servers      []*Server
+	maxKeys      int
+	names        map[[2]string]string // see point
 }
 
 func newCluster(t failer, seed uint64, registrars, reservers int) *cluster {
 	c := &cluster{World: virtual.NewWorld(seed), t: t, registrars: make([]*virtual.Node, registrars)}
+	c.servers, c.names = make([]*Server, registrars), map[[2]string]string{}
 	for i := range registrars {
 		c.addrs = append(c.addrs, fmt.Sprint("registrar-", i))
 		c.start(i, true)
@@ -55,17 +59,18 @@ func newCluster(t failer, seed uint64, registrars, reservers int) *cluster {
 
 func (c *cluster) start(i int, fresh bool) *Server {
 	c.registrars[i] = c.Start(node.Peer{Role: node.Registrar, Name: c.addrs[i]})
-	s, err := New(c.registrars[i], Options{Listen: c.addrs[i], Fresh: fresh})
+	s, err := New(resolver{c.registrars[i], c}, Options{Listen: c.addrs[i], Fresh: fresh, MaxKeys: c.maxKeys})
 	if err != nil {
 		c.t.Fatalf("%v", err)
 	}
+	c.servers[i] = s
 	return s
 }
 
 func (c *cluster) join(p node.Peer) {
 	n := c.Start(p)
 	c.nodes = append(c.nodes, n)
-	c.reservers = append(c.reservers, NewReserver(n, c.addrs, func(h uint64, v Verdict) {
+	c.reservers = append(c.reservers, NewReserver(resolver{n, c}, c.addrs, func(h uint64, v Verdict) {
 		a := c.reservations[h]
 		a.verdicts, a.when = append(a.verdicts, v), c.Now()
 		if !a.keeps {
@@ -108,7 +113,7 @@ func TestOneWinnerUntilTheKeyExpires(t *testing.T) {
 		c := newCluster(t, 1, registrars, 2)
 		c.expect(0, 7, Won, ms)
 		c.expect(0, 7, Duplicate, ms)
-		c.RunFor(Keep - 400*ms)
+		c.RunFor(LongestMemory - 400*ms)
 		c.expect(1, 7, Duplicate, ms)
 		c.RunFor(tickLength)
 		c.expect(1, 7, Won, ms)
@@ -326,7 +331,7 @@ func TestGrantsReadAfterAPauseWinAndFreeNothing(t *testing.T) {
 	first := c.reserve(0, 7, Patience)
 	c.RunFor(virtual.Hop)
 	c.nodes[0].Pause()
-	c.RunFor(Keep + time.Second)
+	c.RunFor(LongestMemory + time.Second)
 	c.expect(1, 7, Won, ms)
 	c.nodes[0].Resume()
 	c.RunFor(10 * ms)
@@ -376,7 +381,7 @@ func TestTheSurveyLeavesOutWhatIsNotReported(t *testing.T) {
 
 func TestNoKeyIsWonTwiceUnderFaults(t *testing.T) {
 	long.Test(t)
-	spans := rapid.SampledFrom([]time.Duration{0, ms / 4, ms, 5 * ms, 120 * ms, 500 * ms, 2 * time.Second, Window, 8300 * ms, Keep + 300*ms})
+	spans := rapid.SampledFrom([]time.Duration{0, ms / 4, ms, 5 * ms, 120 * ms, 500 * ms, 2 * time.Second, Window, 8300 * ms, Recent + 300*ms})
 	rapid.Check(t, func(t *rapid.T) {
 		c := newCluster(t, rapid.Uint64().Draw(t, "seed"), 3, 3)
 		anyNode := func() *virtual.Node {
@@ -406,7 +411,7 @@ func TestNoKeyIsWonTwiceUnderFaults(t *testing.T) {
 				c.reserve(i, rapid.Uint64Range(0, 5).Draw(t, "key"), min(spans.Draw(t, "within")+3*ms, Patience))
 			}
 		}
-		c.RunFor(3 * Keep)
+		c.RunFor(3 * Recent)
 		lastWon := map[uint64]time.Duration{}
 		for _, a := range c.reservations {
 			if len(a.verdicts) != 1 {

@@ -20,7 +20,7 @@ func TestTheWaitCountsFromTheStartHoweverLongTheOutage(t *testing.T) {
 			c.start(i, false)
 		}
 		want := c.Now() + LookBack
-		c.RunUntil(2*Keep, c.reservers[0].Reachable)
+		c.RunUntil(2*Recent, c.reservers[0].Reachable)
 		if c.Now() < want || c.Now() > want+2*heartbeatEvery {
 			t.Errorf("after %v down, they vote at %v, want from %v", down, c.Now(), want)
 		}
@@ -39,7 +39,7 @@ func TestAnOlderQueryWaitsForRegistrarsThatRememberLonger(t *testing.T) {
 		for key := uint64(0); ; key++ {
 			a := c.request(0, Request{Key: Key{Hash: key}}, age, 20*ms)
 			c.RunFor(25 * ms)
-			if a.verdicts[0] == Won || c.Now() > want+Keep {
+			if a.verdicts[0] == Won || c.Now() > want+Recent {
 				break
 			}
 		}
@@ -52,7 +52,7 @@ func TestAnOlderQueryWaitsForRegistrarsThatRememberLonger(t *testing.T) {
 // To everyone else, this looks just like two registrars that were dead for the whole outage. It is why the wait after a
 // restart can't be cut short on the word of the third registrar, or of the dispatchers that are left.
 func TestAnOutageThatOthersSawProvesNothing(t *testing.T) {
-	for _, outage := range []time.Duration{time.Second, Keep, 20 * time.Second} {
+	for _, outage := range []time.Duration{time.Second, Recent, 20 * time.Second} {
 		c := newCluster(t, 1, 3, 2)
 		hidden, other := c.nodes[0], c.nodes[1]
 		hidden.Cut(cut.Rule{ID: 1, Peers: []node.Peer{c.registrars[2].Self()}})

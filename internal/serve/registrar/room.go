@@ -1,24 +1,19 @@
 package registrar
 
-import (
-	"math"
-	"time"
-)
+import "math"
 
 const (
 	// BaseBytes is what a registrar takes with no IDs.
 	BaseBytes = 64 << 20
-	// steadyPart of a table is for IDs that come at a steady rate. The rest is for a burst, and for shards that fill unevenly.
-	steadyPart = 7.0 / 8
-	// plannedKeep is how long the sizes below suppose that a key is kept.
-	plannedKeep = 30 * time.Minute
+	// steadyPart of a table is for IDs that come at a steady rate, and burstPart for bursts. The rest is for shards that fill unevenly.
+	steadyPart, burstPart = 7.0 / 8, 1.0 / 16
 )
 
 // RoomOf returns how many IDs a second a registrar can take for good, given its Options.MaxKeys.
-func RoomOf(maxKeys int) float64 { return steadyPart * float64(maxKeys) / plannedKeep.Seconds() }
+func RoomOf(maxKeys int) float64 { return steadyPart * float64(maxKeys) / Keep.Seconds() }
 
 // KeysFor returns the least Options.MaxKeys that has room for so many IDs a second.
-func KeysFor(rate float64) int { return int(math.Ceil(rate * plannedKeep.Seconds() / steadyPart)) }
+func KeysFor(rate float64) int { return int(math.Ceil(rate * Keep.Seconds() / steadyPart)) }
 
 // MemoryFor returns the bytes that a registrar's keys take, if it has room for so many IDs a second.
 func MemoryFor(rate float64) int64 { return int64(KeysFor(rate)) * BytesPerKey }

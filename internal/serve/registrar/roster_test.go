@@ -29,7 +29,7 @@ func TestAShortOutageThatEveryReserverSawCountsTowardsTheWait(t *testing.T) {
 		c.RunFor(time.Second)
 		c.outage(down, 1, 2)
 		restarted := c.Now()
-		for key := uint64(0); c.Now() < restarted+Keep; key++ {
+		for key := uint64(0); c.Now() < restarted+Recent; key++ {
 			if c.stockVerdict(0, key, LeastCover) == Won {
 				break
 			}

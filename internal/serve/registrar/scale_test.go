@@ -66,7 +66,7 @@ type offer struct {
 
 const (
 	// warmUp lets a registrar fill with keys, and sweep those that have expired.
-	warmUp, measureFor = Keep + 35*time.Second, 20 * time.Second
+	warmUp, measureFor = Recent + 35*time.Second, 20 * time.Second
 	// senderLoops is how many threads the reservers share.
 	senderLoops = 4
 )

@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// DefaultMaxKeys is enough for 2,300,000 queries a second from Go clients, or 1,100,000 from stock ones.
-	DefaultMaxKeys = 256 << 20
-	// MaxKeys is the most that Options.MaxKeys may be.
-	MaxKeys = 1 << 30
-	// BytesPerKey is about the most memory that a process takes for each key, with tenants and as its table grows.
+	// DefaultMaxKeys has room for 520,000 IDs a second.
+	DefaultMaxKeys = 1 << 30
+	// MaxKeys is the most that Options.MaxKeys may be. It has room for 2,000,000 IDs a second.
+	MaxKeys = 1 << 32
+	// BytesPerKey is about the most memory that a process takes for each key, as its table grows.
 	BytesPerKey = 40
 )
 
@@ -38,8 +38,13 @@ type Options struct {
 	Fresh bool
 	// MayBeFresh has it vote as soon as a dispatcher shows that. It is safe at any start.
 	MayBeFresh bool
-	// MaxKeys bounds memory, which otherwise follows the load. Past it, reservations end Unknown. 0 means DefaultMaxKeys.
+	// MaxKeys bounds memory, which otherwise follows the load. IDs that come faster than RoomOf it end NoRoom. 0 means DefaultMaxKeys.
 	MaxKeys int
+	// LoadLasts, if set, is how long the cluster will be under load, as a benchmark knows. If that is under Keep, the same table has
+	// room for a higher rate.
+	LoadLasts time.Duration
+	// OnReplaced, if set, is called when another process has taken this one's address. Its votes count for nothing from then on.
+	OnReplaced func()
 	// OnVoting, if set, is called when Voting becomes true.
 	OnVoting func()
 }
@@ -53,6 +58,10 @@ type Server struct {
 	// started is when it had its address. Its uptime and its ticks count from then.
 	started  time.Duration
 	keys     *table
+	quota    *quota
+	peers    peers
+	card     *card
+	retired  bool // it has been replaced
 	recovery recovery
 	briefing briefing
 	run      uint64 // as in Account
@@ -66,8 +75,6 @@ type Server struct {
 	scratch []byte
 	strain  strain
 	warnAt  time.Duration
-
-	resendsUntil time.Duration // see noteBreak
 
 	// overall sums up the dispatchers' reports, as of surveyed.
 	overall  report
@@ -84,11 +91,13 @@ func New(env node.Env, o Options) (*Server, error) {
 	}
 	// An earlier registrar may have had the address until now.
 	s.addr, s.started, s.surveyed = addr, env.Now(), env.Now()
-	s.keys = newTable(cmp.Or(o.MaxKeys, DefaultMaxKeys), env.Rand())
-	s.recovery = recovery{env: env, keys: s.keys, started: s.started, horizon: s.started, wholeAt: node.Never}
+	maxKeys := cmp.Or(o.MaxKeys, DefaultMaxKeys)
+	s.keys = newTable(maxKeys, env.Rand())
+	s.quota = newQuota(RoomOf(maxKeys)*max(1, Keep.Seconds()/cmp.Or(o.LoadLasts, Keep).Seconds()), maxKeys)
+	s.recovery = recovery{server: s, env: env, started: s.started, horizon: s.started}
 	s.briefing, s.run = briefing{briefed: o.Fresh, heard: map[string]uint64{}}, env.Rand().Uint64()
+	s.peers, s.card = peers{server: s}, &card{Run: s.run}
 	s.roster = roster{id: s.run, lastNewcomer: s.started, standsUntil: s.started + rosterStands, earlier: map[uint64]*rollCall{}}
-	s.noteBreak()
 	review := node.Every(env, heartbeatEvery, s.review)
 	if o.Fresh {
 		s.beFirstRun()
@@ -102,7 +111,7 @@ func New(env node.Env, o Options) (*Server, error) {
 // Addr is the bound address.
 func (s *Server) Addr() string { return s.addr }
 
-// Voting reports whether the registrar has all the memory that the others can give it, so that a rolling restart may go on.
+// Voting reports whether a rolling restart may go on: the registrar is briefed, is accepted, and has all that the others can give it.
 // It turns true a few heartbeats late: were the next registrar stopped before the reservers knew, they would see no majority.
 func (s *Server) Voting() bool { return s.voting }
 
@@ -115,15 +124,14 @@ func (s *Server) Stop(done func()) {
 
 func (s *Server) review() {
 	now := s.advance()
-	if s.recovery.whole() {
-		s.recovery.wholeAt = min(s.recovery.wholeAt, now)
-	} else {
-		s.recovery.wholeAt = node.Never
-	}
-	if s.votingAt == node.Never && s.recovery.complete() {
+	s.peers.review()
+	if s.votingAt == node.Never && s.counts() && s.recovery.caughtUp() && s.peers.acceptMe(s.briefing.lineup.Voters()) {
 		s.votingAt = now + silentAfter
+		if s.recovery.firstRun { // no other has restarted, so no reserver need hear of it first
+			s.votingAt = now
+		}
 	}
-	if !s.voting && now >= s.votingAt {
+	if !s.voting && !s.retired && now >= s.votingAt {
 		s.voting = true
 		s.env.Log().Info("voting")
 		if s.opts.OnVoting != nil {
@@ -131,9 +139,8 @@ func (s *Server) review() {
 		}
 	}
 	delaysStop := func(n *session) bool {
-		role := n.conn.Peer().Role
-		copies, mayIntroduce := role == node.Registrar, role == node.Dispatcher && now-s.stopping < introducedWithin
-		return now-n.heard < redialAfter && (copies || mayIntroduce)
+		mayIntroduce := n.conn.Peer().Role == node.Dispatcher && now-s.stopping < introducedWithin
+		return now-n.heard < redialAfter && (n.copies || mayIntroduce)
 	}
 	if s.stop != nil && !slices.ContainsFunc(s.sessions, delaysStop) {
 		s.stop()
@@ -145,9 +152,21 @@ func (s *Server) review() {
 func (s *Server) advance() time.Duration {
 	now := s.env.Now()
 	if tick := uint32((now - s.started) / tickLength); tick != s.keys.now {
+		s.quota.refill(time.Duration(tick-s.keys.now) * tickLength)
 		s.keys.advance(tick)
 	}
 	return now
+}
+
+// oldest returns the age of the oldest stock request that the registrar's votes speak for.
+func (s *Server) oldest(now time.Duration) time.Duration {
+	memory := s.recovery.remembers()
+	oldest := max(oldestFor(memory), min(memory-memory/driftDivisor-Window-Cover, MaxProvedAge+s.keys.retains()-Keep))
+	if s.recovery.firstRun && !s.opts.Fresh {
+		// An earlier cluster may have answered what was sent before the founding. The slack is for the age that any request is given.
+		return min(oldest, now-s.started+Window)
+	}
+	return oldest
 }
 
 func (s *Server) remind() {
@@ -171,8 +190,7 @@ func (s *Server) unused() {
 
 // beFirstRun stops allowing for earlier runs.
 func (s *Server) beFirstRun() {
-	s.recovery.horizon, s.resendsUntil = s.started-Keep, s.started
-	s.votingAt = s.env.Now() // no other has restarted, so no reserver need hear of it first
+	s.recovery.horizon, s.recovery.firstRun = s.started-LongestMemory, true
 	s.roster.introduced = s.roster.joined
 }
 

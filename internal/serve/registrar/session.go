@@ -8,10 +8,7 @@ import (
 	"larkspur/internal/base/node"
 )
 
-// warmKeys is how many keys' slots are fetched together. More would push the first out of the cache.
-const warmKeys = 64
-
-// session is a registrar's connection from a reserver, a registrar that copies, or the leading controller.
+// session is a registrar's connection from a reserver, another registrar, or the leading controller.
 type session struct {
 	server *Server
 	conn   node.Conn
@@ -24,9 +21,14 @@ type session struct {
 	lineup  uint64 // the number of the latest that the peer knows
 	report  report
 	member  member
-	columns [kindPins - kindSpaces + 1][]byte // of the next frame's keys
+	card    *card // the last that it was shown
 
-	isLeaders bool // a controller has sent a lineup on it
+	// word is what the peer last said of the lineup, if it isn't a registrar. It is heard again if its cluster's turn comes.
+	word *hello
+	// from and run are as in hello.
+	from   string
+	run    uint64
+	copies bool // it has asked for keys
 }
 
 func (*session) Opened(node.Conn) {}
@@ -34,14 +36,12 @@ func (*session) Opened(node.Conn) {}
 func (n *session) Closed(node.Conn, error) {
 	if n.member.number != 0 {
 		n.server.roster.leave(&n.member)
-		n.server.noteBreak()
 	}
 	n.server.sessions = slices.DeleteFunc(n.server.sessions, func(o *session) bool { return o == n })
 }
 
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	s, now := n.server, n.server.advance()
-	n.noteSilence(now - n.heard)
 	n.heard = now
 	switch role := c.Peer().Role; {
 	case kind == kindHello && role != node.Controller:
@@ -49,28 +49,23 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	case kind == KindInquiry && role == node.Controller:
 		n.answerInquiry(b)
 	case kind == kindCopy && role == node.Registrar:
-		s.scratch = s.recovery.piece(s.scratch, b, s.briefing.since)
+		n.copies, s.scratch = true, n.piece(s.scratch, b)
 		copy(c.Reserve(kindKeys, len(s.scratch), 0), s.scratch)
+	case kind == kindCall && role == node.Registrar:
+		s.scratch = s.peers.answer(s.scratch, n.from, n.run)
+		copy(c.Reserve(kindPresent, len(s.scratch), 0), s.scratch)
 	case role != node.Dispatcher:
 		n.drop(kind)
-	case kind == kindSpaces || kind == kindPins:
-		n.columns[kind-kindSpaces] = append(n.columns[kind-kindSpaces][:0], b...)
-		return
 	case kind == kindReservation && len(b) >= reservationHeader && (len(b)-reservationHeader)%reservationBytes == 0:
 		n.reserve(now, readTime(b), readReport(b[8:]), b[reservationHeader:])
-	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
-		n.eachKey(b[giveBackHeader:], keyBytes, func(_ int, key Key) { s.keys.giveBack(key, le.Uint32(b)) })
+	case kind == kindGiveBack && len(b)%givenBackBytes == giveBackHeader:
+		s.takeBack(le.Uint32(b), b[giveBackHeader:])
 	case kind == kindUnused && len(b) == 0:
 		s.unused()
 	case kind == kindNewcomer && len(b) == 0:
 		s.roster.lastNewcomer = now
-	case kind == kindProxyLost && len(b) == 0:
-		s.noteBreak()
 	default:
 		n.drop(kind)
-	}
-	for i := range n.columns {
-		n.columns[i] = n.columns[i][:0]
 	}
 }
 
@@ -80,12 +75,16 @@ func (n *session) greet(body []byte) {
 		n.drop(kindHello)
 		return
 	}
-	n.reminds, n.lineup = h.Remind, max(n.lineup, h.Lineup.Number)
-	n.server.learn(h.Lineup, h.You)
-	if n.conn.Peer().Role == node.Dispatcher {
-		n.server.briefing.hearDispatcher(h.Dispatcher, h.Membership)
-		n.hearRosters(&h)
+	if n.conn.Peer().Role == node.Registrar {
+		n.from, n.run = h.From, h.Run
+		if s := n.server; s.briefing.addr == "" || h.Lineup.Founded == s.briefing.lineup.Founded {
+			s.learn(h.Lineup, h.You)
+		}
+		return
 	}
+	n.reminds, n.lineup, n.word = h.Remind, h.Lineup.Number, &h
+	n.hearWord()
+	n.hearRosters(&h)
 }
 
 // hearRosters takes what a hello says of the present roster, and of the last run's.
@@ -103,8 +102,7 @@ func (n *session) answerInquiry(body []byte) {
 		n.drop(KindInquiry)
 		return
 	}
-	n.isLeaders = len(q.Lineup.Addrs) > 0
-	node.SendJSON(n.conn, KindAccount, n.server.account(q))
+	node.SendJSON(n.conn, KindAccount, n.account(q))
 }
 
 func (n *session) drop(kind byte) {
@@ -113,43 +111,32 @@ func (n *session) drop(kind byte) {
 	n.Closed(n.conn, nil)
 }
 
-// number returns a column's number for the frame's key with that index.
-func (n *session) number(kind byte, i int) uint32 {
-	if column := n.columns[kind-kindSpaces]; (i+1)*numberBytes <= len(column) {
-		return le.Uint32(column[i*numberBytes:])
-	}
-	return 0
-}
-
-// eachKey visits a frame's keys. Each record of stride bytes starts with one.
-func (n *session) eachKey(records []byte, stride int, visit func(i int, key Key)) {
-	for i := range len(records) / stride {
-		rest := records[i*stride:]
-		if i%warmKeys == 0 {
-			n.server.keys.warm(rest[:min(len(rest), warmKeys*stride)], stride)
+// takeBack frees keys that were granted in that tick, and returns their room to their senders.
+func (s *Server) takeBack(tick uint32, keys []byte) {
+	s.keys.each(keys, givenBackBytes, func(_ int, key Key, sender []byte) {
+		if s.keys.giveBack(key, tick) {
+			s.quota.refund(le.Uint32(sender))
 		}
-		visit(i, Key{le.Uint64(rest), uint32(n.number(kindSpaces, i))})
-	}
+	})
 }
 
 // reserve votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
 func (n *session) reserve(now, sent time.Duration, r report, reservations []byte) {
 	s := n.server
-	if latest := &s.briefing.lineup; n.lineup < latest.Number {
-		n.lineup = latest.Number
-		node.SendJSON(n.conn, kindLineup, latest)
+	if n.word != nil && n.word.Lineup.Founded != s.briefing.lineup.Founded {
+		n.hearWord()
 	}
+	n.showCard()
 	n.skew.Observe(sent, now)
 	waited := now - n.skew.Local(sent)
 	s.noteLag(now, min(waited, Patience), len(reservations)/reservationBytes)
 	s.takeReport(n, r, now)
 	refusals := s.scratch[:0]
-	n.eachKey(reservations, reservationBytes, func(i int, key Key) {
+	s.keys.each(reservations, reservationBytes, func(i int, key Key, rest []byte) {
 		v, rival := passed, holder(0)
 		// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
 		if waited <= Patience {
-			h := holder(le.Uint32(reservations[i*reservationBytes+keyBytes:]))
-			v, rival = s.vote(key, h, n.number(kindPins, i), now)
+			v, rival = s.vote(key, holder(le.Uint32(rest[numberBytes:])), le.Uint32(rest), now)
 		}
 		if v != granted {
 			refusals = le.AppendUint32(append(le.AppendUint32(refusals, uint32(i)), byte(v)), uint32(rival))
@@ -157,9 +144,11 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	})
 	s.scratch = refusals
 	b := n.conn.Reserve(kindVotes, votesHeader+len(refusals), 0)
+	caughtUp := s.recovery.caughtUp()
 	own := standing{
 		uptime: now - s.started, remembers: s.recovery.remembers(), tick: s.keys.now, excess: uint16(s.strain.excess * wholeShare),
-		stranded: s.recovery.stranded(), ready: s.voting, briefed: s.briefing.briefed, survey: s.overall, recalled: s.recalled(now),
+		stranded: s.recovery.stranded(), ready: s.voting, briefed: s.counts(), survey: s.overall, oldest: s.oldest(now),
+		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(),
 		seat: s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
 		sinceLastRun: n.member.sinceLastRun(now), sinceNewcomer: now - s.roster.lastNewcomer, wallClock: s.env.WallClock(),
 	}
@@ -167,14 +156,11 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	copy(b[votesHeader:], refusals)
 }
 
-// vote grants one key, or else returns the attempt that has it.
-func (s *Server) vote(key Key, h holder, pin uint32, now time.Duration) (v vote, rival holder) {
-	if s.mayBeAnOldCopy(h, pin, now) && s.keys.recalls(key) {
-		return held, bare
-	}
-	v, rival = s.keys.grant(key, h, keepTicks+min(pin&^overAge, longestPin))
-	if v == passed {
-		s.warn(now, "this registrar holds as many IDs as it may")
+// vote grants one key, or else returns the attempt that has it. A renewal's key was admitted when it was won.
+func (s *Server) vote(key Key, h holder, sender uint32, now time.Duration) (v vote, rival holder) {
+	v, rival = s.keys.grant(key, h, func() bool { return h&renewed != 0 || s.quota.take(sender) })
+	if v == full {
+		s.warn(now, "IDs come faster than this registrar has memory for")
 	}
 	return v, rival
 }

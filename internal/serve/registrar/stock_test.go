@@ -36,7 +36,7 @@ func TestAStockAnswersKeyOutlastsItsServersSilenceButIsNotKeptForGood(t *testing
 			c.RunFor(stopsAfter)
 			stop(c)
 			c.expectKeptFor(LongestSilence + Cover + MaxAge)
-			c.RunFor(Keep - Cover - MaxAge + time.Second)
+			c.RunFor(LongestMemory - LongestSilence - Cover - MaxAge + time.Second)
 			c.expect(1, 7, Won, ms)
 		}
 	}
@@ -49,15 +49,6 @@ func TestAStockAnswersKeyOutlastsARollingRestartInItsServersSilence(t *testing.T
 	end := c.Now() + LongestSilence + Cover + MaxAge
 	c.roll()
 	c.expectKeptFor(end - c.Now())
-}
-
-func TestAStockKeyKeepsNoOtherForLonger(t *testing.T) {
-	c := newCluster(t, 1, 3, 2)
-	c.stock().Release()
-	c.expect(0, 8, Won, ms)
-	c.RunFor(Keep + tickLength)
-	c.expect(1, 8, Won, ms)
-	c.expect(1, 7, Duplicate, ms)
 }
 
 // A proxy holds its own IDs, and any dispatcher renews them.

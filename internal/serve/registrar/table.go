@@ -10,69 +10,88 @@ import (
 )
 
 const (
-	// tickLength is the grain of expiry. A key is kept for more than Keep, and at most a tick more.
-	tickLength = 250 * time.Millisecond
-	keepTicks  = uint32(Keep / tickLength)
-	longestPin = uint32(LongestSilence / tickLength)
+	// tickLength is the grain of a key's age.
+	tickLength  = 250 * time.Millisecond
+	keepTicks   = int(Keep / tickLength)
+	memoryTicks = int(LongestMemory / tickLength)
 
-	// A table has up to 2^shardBits shards, and fewer if they would have room for under 2^shardBits keys each.
-	shardBits = 12
+	// A shard has room for from smallShard to largeShard keys, as near as can be to a table of usualShards.
+	smallShard, largeShard, usualShards = 1 << 12, 1 << 15, 1 << 12
 	// A shard is swept when it is fullLoad full. It keeps its size if that leaves it from leastLoad to mostLoad full.
 	leastLoad, mostLoad, fullLoad = 0.5, 0.62, 0.8
 	// fullSweepTicks spaces the sweeps of a shard that is at its limit.
 	fullSweepTicks = 8
+	// Every shard is swept once in roundTicks at least, so that an idle table shrinks too.
+	roundTicks = 4096
+	// A table keeps keys that are older than Keep only up to idleKeys in all, which take about 200 MB.
+	idleKeys = 6 << 20
 )
 
-// table is a set of keys, each with an end of its own. Nothing frees a key before that, but the loser that gives it back.
+// table is a set of keys. Nothing frees one until Keep after its last grant, but the loser that gives it back. With little load it
+// is kept for up to LongestMemory.
 //
-// It is many small hash tables with linear probing. One that fills is swept, which drops its expired keys and fits its size to the
+// It is many small hash tables with linear probing. One that fills is swept, which drops its old keys and fits its size to the
 // rest. So memory follows the load, and no step is long. Every registrar sees the same keys, and what stalled one would stall all.
 type table struct {
 	random     *rand.Rand
-	multiplier uint64 // random: clients choose their keys, and could otherwise choose one shard
+	multiplier uint64 // random: clients choose their IDs, and could otherwise choose one shard
 	shards     []shard
-	limit      int      // of each shard's keys
-	now        uint32   // the tick
-	records    []record // scratch space
-
-	idleKeys     int    // a shard keeps expired keys up to this many keys in all; see expired.go
-	completeFrom uint32 // no key that ended in this tick or later has been dropped
+	limit      int     // of each shard's keys
+	idleLimit  int     // each shard's part of idleKeys
+	now        uint32  // the tick
+	entries    []entry // scratch space
+	// No key whose last grant was in the tick completeFrom, or later, has been dropped for want of room.
+	completeFrom int64
 }
 
 type shard struct {
 	slots      []entry
-	spaces     []uint32 // beside the slots; nil while all are 0
-	used, room int      // slots, and how many may be before a sweep
+	used, room int // slots, and how many may be before a sweep
 	// swept is the tick of its last sweep.
 	swept uint32
 }
 
-// entry is a key. Its ticks wrap after four hours, by when a sweep has dropped it.
+// entry is a key. Its fields are bytes, so that it takes 18 and has no padding.
 type entry struct {
-	hash    uint64
-	holder  holder
-	granted uint16 // the tick of its last grant
-	life    uint16 // how many ticks it is kept after that; 0 in an empty slot
+	key [keyBytes]byte
+	by  [numberBytes]byte // its holder
+	// granted is the tick of its last grant, with the bit inUse. It wraps after 136 minutes, by when a sweep has dropped the key.
+	granted uint16
 }
 
-// record is an entry with its space, outside a shard.
-type record struct {
-	entry
-	space uint32
+const inUse = 1 << 15
+
+func newEntry(key Key, h holder, tick uint32) (e entry) {
+	key.put(e.key[:])
+	le.PutUint32(e.by[:], uint32(h))
+	e.granted = uint16(tick) | inUse
+	return e
 }
+
+func (e *entry) holder() holder { return holder(le.Uint32(e.by[:])) }
 
 func newTable(maxKeys int, random *rand.Rand) *table {
-	shards := min(max(maxKeys>>shardBits, 1), 1<<shardBits)
+	shards := max(min(maxKeys/smallShard, usualShards), maxKeys/largeShard, 1)
 	limit := maxKeys / shards
-	return &table{random: random, multiplier: random.Uint64() | 1, shards: make([]shard, shards), limit: limit, idleKeys: min(limit/4, idleShardKeys)}
+	return &table{
+		random: random, multiplier: random.Uint64() | 1, shards: make([]shard, shards),
+		limit: limit, idleLimit: min(limit/4, idleKeys/shards), completeFrom: -int64(memoryTicks),
+	}
 }
 
-// advance starts a later tick, and sweeps one shard in turn, so that an idle table shrinks too.
+// advance starts a later tick, and sweeps the shards whose turn it is.
 func (t *table) advance(tick uint32) {
 	t.now = tick
-	if s := &t.shards[int(tick)%len(t.shards)]; s.used > 0 {
-		t.sweep(s)
+	for i := int(tick % roundTicks); i < len(t.shards); i += roundTicks {
+		if s := &t.shards[i]; s.used > 0 && tick-s.swept >= roundTicks/2 {
+			t.sweep(s)
+		}
 	}
+}
+
+// retains returns for how long the table has lately kept its keys.
+func (t *table) retains() time.Duration {
+	return min(time.Duration(int64(t.now)-t.completeFrom)*tickLength, LongestMemory)
 }
 
 // home returns a key's shard, and the slot at which the search for it starts.
@@ -84,7 +103,19 @@ func (t *table) home(hash uint64) (*shard, int) {
 	return s, int(slot)
 }
 
-// warm fetches the slots of many keys, so that their cache misses overlap. Each record of stride bytes starts with a key.
+// each visits a frame's keys. Each record of stride bytes starts with one.
+func (t *table) each(records []byte, stride int, visit func(i int, key Key, rest []byte)) {
+	const warmKeys = 64 // more would push the first out of the cache
+	for i := range len(records) / stride {
+		rest := records[i*stride:]
+		if i%warmKeys == 0 {
+			t.warm(rest[:min(len(rest), warmKeys*stride)], stride)
+		}
+		visit(i, readKey(rest), rest[keyBytes:stride])
+	}
+}
+
+// warm fetches the slots of many keys, so that their cache misses overlap.
 func (t *table) warm(records []byte, stride int) {
 	const usualSearch = 8 // slots
 	for ; len(records) >= stride; records = records[stride:] {
@@ -93,27 +124,21 @@ func (t *table) warm(records []byte, stride int) {
 	}
 }
 
-// left returns for how many more ticks a key is kept. It is negative once the key has expired.
-func (t *table) left(e *entry) int { return int(e.life) - int(uint16(t.now)-e.granted) }
+// age returns how many ticks ago a key was last granted.
+func (t *table) age(e *entry) int { return int((uint16(t.now) - e.granted) &^ inUse) }
 
 // find returns the key's slot. If it isn't found, that is a slot which it may take, or -1 if the shard has no room.
 func (t *table) find(key Key) (s *shard, slot int, found bool) {
 	s, i := t.home(key.Hash)
-	slot = -1
-	for len(s.slots) > 0 && s.slots[i].life != 0 {
-		switch e := &s.slots[i]; {
-		case e.hash != key.Hash:
-		case e.holder == givenBack:
-			slot = i
-		case t.left(e) >= 0 && key.Rest == s.spaceAt(i):
-			return s, i, true
+	for ; len(s.slots) > 0 && s.slots[i].granted != 0; i = s.after(i) {
+		if e := &s.slots[i]; readKey(e.key[:]) == key {
+			return s, i, e.holder() != givenBack && t.age(e) <= memoryTicks
 		}
-		i = s.after(i)
 	}
-	if slot < 0 && s.used < s.room {
-		slot = i
+	if s.used >= s.room {
+		return s, -1, false
 	}
-	return s, slot, false
+	return s, i, false
 }
 
 // place is find, but makes room if it can.
@@ -126,82 +151,105 @@ func (t *table) place(key Key) (s *shard, slot int, found bool) {
 	return s, slot, found
 }
 
-// grant gives the key to a holder for that many ticks, unless another attempt has it, which it then returns. A grant that is made
-// again needs no room, so a full table renews and pins as well as any.
-func (t *table) grant(key Key, h holder, life uint32) (v vote, rival holder) {
+// grant gives the key to a holder, unless another attempt has it, which it then returns. A new key is granted only if admit agrees.
+// A grant that is made again needs no room, so a full table renews as well as any.
+func (t *table) grant(key Key, h holder, admit func() bool) (v vote, rival holder) {
 	s, slot, found := t.place(key)
-	if slot < 0 {
-		return passed, 0
-	}
 	if !found {
-		s.put(slot, record{entry{key.Hash, h, uint16(t.now), uint16(life)}, key.Rest})
+		if slot < 0 || !admit() {
+			return full, 0
+		}
+		s.put(slot, newEntry(key, h, t.now))
 		return granted, 0
 	}
-	e := &s.slots[slot]
-	if !e.holder.admits(h) {
-		return held, e.holder & (attemptMask | bare)
+	old := s.slots[slot].holder()
+	if !old.admits(h) {
+		return held, old & (attemptMask | bare)
 	}
-	if e.holder&bare == 0 {
-		h = e.holder | h&byClient
+	if old&bare == 0 {
+		h = old | h&(byClient|renewed)
 	}
-	*e = entry{key.Hash, h | shared, uint16(t.now), uint16(max(t.left(e), int(life)))}
+	s.slots[slot] = newEntry(key, h|shared, t.now)
 	return granted, 0
 }
 
-// giveBack frees the key if it is still held by the grant made in that tick, and by that alone. The tick matters:
-// a reserver that was paused may give back a key that has since expired and been granted to another.
-func (t *table) giveBack(key Key, tick uint32) {
-	if s, slot, found := t.find(key); found && s.slots[slot].granted == uint16(tick) && s.slots[slot].holder&shared == 0 {
-		s.slots[slot].granted -= s.slots[slot].life + 1
-		s.slots[slot].holder = givenBack
+// giveBack frees the key if it is still held by the grant made in that tick, and by that alone, and reports whether it has. The tick
+// matters: a reserver that was paused may give back a key that has since expired and been granted to another.
+func (t *table) giveBack(key Key, tick uint32) bool {
+	s, slot, found := t.find(key)
+	if !found || t.now-tick != uint32(t.age(&s.slots[slot])) || s.slots[slot].holder()&shared != 0 {
+		return false
 	}
+	s.slots[slot] = newEntry(key, givenBack, tick)
+	return true
 }
 
-// adopt takes a key from another registrar, and reports whether there was room. A grant that it meets becomes bare. That may be
-// a loser's, who would give it back.
-func (t *table) adopt(key Key, left uint16) bool {
+// adopt takes a key of that age from another registrar, and reports whether there was room. A grant that it meets becomes bare, since
+// it may be a loser's, who would give it back. One that has been renewed is the winner's, and stays.
+func (t *table) adopt(key Key, age int) bool {
 	s, slot, found := t.place(key)
 	if slot < 0 {
 		return false
 	}
-	r := record{entry{key.Hash, bare | shared, uint16(t.now), max(left, 1)}, key.Rest}
+	h := bare | shared
 	if found {
-		r.life = max(r.life, uint16(t.left(&s.slots[slot])))
-		r.space = min(r.space, s.spaceAt(slot)) // they are equal, or one is 0
+		e := &s.slots[slot]
+		age = min(age, t.age(e))
+		if e.holder()&renewed != 0 {
+			h = e.holder()
+		}
 	}
-	s.put(slot, r)
+	s.put(slot, newEntry(key, h, t.now-uint32(age)))
 	return true
 }
 
-// live returns a shard's keys that have not expired. They are valid until the table's next call.
-func (t *table) live(s *shard) []record {
-	t.records = slices.Grow(t.records[:0], s.used+1)
-	records, n := t.records[:s.used+1], 0
+// within returns a shard's keys that are no older than so many ticks. They are valid until the table's next call.
+func (t *table) within(s *shard, ticks int) []entry {
+	t.entries = slices.Grow(t.entries[:0], s.used+1)
+	entries, n := t.entries[:s.used+1], 0
 	for i := range s.slots { // it has no branch that depends on a key, since none could be predicted
 		e := &s.slots[i]
-		records[n] = record{*e, s.spaceAt(i)}
-		n += int(flag(e.life != 0) & flag(t.left(e) >= 0))
+		entries[n] = *e
+		n += int(flag(e.granted != 0) & flag(t.age(e) <= ticks) & flag(e.holder() != givenBack))
 	}
-	return records[:n]
+	return entries[:n]
 }
 
-// sweep drops the expired keys that a shard has no room for. A new size is drawn at random, or all shards would fill and be swept at once.
+// kept returns the keys that outlast a sweep: all within Keep, and the latest of the older ones as far as there is room.
+func (t *table) kept(s *shard) []entry {
+	if needed := t.within(s, keepTicks); len(needed) == s.used {
+		return needed
+	} else if len(needed) >= t.idleLimit {
+		t.completeFrom = int64(t.now) - int64(keepTicks)
+		return needed
+	}
+	all := t.within(s, memoryTicks)
+	if len(all) <= t.idleLimit {
+		return all
+	}
+	slices.SortFunc(all, func(a, b entry) int { return t.age(&a) - t.age(&b) })
+	t.completeFrom = max(t.completeFrom, int64(t.now)-int64(t.age(&all[t.idleLimit]))+1)
+	return all[:t.idleLimit]
+}
+
+// sweep drops a shard's old keys. A new size is drawn at random, or all shards would fill and be swept at once.
 func (t *table) sweep(s *shard) {
 	const spareSlots = 8
-	records := t.withExpired(s, t.live(s))
-	if load := float64(len(records)) / float64(len(s.slots)-spareSlots); load >= leastLoad && load <= mostLoad {
+	entries := t.kept(s)
+	if load := float64(len(entries)) / float64(len(s.slots)-spareSlots); load >= leastLoad && load <= mostLoad {
 		clear(s.slots)
 	} else {
 		load = leastLoad + t.random.Float64()*(mostLoad-leastLoad)
-		s.slots, s.spaces = make([]entry, int(float64(len(records))/load)+spareSlots), nil
+		s.slots = slices.Grow([]entry(nil), int(float64(len(entries))/load)+spareSlots)
+		s.slots = s.slots[:cap(s.slots)] // the allocator rounds sizes up
 	}
-	s.used, s.room, s.swept = 0, min(int(fullLoad*float64(len(s.slots))), t.limit), t.now
-	for _, r := range records {
-		_, i := t.home(r.hash)
-		for s.slots[i].life != 0 {
+	s.used, s.room, s.swept = len(entries), min(int(fullLoad*float64(len(s.slots))), t.limit), t.now
+	for k := range entries {
+		_, i := t.home(le.Uint64(entries[k].key[:]))
+		for s.slots[i].granted != 0 {
 			i = s.after(i)
 		}
-		s.put(i, r)
+		s.slots[i] = entries[k]
 	}
 }
 
@@ -212,22 +260,9 @@ func (s *shard) after(slot int) int {
 	return slot + 1
 }
 
-func (s *shard) spaceAt(slot int) uint32 {
-	if s.spaces == nil {
-		return 0
-	}
-	return s.spaces[slot]
-}
-
-func (s *shard) put(slot int, r record) {
-	if s.slots[slot].life == 0 {
+func (s *shard) put(slot int, e entry) {
+	if s.slots[slot].granted == 0 {
 		s.used++
 	}
-	s.slots[slot] = r.entry
-	if s.spaces == nil && r.space != 0 {
-		s.spaces = make([]uint32, len(s.slots))
-	}
-	if s.spaces != nil {
-		s.spaces[slot] = r.space
-	}
+	s.slots[slot] = e
 }

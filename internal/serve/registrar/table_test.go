@@ -18,20 +18,37 @@ func newTestTable(maxKeys int) *table { return newTable(maxKeys, rand.New(rand.N
 
 func (t *table) bytes() (n int) {
 	for _, s := range t.shards {
-		n += len(s.slots)*int(unsafe.Sizeof(entry{})) + len(s.spaces)*numberBytes
+		n += len(s.slots) * int(unsafe.Sizeof(entry{}))
 	}
 	return n
 }
 
+func always() bool { return true }
+
+func (t *table) has(key Key) bool {
+	_, _, found := t.find(key)
+	return found
+}
+
+func (t *table) advanceTo(tick uint32) {
+	for t.now < tick {
+		t.advance(t.now + 1)
+	}
+}
+
 func (t *table) add(hash uint64) vote {
-	v, _ := t.grant(Key{Hash: hash}, 2, keepTicks)
+	v, _ := t.grant(Key{Hash: hash}, 2, always)
 	return v
 }
 
 // modelGrant is what a plain map would know of a key.
 type modelGrant struct {
-	tick, end, attempt     uint32
-	byClient, shared, bare bool
+	tick, attempt                   uint32
+	byClient, shared, renewed, bare bool
+}
+
+func (g modelGrant) holder() holder {
+	return holder(g.attempt) | byClient*holder(flag(g.byClient)) | (shared|renewed)*holder(flag(g.renewed))
 }
 
 func TestTheTableMatchesAMap(t *testing.T) {
@@ -39,17 +56,15 @@ func TestTheTableMatchesAMap(t *testing.T) {
 		rnd := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		keys := rapid.Uint64Range(1, 30_000).Draw(t, "keys")
 		set, model := newTable(1<<16, rnd), map[Key]modelGrant{}
-		tick := -rapid.Uint32Range(1, 3000).Draw(t, "ticks before they wrap") & 0xffff
-		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]uint32{0, 1, 1, 5, keepTicks, 200, 256, 1000}), 1, 30).Draw(t, "steps") {
-			tick += step
-			set.advance(tick)
+		set.advance(inUse - rapid.Uint32Range(1, 3000).Draw(t, "ticks before they wrap"))
+		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]int{0, 1, 1, 5, keepTicks, 200, 1000, memoryTicks}), 1, 30).Draw(t, "steps") {
+			set.advanceTo(set.now + uint32(step))
 			for range 2000 {
-				key := Key{Hash: rnd.Uint64N(keys), Rest: 1 + uint32(rnd.IntN(2))}
+				key := Key{Hash: rnd.Uint64N(keys), Rest: rnd.Uint32N(2)}
 				old, known := model[key]
-				if known && tick > old.end {
+				if age := int(set.now - old.tick); age > memoryTicks || (age > keepTicks && !set.has(key)) {
 					old, known = modelGrant{}, false
 				}
-				life := keepTicks + rnd.Uint32N(2)*rnd.Uint32N(longestPin)
 				switch rnd.IntN(16) {
 				case 0, 1:
 					off := rnd.Uint32N(2)
@@ -58,14 +73,19 @@ func TestTheTableMatchesAMap(t *testing.T) {
 						delete(model, key)
 					}
 				case 2:
-					set.adopt(key, uint16(life))
-					model[key] = modelGrant{tick: tick, end: max(old.end, tick+life), shared: true, bare: true}
+					age := rnd.IntN(keepTicks)
+					set.adopt(key, age)
+					if !old.renewed {
+						old = modelGrant{tick: old.tick, shared: true, bare: true}
+					}
+					old.tick = max(old.tick, set.now-uint32(age))
+					model[key] = old
 				default:
-					asked := modelGrant{tick: tick, end: tick + life, attempt: rnd.Uint32N(4), byClient: rnd.IntN(4) == 0}
-					asked.shared = !asked.byClient && rnd.IntN(4) == 0
+					asked := modelGrant{tick: set.now, attempt: rnd.Uint32N(4), byClient: rnd.IntN(4) == 0, renewed: rnd.IntN(4) == 0}
+					asked.shared = asked.renewed
 					next, want := old.after(asked, known)
 					model[key] = next
-					got, rival := set.grant(key, holder(asked.attempt)|byClient*holder(flag(asked.byClient))|shared*holder(flag(asked.shared)), life)
+					got, rival := set.grant(key, asked.holder(), always)
 					if got != want || (got == held && rival != holder(old.attempt)|bare*holder(flag(old.bare))) {
 						t.Fatalf("key %v, granted as %+v, got vote %d for %+v, want %d", key, old, got, asked, want)
 					}
@@ -75,18 +95,15 @@ func TestTheTableMatchesAMap(t *testing.T) {
 	})
 }
 
-func (old modelGrant) after(asked modelGrant, known bool) (modelGrant, vote) {
-	sameQuery := !old.bare && old.attempt/2 == asked.attempt/2
+func (g modelGrant) after(asked modelGrant, known bool) (modelGrant, vote) {
+	sameQuery := !g.bare && g.attempt/2 == asked.attempt/2
 	switch {
-	case !known:
+	case !known || (g.bare && asked.renewed):
 		return asked, granted
-	case old.bare && asked.shared:
-		asked.end = max(asked.end, old.end)
-		return asked, granted
-	case sameQuery && (asked.byClient || asked.shared || (old.attempt == asked.attempt && old.byClient)):
-		return modelGrant{asked.tick, max(old.end, asked.end), old.attempt, old.byClient || asked.byClient, true, false}, granted
+	case sameQuery && (asked.byClient || asked.renewed || (g.attempt == asked.attempt && g.byClient)):
+		return modelGrant{asked.tick, g.attempt, g.byClient || asked.byClient, true, g.renewed || asked.renewed, false}, granted
 	}
-	return old, held
+	return g, held
 }
 
 func TestAFullTablePassesButForgetsNothingAndStillRenews(t *testing.T) {
@@ -98,33 +115,33 @@ func TestAFullTablePassesButForgetsNothingAndStillRenews(t *testing.T) {
 			kept = append(kept, key)
 		}
 	}
-	if len(kept) != limit || set.bytes() > 33*limit {
+	if len(kept) != limit || set.bytes() > 41*limit {
 		t.Fatalf("granted %d keys in %d bytes, with a limit of %d keys", len(kept), set.bytes(), limit)
 	}
-	set.advance(keepTicks)
+	set.advance(uint32(keepTicks))
 	for _, key := range kept {
-		if set.add(key) != held || set.add(rnd.Uint64()) != passed {
+		if set.add(key) != held || set.add(rnd.Uint64()) != full {
 			t.Fatalf("key %d was forgotten, or a new one was granted", key)
 		}
 	}
-	if v, _ := set.grant(Key{Hash: kept[0]}, 2|shared, keepTicks); v != granted {
+	if v, _ := set.grant(Key{Hash: kept[0]}, 2|shared, always); v != granted {
 		t.Fatalf("a renewal got vote %d", v)
 	}
-	set.advance(keepTicks + fullSweepTicks)
+	set.advance(uint32(keepTicks) + fullSweepTicks)
 	if set.add(rnd.Uint64()) != granted || set.add(kept[0]) != held {
 		t.Fatal("the table stayed full after its keys expired, or forgot the one that was renewed")
 	}
 }
 
 func TestABusyTableKeepsNoExpiredKey(t *testing.T) {
-	const perTick = 2000
+	const perTick = 150
 	set, rnd := newTestTable(1<<21), rand.New(rand.NewPCG(1, 1))
-	for tick := range 3 * keepTicks {
+	for tick := range uint32(3 * keepTicks) {
 		set.advance(tick)
 		for range perTick {
 			set.add(rnd.Uint64())
 		}
-		if most := 1<<19 + 32*perTick*int(min(tick, keepTicks)+1); set.bytes() > most {
+		if most := 1<<19 + 36*perTick*(min(int(tick), keepTicks)+1); set.bytes() > most {
 			t.Fatalf("%d bytes in tick %d, want at most %d", set.bytes(), tick, most)
 		}
 	}
@@ -132,18 +149,18 @@ func TestABusyTableKeepsNoExpiredKey(t *testing.T) {
 
 func TestMemoryFollowsTheLoad(t *testing.T) {
 	long.Test(t)
-	const perTick, idle = 2000, 8 << shardBits * int(unsafe.Sizeof(entry{}))
+	const perTick, idle = 500, DefaultMaxKeys / largeShard * 8 * int(unsafe.Sizeof(entry{}))
 	set, rnd := newTestTable(DefaultMaxKeys), rand.New(rand.NewPCG(1, 1))
-	for tick := range 8 * keepTicks {
+	for tick := range uint32(2 * keepTicks) {
 		set.advance(tick)
 		for range perTick {
 			set.add(rnd.Uint64())
 		}
-		if most := idle + 36*min(perTick*int(tick+1), idleShardKeys<<shardBits); set.bytes() > most {
+		if most := idle + BytesPerKey*min(perTick*int(tick+1), idleKeys); set.bytes() > most {
 			t.Fatalf("%d bytes in tick %d, want at most %d", set.bytes(), tick, most)
 		}
 	}
-	for range int(keepTicks) + memoryTicks + 1<<shardBits {
+	for range memoryTicks + 2*roundTicks {
 		set.advance(set.now + 1)
 	}
 	if set.bytes() > idle {
@@ -161,8 +178,7 @@ func addBatch(set *table, now time.Duration, rnd *rand.Rand, keys []byte) {
 	if tick := uint32(now / tickLength); tick != set.now {
 		set.advance(tick)
 	}
-	n := session{server: &Server{keys: set}}
-	n.eachKey(keys, reservationBytes, func(i int, key Key) { set.grant(key, holder(i), keepTicks) })
+	set.each(keys, reservationBytes, func(i int, key Key, _ []byte) { set.grant(key, holder(i), always) })
 }
 
 // BenchmarkStepToAMillion offers a new table 1,000,000 keys a second in real time until it is full of them, and reports how far it
@@ -188,9 +204,9 @@ func BenchmarkStepToAMillion(b *testing.B) {
 	b.ReportMetric(float64(memory.HeapSys)/1e6, "MB")
 }
 
-// BenchmarkTable times a table in its steady state, at a number of new keys a second. Each round is long enough to sweep every shard.
+// BenchmarkTable times a table in its steady state, at a number of new keys a second. The higher takes 20 GB.
 func BenchmarkTable(b *testing.B) {
-	for _, perSecond := range []int{300_000, 1_000_000, 3_000_000} {
+	for _, perSecond := range []int{30_000, 300_000} {
 		b.Run(strconv.Itoa(perSecond), func(b *testing.B) {
 			set, rnd, keys := newTestTable(DefaultMaxKeys), rand.New(rand.NewPCG(1, 1)), make([]byte, reservationBytes*perBatch)
 			var now time.Duration
@@ -199,7 +215,7 @@ func BenchmarkTable(b *testing.B) {
 					addBatch(set, now, rnd, keys)
 				}
 			}
-			play(warmUp)
+			play(Keep + Keep/4)
 			for b.Loop() {
 				play(measureFor)
 			}

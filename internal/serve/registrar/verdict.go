@@ -66,15 +66,15 @@ func (c *Reserver) suffice(b *batch, cl *reservation, grants voters) bool {
 		grants = c.withoutUnbacked(grants, cl)
 	}
 	recorded := b.briefed &^ cl.refused
-	if !c.voters.metBy(grants) || !c.voters.inTheOpen(grants&b.introduced, recorded) {
+	if !b.cards.meet(c.voters, grants) || !c.voters.inTheOpen(grants&b.introduced, recorded) {
 		return false
 	}
-	return c.recorders.metBy(recorded) && (b.voters == c.voters || b.voters.metBy(recorded&b.whole&^cl.forgetful))
+	return b.cards.meet(c.recorders, recorded) && (b.voters == c.voters || b.cards.meet(b.voters, recorded&b.depths.whole&b.depths.caughtUp&^cl.forgetful))
 }
 
 // settle gives every verdict that can be given in a batch that has open reservations.
 func (c *Reserver) settle(b *batch) {
-	now, counted := c.env.Now(), b.briefed&c.counting(b.whole, b.stranded)
+	now, counted := c.env.Now(), b.briefed&c.counting(&b.depths)
 	b.soonest = node.Never
 	for i := range b.reservations {
 		cl := &b.reservations[i]
@@ -85,6 +85,9 @@ func (c *Reserver) settle(b *batch) {
 		if v == wait {
 			b.soonest = min(b.soonest, cl.by)
 			continue
+		}
+		if v == Unknown && cl.full != 0 {
+			v = NoRoom
 		}
 		c.expect(b.reservations[i:])
 		cl.ended = true

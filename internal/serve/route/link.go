@@ -113,6 +113,7 @@ type link struct {
 	// noRegistrars and gateway are as in its latest wire.Status.
 	noRegistrars bool
 	gateway      wire.GatewayState
+	deep         bool // as in its latest wire.Clock
 	stalled      bool // passed over until its next frame
 	// refusing is as in its latest wire.Load.
 	refusing  bool
@@ -486,7 +487,7 @@ func (l *link) status(s *wire.Status) error {
 func (l *link) hearClock(m wire.Clock) {
 	r := l.router
 	now := r.env.Now()
-	l.read = max(l.read, m.Echo)
+	l.read, l.deep = max(l.read, m.Echo), m.Deep
 	r.sleep.Observe(l.clock, m.Echo, m.Now, now)
 	r.sleep.Corroborate(l.clock, m.Echo, m.Registrars, now)
 }

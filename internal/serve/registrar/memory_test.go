@@ -23,8 +23,9 @@ func TestAnOldStockRequestWinsOnlyAKeyThatIsKnownToBeNew(t *testing.T) {
 	}{
 		"70 s":                    {70 * time.Second, func(*cluster) {}, Won},
 		"25 minutes":              {25 * time.Minute, func(*cluster) {}, Won},
-		"over an hour":            {LongestMemory + 3*time.Minute, func(*cluster) {}, Unknown},
-		"after a rolling restart": {5 * time.Minute, (*cluster).roll, Unknown},
+		"over an hour":            {66 * time.Minute, func(*cluster) {}, Unknown},
+		"after a rolling restart": {5 * time.Minute, (*cluster).roll, Won},
+		"past the copies":         {Keep, (*cluster).roll, Unknown},
 	} {
 		c := newCluster(t, 1, 3, 2)
 		c.RunFor(time.Second)
@@ -42,16 +43,16 @@ func TestAnOldStockRequestWinsOnlyAKeyThatIsKnownToBeNew(t *testing.T) {
 }
 
 // The gateway has reset a connection, and the caller's library sends its copy again once its own partition has ended.
-func TestAnExpiredKeyIsFreeForAStockRequestUnlessAGatewayHasBeenOutOfTouch(t *testing.T) {
+func TestACopyThatLooksNewIsADuplicateHoweverItsConnectionBroke(t *testing.T) {
 	for name, then := range map[string]struct {
 		fault func(*cluster)
 		want  Verdict
 	}{
-		"no fault":       {func(*cluster) {}, Won},
-		"a lasting cut":  {func(c *cluster) { c.cut(1, c.nodes[0], c.registrars...) }, Duplicate},
-		"a kill":         {func(c *cluster) { c.nodes[0].Kill() }, Duplicate},
-		"a short pause":  {func(c *cluster) { c.nodes[0].Pause(); c.At(c.Now()+3*time.Second, c.nodes[0].Resume) }, Duplicate},
-		"a silent proxy": {func(c *cluster) { c.nodes[0].Post(c.reservers[0].ProxyLost) }, Duplicate},
+		"no fault":          {func(*cluster) {}, Duplicate},
+		"a lasting cut":     {func(c *cluster) { c.cut(1, c.nodes[0], c.registrars...) }, Duplicate},
+		"a kill":            {func(c *cluster) { c.nodes[0].Kill() }, Duplicate},
+		"a short pause":     {func(c *cluster) { c.nodes[0].Pause(); c.At(c.Now()+3*time.Second, c.nodes[0].Resume) }, Duplicate},
+		"a rolling restart": {func(c *cluster) { c.RunFor(5 * time.Minute); c.roll() }, Duplicate},
 	} {
 		c := newCluster(t, 1, 3, 2)
 		c.expect(1, 7, Won, ms)
@@ -63,28 +64,28 @@ func TestAnExpiredKeyIsFreeForAStockRequestUnlessAGatewayHasBeenOutOfTouch(t *te
 	}
 }
 
-func TestATableHasEveryKeyThatEndedSinceItIsComplete(t *testing.T) {
+func TestATableHasEveryKeyForAsLongAsItSays(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rnd := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		set, ends := newTable(1<<13, rnd), map[Key]uint32{}
 		for _, keys := range rapid.SliceOfN(rapid.IntRange(0, 1500), 1, 20).Draw(t, "keys in each step") {
-			set.advance(set.now + rnd.Uint32N(keepTicks))
+			set.advanceTo(set.now + rnd.Uint32N(uint32(keepTicks)))
 			for range keys {
 				key := Key{Hash: rnd.Uint64N(20_000)}
 				switch isGranted := set.add(key.Hash) == granted; {
 				case isGranted && rnd.IntN(4) == 0:
 					set.giveBack(key, set.now)
 				case isGranted:
-					ends[key] = set.now + keepTicks
+					ends[key] = set.now
 				}
-				if _, wasWon := ends[key]; !wasWon && set.recalls(key) {
+				if _, wasWon := ends[key]; !wasWon && set.has(key) {
 					t.Fatalf("key %v was only given back, and is recalled", key)
 				}
 			}
 		}
 		for key, end := range ends {
-			if end >= set.completeFrom && end < set.now && !set.recalls(key) {
-				t.Fatalf("key %v ended in tick %d, and the table is complete from %d", key, end, set.completeFrom)
+			if time.Duration(set.now-end)*tickLength <= set.retains() && !set.has(key) {
+				t.Fatalf("key %v was granted in tick %d, and the table is complete from %d", key, end, set.completeFrom)
 			}
 		}
 	})
