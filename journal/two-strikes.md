@@ -61,6 +61,20 @@ A first try hashed one query in each 100 ms, and missed the repeated content whe
 **That the test of two machines which fall sick together now passed.** It did, by its seed. Over 20 seeds, 5 queries are invalid, each on two machines' word, which no rule of two strikes can prevent. Its replacement checks every verdict
 against the machines' own record, and that both are out within a second.
 
+## When a witness is well
+
+"No rule of two strikes can prevent" two sick machines from convicting a query, but a control can. [The bug's entry](bugs/sick-witnesses.md) has the rule.
+
+| option | result |
+| --- | --- |
+| a third opinion | not built: it moves the limit to three machines, and costs every bad query a call |
+| wait until the witness has scored some later query | not built: an idle cluster could call no query invalid |
+| a control at once, for every accused query | a tenant that turns bad left another 95.4% in time on two machines |
+| that, within the tenant's share of the slots | one query in four rejected left another tenant 98.3% |
+| that, billing the sender at the second rejection, and no control while a later batch is open on a witness | chosen: every test of tenants keeps its 99% |
+
+A failed control ejects nobody. Its rows may have become invalid everywhere, as when they hold a time, and one bad query would then empty the pool.
+
 ## When a machine is alone
 
 An independent check paused the well machine of two, and the sick one called 310 good queries invalid in 8 s. With the two in cells that were cut off from each other, it was 153. A machine that couldn't be reached had counted as absent.

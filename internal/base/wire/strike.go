@@ -5,8 +5,9 @@ type Strike uint8
 
 // The strikes.
 const (
-	NoStrike       Strike = iota
-	StrikeCrashed         // the server, or its worker, went down while it ran the query
-	StrikeRejected        // it ended the query, sent alone, as Rejected
-	StrikeErred           // it ended the query, sent alone, as Erred
+	NoStrike            Strike = iota
+	StrikeCrashed              // the server, or its worker, went down while it ran the query
+	StrikeRejected             // it ended the query, sent alone, as Rejected
+	StrikeErred                // it ended the query, sent alone, as Erred
+	StrikeRejectedTwice        // as StrikeRejected, in the second cell that has tried the query
 )

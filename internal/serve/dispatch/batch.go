@@ -34,6 +34,7 @@ type batch struct {
 	spans    []batchSpan
 	alone    bool      // as in wire.Batch
 	copy     bool      // it is a probe with a caller's rows. See sick.go.
+	control  bool      // so is this. See control.go.
 	share    slotShare // that it counts for, if its tenant is confined
 }
 
@@ -65,7 +66,7 @@ func (p *batchPool) put(b *batch) {
 		p.open--
 	}
 	b.abandonSpans()
-	b.machine, b.holding, b.alone, b.copy, b.parts = nil, nil, false, false, b.parts[:0]
+	b.machine, b.holding, b.alone, b.copy, b.control, b.parts = nil, nil, false, false, false, b.parts[:0]
 	p.free = append(p.free, b)
 }
 
@@ -258,6 +259,9 @@ func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 			w.offerCopy(now, b.holding, p)
 		}
 		if !superseded(p) {
+			if model.Real {
+				w.noteSpecimen(now, p)
+			}
 			q.unscored -= q.countScored(p)
 			if q.unscored == 0 {
 				if model.Real {

@@ -12,12 +12,9 @@ import (
 
 // This file keeps the cell's retry.Crashes, and shares it with the other dispatchers. Any of them may get a fatal query next,
 // and may hold the pool's last server.
-const (
-	// The other dispatchers are told of crashes at most every tellEvery, on connections that last for tellWait.
-	tellEvery, tellWait = 50 * time.Millisecond, time.Second
-	// A version with up to fewServers machines here samples the contents that it scores. See retry.Crashes.Sample.
-	fewServers = 3
-)
+
+// The other dispatchers are told of crashes at most every tellEvery, on connections that last for tellWait.
+const tellEvery, tellWait = 50 * time.Millisecond, time.Second
 
 func (q *query) content(rows *wire.Rows) retry.Content {
 	c := retry.Content{Rows: rows}
@@ -61,9 +58,7 @@ func (w *worker) noteScored(now time.Duration, q *query) {
 		crashes.Scored(q.content(q.rows()))
 		w.d.tellPeersSoon(now)
 	}
-	if len(q.version.machines) <= fewServers {
-		crashes.Sample(now, q.content(q.rows()))
-	}
+	crashes.Sample(now, q.content(q.rows()))
 }
 
 func (d *Dispatcher) tellPeersSoon(now time.Duration) {

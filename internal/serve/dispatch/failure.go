@@ -25,6 +25,10 @@ type setback struct {
 	// struckOn is the machine that last failed on it alone. It is nil if that was in another cell, if that machine has scored it
 	// since, or if only a slice may have been at fault.
 	struckOn *worker
+	// inherited is the strike that it came with. If it is accused, its witnesses must be shown to be well. See verdict.go.
+	inherited wire.Strike
+	accused   bool
+	witnesses []witness
 	// repeatedOn has failed on it twice, which counted as once. The query then waits for another machine. See lone.go.
 	repeatedOn *worker
 	// failedOn is a machine that failed on it through a fault of its own.
@@ -46,11 +50,17 @@ func (q *query) troubled() *setback {
 
 // inherit gives a query the strike that it has had in the cell which passed it on.
 func (q *query) inherit(s wire.Strike) {
+	q.troubled().inherited = s
 	if s == wire.StrikeCrashed {
-		q.troubled().suspicion = retry.SuspectOf(retry.Elsewhere)
+		q.setback.suspicion = retry.SuspectOf(retry.Elsewhere)
 	} else {
-		q.troubled().strikes, q.undivided = retry.Told(s), true
+		q.setback.strikes, q.undivided = retry.Told(s), true
 	}
+}
+
+// forgetStrikes is for a query that starts again on another version, of which its own version's word says nothing.
+func (s *setback) forgetStrikes() {
+	s.strikes, s.struckOn, s.accused, s.witnesses = retry.Strikes{}, nil, false, nil
 }
 
 // unscored handles the parts of a batch that has ended without scores.
@@ -196,7 +206,11 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	if f.AsSent {
 		s.suspicion.Clear() // the server has survived it
 	}
-	switch s.strikes.Judge(f) {
+	step := s.strikes.Judge(f)
+	if step != retry.Stale && f.AsSent && f.Strike == wire.StrikeRejected {
+		s.witnesses = append(s.witnesses, witness{patient{w, b.holding}, b.id})
+	}
+	switch step {
 	case retry.Again:
 		s.struckOn, s.reason = w, bytes.Clone(r.Body)
 		q.undivided = q.undivided || f.AsSent
@@ -208,8 +222,9 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	case retry.Stale:
 		w.retryUnlessCopied(now, p)
 	case retry.Invalid:
-		q.reject(now, model, s.strikes.Explain(r.Body))
-		q.release(p.Count)
+		s.struckOn, s.reason, s.accused = w, s.strikes.Explain(r.Body), true
+		q.billSender(now) // at once, or its sender's next queries would be let in meanwhile
+		w.d.policy.Retry(now, p)
 	case retry.ModelError:
 		s.reason = s.strikes.Explain(r.Body)
 		q.end(now, modelFailed)
@@ -241,6 +256,11 @@ func (q *query) settleStrikes(now time.Duration) {
 	struckOn := q.setback.struckOn
 	if q.cause == scored && struckOn != nil {
 		struckOn.overrule(now, q.version.model)
+		for _, x := range q.setback.witnesses {
+			if x.w != struckOn {
+				x.w.overrule(now, q.version.model)
+			}
+		}
 		return
 	}
 	q.billSender(now)

@@ -92,14 +92,14 @@ func (l *lane) next(now time.Duration) time.Duration {
 // this cell, or else in another. If there is none in reach, the same machine tries again. See lone.go.
 func (q *query) sendRetry(now time.Duration, p match.Part) bool {
 	d, v, s := q.d, q.version, q.setback
-	q.apart = q.confined(now)
-	if q.apart && q.freeSlots() <= 0 {
+	if s.accused {
+		return q.tryAccused(now, p)
+	}
+	if q.lacksSlot(now) {
 		return false
 	}
-	parts, others := []match.Part{p}, v.candidates(s.struckOn)
-	if len(others) > 0 {
-		credible := slices.DeleteFunc(slices.Clone(others), func(w *worker) bool { return !w.servingAs(v).credible(now) })
-		return d.sendToEarliest(now, parts, credible, alone) || d.sendToEarliest(now, parts, others, alone)
+	if found, sent := q.sendToAnother(now, p); found {
+		return sent
 	}
 	// A slice's failure ends nothing, and nor does the word of a version that only stands in for the query's own.
 	if s.strikes.Last() != wire.NoStrike && !q.hasStandIn() {
@@ -112,7 +112,13 @@ func (q *query) sendRetry(now time.Duration, p match.Part) bool {
 			return false
 		}
 	}
-	return d.sendToEarliest(now, parts, v.machines, alone)
+	return d.sendToEarliest(now, []match.Part{p}, v.machines, alone)
+}
+
+// lacksSlot notes whether the query's tenant is confined, and reports whether it must wait for that.
+func (q *query) lacksSlot(now time.Duration) bool {
+	q.apart = q.confined(now)
+	return q.apart && q.freeSlots() <= 0
 }
 
 // cellWith reports whether another cell has machines of a version, and names its dispatcher unless the relay may pick any.
@@ -135,12 +141,12 @@ func (d *Dispatcher) servedElsewhere(now time.Duration, v *version) bool {
 // relay has yet to hear from.
 func (d *Dispatcher) mayHaveAnother(now time.Duration, v *version) bool {
 	silent := func(w *worker) bool {
-		h := w.holdingOf(v.model)
-		hasServed := h != nil && h.version == v && !h.ejection.Ejected()
+		h := w.holdingNamed(v.model)
+		hasServed := h != nil && h.version != nil && !h.ejection.Ejected()
 		outOfService := hasServed && !w.serving && !w.left
 		return outOfService && now >= w.silentAt()
 	}
-	return d.relay.connecting(now) || slices.ContainsFunc(d.workers, silent)
+	return (d.relay.router != nil && d.relay.connecting(now)) || slices.ContainsFunc(d.workers, silent)
 }
 
 // hasLoneServer reports whether some real version has just one machine here, so that its retries need the relay.

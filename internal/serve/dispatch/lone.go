@@ -50,9 +50,9 @@ func (vs *versions) reviewSightings(now time.Duration) {
 // A machine that has been overruled doesn't count, since its word would add nothing.
 func (w *worker) knownAlone(now time.Duration, model wire.Model) bool {
 	d := w.d
-	isOther := func(name string, m wire.Model) bool { return m == model && name != w.config.Name }
+	isOther := func(name string, m wire.Model) bool { return sameName(m, model) && name != w.config.Name }
 	attached := func(o *worker) bool {
-		h := o.holdingOf(model)
+		h := o.holdingNamed(model)
 		hasServed := h != nil && h.version != nil
 		anotherHasServed := hasServed && o.config.Name != w.config.Name
 		return anotherHasServed && !o.left && h.credible(now)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 )
@@ -23,6 +24,8 @@ const (
 // sickness is what a dispatcher knows of a machine's version that has failed queries.
 type sickness struct {
 	overruledUntil, checkAfter time.Duration
+	// These are the IDs of its latest batch of a caller's rows that was scored, its latest that wasn't, and its latest such control.
+	lastScored, lastFailed, lastFailedControl uint64
 }
 
 // patient is a machine that waits for a copy in one of its versions.
@@ -36,7 +39,7 @@ func (s *sickness) credible(now time.Duration) bool { return now >= s.overruledU
 
 // overrule notes that another machine has scored a query of that version which this one failed.
 func (w *worker) overrule(now time.Duration, m wire.Model) {
-	h := w.holdingOf(m)
+	h := w.holdingNamed(m)
 	if w.left || h == nil {
 		return
 	}
@@ -52,7 +55,7 @@ func (w *worker) overrule(now time.Duration, m wire.Model) {
 // check has a copy sent to a machine whose failure has had no second try. The failed query itself can't be sent to another
 // for that: its server may yet be dying of it.
 func (w *worker) check(now time.Duration, m wire.Model) {
-	if h := w.holdingOf(m); m.Real && h != nil && now >= h.checkAfter {
+	if h := w.holdingNamed(m); m.Real && h != nil && now >= h.checkAfter {
 		w.awaitCopy(h)
 	}
 }
@@ -78,7 +81,8 @@ func (w *worker) offerCopy(now time.Duration, scoredBy *holding, p match.Part) {
 		if other.left || !slices.Contains(other.held, h) {
 			return true
 		}
-		suits := other != w && h.model == scoredBy.model && p.Count <= other.machine.Type.Curve.Max()
+		takes := h.model == scoredBy.model || (sameName(h.model, scoredBy.model) && isWholeList(p))
+		suits := other != w && takes && p.Count <= other.machine.Type.Curve.Max()
 		due := !h.ejection.Ejected() || (!other.runsAs(h) && now >= h.ejection.ProbeAt())
 		if suits && due {
 			other.sendCopy(now, h, p)
@@ -88,7 +92,11 @@ func (w *worker) offerCopy(now time.Duration, scoredBy *holding, p match.Part) {
 }
 
 func (w *worker) sendCopy(now time.Duration, h *holding, p match.Part) {
-	b := w.sendProbe(now, h, p.Count, &wire.Batch{Unsplit: isWholeList(p), Parts: w.appendRows(nil, p)})
+	rows := w.appendRows(nil, p)
+	if h.model != owner(p).version.model && rows[0].Format.IsColumnar() { // a namesake may need it whole
+		rows[0] = tensor.Undivided(rows[0])
+	}
+	b := w.sendProbe(now, h, p.Count, &wire.Batch{Unsplit: isWholeList(p), Parts: rows})
 	b.copy, h.checkAfter = true, now+checkEvery
 	w.freed(now)
 	w.watch()
@@ -96,7 +104,7 @@ func (w *worker) sendCopy(now time.Duration, h *holding, p match.Part) {
 
 // trialAt returns when an ejected version is probed with its trial batch.
 func (w *worker) trialAt(h *holding) time.Duration {
-	if slices.Contains(w.d.policy.lane.awaitingCopy, patient{w, h}) && len(h.version.machines) > 0 {
+	if slices.Contains(w.d.policy.lane.awaitingCopy, patient{w, h}) && w.d.policy.servesNamed(h.model) {
 		return h.ejection.ProbeAt() + copyWait
 	}
 	return h.ejection.ProbeAt()

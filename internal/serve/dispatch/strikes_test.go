@@ -190,10 +190,8 @@ func TestAListedVersionsSecondMachineIsFoundInAnotherCell(t *testing.T) {
 	}
 }
 
-// Two machines' words do make a query invalid. But each is overruled by the first retry that goes to a sound one.
-func TestTwoMachinesThatFallSickTogetherSoonMakeNoQueryInvalid(t *testing.T) {
+func TestTwoMachinesThatFallSickTogetherMakeNoQueryInvalid(t *testing.T) {
 	t.Parallel()
-	invalid := 0
 	for seed := range uint64(20) {
 		c := newCourt(t, seed, 1+int(seed%2), 6, func(seat int, _ uint64) wire.BatchEnd {
 			if seat < 2 {
@@ -202,9 +200,9 @@ func TestTwoMachinesThatFallSickTogetherSoonMakeNoQueryInvalid(t *testing.T) {
 			return wire.Scored
 		})
 		c.offer(100, time.Second, 20)
-		for _, s := range c.sent {
+		for i, s := range c.sent {
 			if s.result.Outcome == wire.Invalid {
-				invalid++
+				t.Errorf("seed %d: query %d is invalid after %v", seed, i, c.said[uint64(i)])
 			}
 		}
 		if share := c.offer(100, 3*time.Second, 20); share < 1 || c.working("a")+c.working("b") != 4 {
@@ -212,7 +210,6 @@ func TestTwoMachinesThatFallSickTogetherSoonMakeNoQueryInvalid(t *testing.T) {
 		}
 		c.checkVerdicts(fmt.Sprint("seed ", seed))
 	}
-	t.Logf("%d queries were invalid", invalid)
 }
 
 func TestEveryQueryEndsAndIsFreedHoweverItsBatchesEnd(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/match/flow"
 	"larkspur/internal/serve/match/whole"
-	"larkspur/internal/serve/retry"
 	"larkspur/internal/serve/share"
 )
 
@@ -37,6 +36,7 @@ type version struct {
 	capacity  float64           // products a second, by their profiles
 	rating    share.Rating      // see short.go
 	debut     *debut
+	specimen  specimen // see control.go
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
 	booked  float64
@@ -463,8 +463,8 @@ func (vs *versions) restart(now time.Duration, v *version) {
 				q.uncut()
 			}
 			q.held = q.Size
-			if s := q.setback; s != nil { // one version's word says nothing of another
-				s.strikes, s.struckOn = retry.Strikes{}, nil
+			if q.setback != nil {
+				q.setback.forgetStrikes()
 			}
 			other.take(q)
 			other.Retry(now, match.Part{Query: &q.Query, Count: q.Size})

@@ -45,11 +45,13 @@ type record struct {
 	silent      time.Duration
 	// unsure says that a server may only have been draining or busy. The content is then refused only while both are away.
 	unsure bool
+	// vouched says that the content was scored just before these losses began. A popular one is on every server that a fault takes.
+	vouched bool
 }
 
 // holds reports whether the record is recent enough to make its content a suspect, or with two crashes, to refuse it.
 func (r record) holds(now time.Duration) bool {
-	if r.workersOnly {
+	if r.workersOnly || r.vouched {
 		return now-r.at+r.silent < lostFor
 	}
 	return r.count > 0 && now-r.at < suspectFor<<min(r.count-1, 10)
@@ -64,7 +66,7 @@ type Crash struct {
 	Silent    time.Duration // since On was last heard
 }
 
-// Note remembers a crash. A content that was scored lately is allowed one.
+// Note remembers a crash. A content that was scored lately is allowed one, and more refuse it only for lostFor.
 func (c *Crashes) Note(now time.Duration, crash Crash) {
 	key := crash.Content.key()
 	old := c.records[key]
@@ -79,9 +81,14 @@ func (c *Crashes) Note(now time.Duration, crash Crash) {
 		r.then = crash.First
 	}
 	resent := old.count > 0 && old.at <= crash.Arrived // and so has had its allowance
-	if _, scored := c.scored[key]; scored && !resent {
+	_, scored := c.scored[key]
+	if scored && !resent {
 		r.count--
 	}
+	if !resent { // however many copies one fault takes, it is one trial
+		r.count = min(r.count, max(old.count, 2))
+	}
+	r.vouched = scored || (old.vouched && old.holds(crash.Arrived))
 	if r.count < 1 {
 		return
 	}
@@ -91,7 +98,7 @@ func (c *Crashes) Note(now time.Duration, crash Crash) {
 	r.workersOnly = crash.How == WorkerLost && (r.count == 1 || oneQuery)
 	c.put(key, r)
 	switch {
-	case r.workersOnly:
+	case r.workersOnly || r.vouched:
 		c.tell(key, 0)
 	case r.unsure:
 		c.tell(key, 1)
@@ -122,7 +129,7 @@ func (c *Crashes) Recall(now time.Duration, content Content, serves func(name st
 		return Suspect, r.on
 	case r.unsure && (serves(r.on.Name) || serves(r.then.Name)):
 		return Suspect, r.on
-	case r.unsure || r.workersOnly:
+	case r.unsure || r.workersOnly || r.vouched:
 		return Withheld, r.on
 	}
 	return Condemned, r.on
@@ -148,8 +155,8 @@ func (c *Crashes) Scored(content Content) {
 	}
 }
 
-// Sample notes that a content has been scored, as far as its budget goes. It is for pools in which a crash could leave one
-// server. No suspect runs there, so a caller that repeats one content would have every query refused.
+// Sample notes that a content has been scored, as far as its budget goes. That finds the popular ones, which would
+// otherwise be blamed for every fault.
 func (c *Crashes) Sample(now time.Duration, content Content) {
 	if now < c.nextSample {
 		return

@@ -26,7 +26,7 @@ const (
 	Again      Step = iota // the same rows are tried again
 	Whole                  // the query is tried as it was sent, and its slices no longer count
 	Stale                  // the call was a copy from before the latest step, and proves nothing
-	Invalid                // the query ends as wire.Invalid
+	Invalid                // the query ends as wire.Invalid, if a machine that has rejected it is well
 	ModelError             // the query ends as wire.ModelError
 )
 
@@ -39,7 +39,12 @@ type Strikes struct {
 }
 
 // Told returns the Strikes of a query that another cell has passed on with one strike.
-func Told(s wire.Strike) Strikes { return Strikes{last: s, any: true, whole: true} }
+func Told(s wire.Strike) Strikes {
+	if s == wire.StrikeRejectedTwice {
+		s = wire.StrikeRejected
+	}
+	return Strikes{last: s, any: true, whole: true}
+}
 
 // Any reports whether the query has had a Failure, and so may run only as a Retry.
 func (s *Strikes) Any() bool { return s.any }

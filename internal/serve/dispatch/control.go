@@ -1,0 +1,84 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/match"
+)
+
+// A control is a probe with a caller's rows that the version has lately scored. A witness that scores it is well (verdict.go). Its own
+// trial batch can't show that, since a sick server may have that one product in its cache.
+const (
+	// A version keeps the rows of one part for controls. It takes newer ones every specimenEvery, and much smaller ones at once.
+	specimenEvery = time.Second
+	// specimenLasts is how long rows are taken to stay valid.
+	specimenLasts = time.Minute
+	// maxSpecimenBytes bounds the memory that each version keeps, and the time that it takes to copy.
+	maxSpecimenBytes = 1 << 20
+)
+
+// specimen is the rows for a version's controls.
+type specimen struct {
+	rows    wire.Rows // with a Count of 0 if there are none
+	unsplit bool
+	at      time.Duration
+}
+
+// noteSpecimen offers a part that the machine has just scored to its version.
+func (w *worker) noteSpecimen(now time.Duration, p match.Part) {
+	s := &owner(p).version.specimen
+	if s.rows.Count > 0 && now-s.at < specimenEvery && 2*p.Count > s.rows.Count {
+		return
+	}
+	if rows := w.appendRows(nil, p)[0]; rows.PayloadBytes() <= maxSpecimenBytes {
+		rows.MoveTo(make([]byte, rows.PayloadBytes()))
+		*s = specimen{rows, isWholeList(p), now}
+	}
+}
+
+// awaitsControl reports whether one of the witnesses runs a control, or what will do as one. It sends one to the latest that needs it, if there is time.
+func (q *query) awaitsControl(now time.Duration, witnesses []witness) bool {
+	for _, x := range slices.Backward(witnesses) {
+		if !x.h.serving || x.h.lastFailedControl > x.batch {
+			continue
+		}
+		if slices.ContainsFunc(x.w.batches, func(b *batch) bool { return b.control && b.holding == x.h }) {
+			return true
+		}
+		s := &x.h.version.specimen
+		if s.rows.Count == 0 || now-s.at > specimenLasts {
+			continue
+		}
+		if now+x.w.predict(x.h, s.rows.Count) >= q.Deadline {
+			continue
+		}
+		if !slices.ContainsFunc(witnesses, witness.runsLaterBatch) {
+			q.sendControl(now, x, s)
+		}
+		return true
+	}
+	return false
+}
+
+// runsLaterBatch reports whether the witness has the first ordinary batch since it rejected the query, which may save a control.
+func (x witness) runsLaterBatch() bool {
+	return x.h.lastFailed <= x.batch && slices.ContainsFunc(x.w.batches, func(b *batch) bool {
+		return b.id > x.batch && b.holding == x.h && len(b.parts) > 0 && !b.alone
+	})
+}
+
+// sendControl sends a witness its control at the cost of the query's tenant, unless that must wait for a slot.
+func (q *query) sendControl(now time.Duration, x witness, s *specimen) {
+	if q.lacksSlot(now) {
+		return
+	}
+	b := x.w.sendProbe(now, x.h, s.rows.Count, &wire.Batch{Unsplit: s.unsplit, Parts: []wire.Rows{s.rows}})
+	b.control, q.setback.wasted = true, q.setback.wasted+b.takes
+	if q.apart {
+		q.d.policy.lane.hold(b, q.slotShare())
+	}
+	x.w.freed(now)
+	x.w.watch()
+}

@@ -1,0 +1,92 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/match"
+)
+
+// Machines fall sick together, as when a store that they share fails, so two rejections only accuse a query. It is invalid once a
+// machine that has rejected it, a witness, is shown to be well: it scores a caller's rows that were sent to it later. If no such rows
+// come by themselves, it gets a control (control.go). Until then the query goes to one machine after another.
+// See journal/two-strikes.md.
+
+// mostWitnesses bounds the calls that a query takes in one cell while none of them can be shown to be well.
+const mostWitnesses = 5
+
+// witness is a machine that has rejected a query, alone and as it was sent.
+type witness struct {
+	patient
+	batch uint64 // in which it did
+}
+
+func (x witness) hasScoredSince() bool { return x.h.lastScored > x.batch }
+
+// hasRejected reports whether the machine is a witness, though it may have attached again since.
+func (s *setback) hasRejected(w *worker) bool {
+	return slices.ContainsFunc(s.witnesses, func(x witness) bool { return x.w.config.Name == w.config.Name })
+}
+
+// tryAccused takes the next step with an accused query, and reports whether that has taken its part out of the lane.
+func (q *query) tryAccused(now time.Duration, p match.Part) bool {
+	s := q.setback
+	credible := slices.DeleteFunc(slices.Clone(s.witnesses), func(x witness) bool { return !x.h.credible(now) })
+	if slices.ContainsFunc(credible, witness.hasScoredSince) {
+		return q.convict(now, p)
+	}
+	if q.awaitsControl(now, credible) {
+		return false
+	}
+	if len(s.witnesses) < mostWitnesses {
+		if found, sent := q.sendToAnother(now, p); found {
+			return sent
+		}
+		if q.passToUnaskedCell(now, p) {
+			return true
+		}
+		if q.d.mayHaveAnother(now, q.version) {
+			return false
+		}
+	}
+	// Nobody is left to ask, so even the word of a machine that has been overruled must do.
+	failedControl := func(x witness) bool { return x.h.lastFailedControl > x.batch }
+	switch {
+	case slices.ContainsFunc(s.witnesses, witness.hasScoredSince):
+	case q.awaitsControl(now, s.witnesses):
+		return false
+	case slices.ContainsFunc(s.witnesses, failedControl):
+		s.reason = append([]byte("its servers now fail a query that they have scored, too: "), s.reason...)
+		q.end(now, modelFailed)
+	}
+	return q.convict(now, p)
+}
+
+// convict ends the query as invalid, unless it has ended, and returns true.
+func (q *query) convict(now time.Duration, p match.Part) bool {
+	q.reject(now, &q.version.model, q.setback.reason)
+	q.release(p.Count)
+	return true
+}
+
+// passToUnaskedCell passes an accused query on, and reports whether it could. A query visits three cells at most.
+func (q *query) passToUnaskedCell(now time.Duration, p match.Part) bool {
+	d, v, strike := q.d, q.version, wire.StrikeRejected
+	switch {
+	case len(d.snapshot.Membership.Dispatchers) <= 1 || q.hasStandIn() || q.setback.inherited == wire.StrikeRejectedTwice:
+		return false
+	case q.setback.inherited != wire.NoStrike:
+		strike = wire.StrikeRejectedTwice
+	}
+	d.relayReady(now)
+	cells := slices.DeleteFunc(d.relay.router.CellsWith(v.target()), func(name string) bool {
+		return q.client.relay && name == q.client.conn.Peer().Name
+	})
+	if len(cells) == 0 {
+		return false
+	}
+	q.passWith(cells[d.env.Rand().IntN(len(cells))], q.rows(), v.target(), strike)
+	q.release(p.Count)
+	return true
+}

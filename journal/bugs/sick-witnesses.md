@@ -1,0 +1,15 @@
+# Good queries were invalid on the word of sick machines
+
+**Found by** an independent tester, and by a review of a test that had been loosened.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| One sick server of three had another `platform`, or no hash of its weights. 300 of 900 good queries were `invalid`, and it was never ejected | "The same version" meant an equal description, so it counted as its version's only machine | Second opinions, overruling and copies go by the model's and the version's names. The parts of one answer still need equal descriptions |
+| Two machines that fell sick together made 5 queries invalid in 20 seeds. A pool that fell sick as a whole made all invalid | A machine that passed its trial batch counted as well | A rejection counts once its machine has scored a caller's rows that were sent later. A control supplies those. Until then the query goes to further machines |
+
+**Cost.** A bad query's `invalid` comes about one batch later, and may take one control, which is billed to its sender. Where nothing has been scored for a minute, it takes up to five calls in each of three cells.
+Each version keeps a copy of up to 1 MiB of rows in each cell, which it renews about once a second. [The options](../two-strikes.md#when-a-witness-is-well) have the rest.
+
+**Tests.** `TestSickMachinesMakeNoQueryInvalidWhileOneOfTheirVersionIsWell`, `TestAPoolThatFallsSickAsAWholeBlamesNoQuery`, and `TestTwoMachinesThatFallSickTogetherMakeNoQueryInvalid`, which allows no invalid query again.
+
+**Left.** Two machines that reject the same queries and score others are, in every call that they answer, like well machines with a bad query. Only asking every machine tells those apart, which would let one bad query take a slot on each. `TestKnownIssueTwoMachinesThatAreSickForAFewQueriesMakeNoneInvalid`.
