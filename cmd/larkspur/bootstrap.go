@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"larkspur/internal/base/auth"
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/admin"
 	"larkspur/internal/serve/xds"
@@ -19,9 +21,10 @@ func init() {
 }
 
 type bootstrapCmd struct {
-	Servers []string `arg:"" optional:"" name:"addr" help:"The dispatchers' gRPC port, best under one name that leads to them all. Default: those of the running 'larkspur up'."`
+	Servers []string `arg:"" optional:"" name:"addr" help:"The dispatchers' gRPC port, under one name that leads to them all. Default: those of the running 'larkspur up'."`
 	Zone    string   `placeholder:"NAME" help:"The zone that the callers are in. They then call its dispatchers while any is ready."`
 	CA      string   `name:"ca" placeholder:"FILE" help:"Where the cluster's ca.crt is on the callers' hosts. It is needed off loopback."`
+	credentialsFlag
 }
 
 func (c *bootstrapCmd) Run() error {
@@ -50,9 +53,27 @@ func (c *bootstrapCmd) Run() error {
 		}
 		credentials = xds.TLS(file)
 	}
+	file := xds.NewBootstrap(c.Zone, credentials, c.Servers...)
+	if c.CA != "" {
+		key, err := c.discoveryKey()
+		switch {
+		case err == nil:
+			file.Node.Metadata = map[string]string{xds.KeyField: key}
+		case c.Zone != "":
+			fmt.Fprintf(os.Stderr, "This file has no discovery key, so its callers won't stay in their zone. Give --credentials a folder that has client.token: %v\n", err)
+		}
+	}
 	out := json.NewEncoder(os.Stdout)
 	out.SetIndent("", "  ")
-	return out.Encode(xds.NewBootstrap(c.Zone, credentials, c.Servers...))
+	return out.Encode(file)
+}
+
+func (c *bootstrapCmd) discoveryKey() (string, error) {
+	key, err := auth.ReadDiscoveryKey(cmp.Or(c.Credentials, filepath.Dir(c.CA)))
+	if err != nil && c.Credentials == "" {
+		return auth.ReadDiscoveryKey(auth.DefaultDir())
+	}
+	return key, err
 }
 
 // checkServer looks no name up, since the file may be for another network.
@@ -67,6 +88,9 @@ func (c *bootstrapCmd) checkServer(addr string) error {
 	onLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
 	if !onLoopback && c.CA == "" {
 		return fmt.Errorf("%s is off loopback, where dispatchers speak only TLS: give --ca", addr)
+	}
+	if !onLoopback && len(c.Servers) > 1 {
+		return errors.New("give one name that leads to all the dispatchers: once the first of a list has answered, gRPC's libraries never ask another")
 	}
 	return nil
 }

@@ -16,3 +16,10 @@ func TestABootstrapFileNamesOnlyPortsThatExist(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestABootstrapFileOffLoopbackHasOneName(t *testing.T) {
+	c := bootstrapCmd{Servers: []string{"a.example.com:8001", "b.example.com:8001"}, CA: "ca.crt"}
+	if err := c.Run(); err == nil || !strings.Contains(err.Error(), "one name") {
+		t.Errorf("a list got %v", err)
+	}
+}

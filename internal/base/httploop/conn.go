@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/payload"
 )
 
@@ -45,7 +44,7 @@ type protocol interface {
 // Conn is one client's connection.
 type Conn struct {
 	server   *Server
-	raw      netloop.Raw
+	raw      Socket
 	handler  Handler
 	protocol protocol
 
@@ -59,7 +58,8 @@ type Conn struct {
 
 	filledInTurn int64 // the latest in which a stream brought about its whole window, or 0
 
-	earliest Earliest // of its next request
+	earliest Earliest      // of its next request
+	work     time.Duration // see TakeWork
 	// On the loop's clock: when the latest bytes reached the host, and when they were read.
 	arrived, heard time.Duration
 	// When the latest request began or ended, and when a backlog of outgoing bytes last moved. Due, unless it is 0, is when
@@ -90,6 +90,7 @@ func (c *Conn) Arrive(at time.Duration, data []byte, end error) {
 		if h, shared := c.protocol.(*http2Conn); shared {
 			h.noteArrival(at, len(data))
 		}
+		c.work += arrivalWork + time.Duration(len(data)/bytesPerNanosecond)
 		c.feed(data)
 		c.weigh(len(data))
 	}
@@ -152,6 +153,7 @@ func (c *Conn) flush() {
 		}
 		c.noteTaken()
 		for ; left < len(c.leaving) && c.leaving[left].offset <= max(c.taken, c.stalledTo); left++ {
+			c.answersTo = c.Mark()
 			c.leaving[left].waiter.Left()
 		}
 		c.leaving = slices.Delete(c.leaving, 0, left)

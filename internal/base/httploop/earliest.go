@@ -2,11 +2,9 @@ package httploop
 
 import (
 	"encoding/binary"
-	"math"
 	"net/http"
+	"slices"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
 // A request can wait for any length of time on its way: behind a partition, in a TCP proxy, or in our own socket. The kernel
@@ -26,6 +24,8 @@ type Earliest struct {
 	// Sent is for the caller giving it to that library. It is the earlier one while the library may be keeping
 	// requests back, for want of a window or a stream.
 	Sent time.Duration
+	// Likely is Sent by the slow proof, which a far or busy client can give too. It is never the earlier one. See http2Conn.proveSlowly.
+	Likely time.Duration
 }
 
 // Earliest is for the request that is being parsed, or on a stream for its next message.
@@ -56,6 +56,10 @@ type pings struct {
 	quiet bool // see Conn.KeepQuiet
 
 	span       span
+	brought    traffic       // in all
+	awaited    []checkpoint  // of the pings that have no answer yet, oldest first
+	known      checkpoint    // of the latest that has
+	roomySince time.Duration // the client has had room, and has answered, since a ping of that time
 	countsFrom time.Duration // the answer to an earlier ping may have overtaken requests
 	unproven   bool          // so may the answer to the first ping after that
 	emptyTrips int           // round trips in a row in which the client has had room, and has sent nothing
@@ -66,11 +70,10 @@ type pings struct {
 	loneSince time.Duration
 }
 
-// span is what a client has sent since it last answered a ping.
+// span is the time since a client last answered a ping.
 type span struct {
-	began       time.Duration
-	open, begun int // streams: at its start, and since
-	bytes       int
+	began   time.Duration
+	brought traffic // before it
 }
 
 func (l *Limits) pingEvery() time.Duration { return l.Silence / pingsPerSilence }
@@ -88,6 +91,7 @@ func (h *http2Conn) isQuiet() bool { return h.quiet && h.idle() && h.warnedAt ==
 func (h *http2Conn) ping() {
 	var data [8]byte
 	h.pingedAt = h.server.now
+	h.addCheckpoint()
 	binary.BigEndian.PutUint64(data[:], uint64(h.pingedAt))
 	_ = h.framer.WritePing(false, data)
 }
@@ -150,14 +154,18 @@ func (h *http2Conn) pingAnswered(data [8]byte) {
 		h.handler.RoundTrip(now - sent)
 	}
 	h.earliest.Written, h.unanswered = sent, 0
+	i := slices.IndexFunc(h.awaited, func(c checkpoint) bool { return c.at == sent })
+	if i < 0 {
+		return
+	}
 	lackedRoom := h.mayHaveLackedRoom()
-	if lackedRoom || h.span.begun+h.span.bytes > 0 {
+	if lackedRoom || h.brought != h.span.brought {
 		h.emptyTrips = 0
 	} else if sent >= h.span.began {
 		h.emptyTrips++
 	}
 	switch {
-	case h.mayHaveFilledItsSocket():
+	case h.mayHaveFilledItsSocket(min(sent, h.span.began)):
 		h.countsFrom, h.unproven = now+drainWithin, true
 	case lackedRoom:
 		h.countsFrom, h.unproven = max(h.countsFrom, now), true
@@ -170,17 +178,33 @@ func (h *http2Conn) pingAnswered(data [8]byte) {
 		h.earliest.Sent = sent
 	}
 	h.followsUp = sent == h.pingedAt && sent-h.earliest.Sent > h.server.limits.pingEvery()
-	h.span = span{began: now, open: len(h.streams)}
-	for _, x := range h.streams {
-		x.spanRoom = x.room
-	}
+	h.proveSlowly(sent, lackedRoom)
+	h.span = span{began: now, brought: h.brought}
+	h.passCheckpoint(i)
 	if !h.needsProof() {
 		h.endLone()
 	}
 }
 
-func (h *http2Conn) mayHaveFilledItsSocket() bool {
-	return h.server.now-h.span.began > slowSpan && h.span.bytes > fullSocketBytes
+// proveSlowly moves Likely. Each round trip of a far or busy client may have filled its socket, so Sent stays where it is. But a
+// library begins each call that it has room for, however full its socket. So once it has had room and has answered for slowProof,
+// it is taken to have begun all the calls from before that.
+func (h *http2Conn) proveSlowly(sent time.Duration, lackedRoom bool) {
+	now, limits := h.server.now, &h.server.limits
+	if lackedRoom || now-min(sent, h.span.began) > limits.Silence+limits.slack() {
+		h.roomySince = now
+	}
+	h.earliest.Likely = max(h.earliest.Likely, h.earliest.Sent)
+	if start := sent - limits.slowProof(); start >= h.roomySince {
+		h.earliest.Likely = max(h.earliest.Likely, start)
+	}
+}
+
+func (l *Limits) slowProof() time.Duration { return 3 * l.Silence }
+
+// mayHaveFilledItsSocket takes the time since which the client's bytes may have been held up.
+func (h *http2Conn) mayHaveFilledItsSocket(since time.Duration) bool {
+	return h.server.now-since > slowSpan && h.brought.bytes-h.known.brought.bytes > fullSocketBytes
 }
 
 // needsProof reports whether the connection's next request would be too old, if the client now stood still for Limits.Silence.
@@ -190,7 +214,7 @@ func (h *http2Conn) needsProof() bool { return h.server.now-h.earliest.Sent > h.
 // If each of their calls may have filled the socket, no proof would ever be finished. So a lone call stays open for those
 // round trips, but only until the second sweep.
 func (h *http2Conn) holdsForProof(x *Exchange) bool {
-	suspect := h.unproven || h.mayHaveFilledItsSocket()
+	suspect := h.unproven || h.mayHaveFilledItsSocket(h.span.began)
 	if !suspect || !h.needsProof() {
 		return false
 	}
@@ -211,24 +235,11 @@ func (h *http2Conn) endLone() {
 	}
 }
 
-// mayHaveLackedRoom reports whether the client can have met one of our limits during the span.
-func (h *http2Conn) mayHaveLackedRoom() bool {
-	if h.span.open+h.span.begun >= h.server.limits.Streams || h.span.bytes >= connWindow/2 || h.raw.Flooded() {
-		return true
-	}
-	for _, x := range h.streams {
-		if x.hasMessages && x.sending && x.spanRoom < frameBytes {
-			return true
-		}
-	}
-	return false
-}
-
 // slack is how much older than Limits.Silence a connection's times may get before it is closed.
 func (l *Limits) slack() time.Duration { return l.Silence / 8 }
 
-// drawLifetime returns the age from which an answer ends an HTTP/1.1 connection. A connection that is kept then has half of
-// Limits.Silence before it expires. Lifetimes differ, or the connections of a pool would all be opened again at once.
+// drawLifetime returns the age from which an answer ends an HTTP/1.1 connection.
+// Lifetimes differ, or the connections of a pool would all be opened again at once.
 func (s *Server) drawLifetime() time.Duration {
 	longest := s.limits.Silence/2 + s.limits.slack()
 	return longest - time.Duration(s.loop.Rand().Int64N(int64(s.limits.Silence/4)))
@@ -242,12 +253,12 @@ func (h *http1) isOld(status int) bool {
 	return age > h.lifetime || (status == http.StatusServiceUnavailable && age > h.server.limits.slack()/2)
 }
 
-// expired closes an idle connection before its requests would be too old to serve.
-func (h *http1) expired() bool { return h.isNearlyTooOld() }
+func (h *http1) expired() bool { return h.isUnused() }
 
-func (c *Conn) isNearlyTooOld() bool {
+// isUnused reports whether a connection that gets no proofs while it is idle has had all of Limits.Silence since its last answer.
+func (c *Conn) isUnused() bool {
 	limits := &c.server.limits
-	return c.server.now-c.earliest.Sent > limits.slack()+limits.Silence
+	return c.server.now-c.used > limits.slack()+limits.Silence
 }
 
 // warnIfIdle asks an idle client to open no more streams, with a GOAWAY that disowns none. One that named the last stream would have
@@ -257,9 +268,8 @@ func (h *http2Conn) warnIfIdle() {
 		return
 	}
 	unused := h.server.now-h.used > h.server.limits.Idle && h.unanswered < pingsPerSilence/4
-	if unused || (h.quiet && h.isNearlyTooOld()) {
-		h.warnedAt = h.server.now
-		_ = h.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+	if unused || (h.quiet && h.isUnused()) {
+		h.warn()
 	}
 }
 

@@ -84,7 +84,7 @@ func (x *Exchange) Field(name string) string {
 	return ""
 }
 
-// Request returns the request without its body. It fails if its path isn't one. Call it during Handler.Request.
+// Request returns the request without its body. It fails if its path isn't one. It is valid only during Handler.Request.
 func (x *Exchange) Request() (*http.Request, error) {
 	if x.request != nil {
 		return x.request, nil
@@ -103,6 +103,7 @@ func (x *Exchange) Request() (*http.Request, error) {
 			r.Header.Add(f.Name, f.Value)
 		}
 	}
+	x.conn.work += time.Duration(len(x.Fields())) * mappedFieldWork
 	var err error
 	r.URL, err = url.ParseRequestURI(r.RequestURI)
 	if err != nil {
@@ -110,6 +111,20 @@ func (x *Exchange) Request() (*http.Request, error) {
 	}
 	x.request = r
 	return r, nil
+}
+
+// serve gives the handler a request whose headers have come.
+func (c *Conn) serve(x *Exchange) {
+	c.work += requestWork
+	x.receiver = c.handler.Request(x)
+	x.dropHeaders()
+}
+
+// dropHeaders keeps only what the answer needs of the request.
+func (x *Exchange) dropHeaders() {
+	if r := x.request; r != nil {
+		*r = http.Request{Method: strings.Clone(r.Method[:min(len(r.Method), len(http.MethodOptions))]), ProtoMinor: r.ProtoMinor}
+	}
 }
 
 // Respond gives the whole answer, by either protocol. It adds Content-Length and Date, and keeps none of its arguments.

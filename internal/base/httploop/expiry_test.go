@@ -21,7 +21,7 @@ func TestAnIdleConnectionEndsWithAStatus(t *testing.T) {
 	first, err := http.ReadResponse(answers, nil)
 	must(t, err)
 	must(t, first.Body.Close())
-	if hint := first.Header.Get("Keep-Alive"); hint != "timeout=2" {
+	if hint := first.Header.Get("Keep-Alive"); hint != "timeout=4" {
 		t.Errorf("the client is told that the connection is kept for %q", hint)
 	}
 	last, err := http.ReadResponse(answers, nil)

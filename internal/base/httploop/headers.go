@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
@@ -60,6 +61,7 @@ func (h *http2Conn) readBlock(f *http2.HeadersFrame) (*block, error) {
 	if _, err := h.decoder.Write(encoded); err != nil || h.decoder.Close() != nil {
 		return nil, http2.ConnectionError(http2.ErrCodeCompression)
 	}
+	h.work += time.Duration(len(encoded)+limit-max(b.room, 0)) * headerByteWork
 	return b, nil
 }
 

@@ -34,6 +34,7 @@ type http1 struct {
 	// waitingArrived is when the first of those reached the host.
 	waitingArrived time.Duration
 	lifetime       time.Duration // see isOld
+	warned         bool          // see Server.Warn
 }
 
 func (h *http1) idle() bool { return h.current == nil && (h.waiting == nil || h.draining) }
@@ -111,6 +112,9 @@ func (h *http1) Read(b []byte) (int, error) {
 
 func (h *http1) parse(p *parser) {
 	h.used, h.due, h.unasked = h.server.now, h.server.now+h.server.limits.Transfer, false
+	if h.warned {
+		h.server.warnedUsed = h.used
+	}
 	if size, length := h.server.block.scanHead(h.in); size > 0 {
 		h.in = h.in[size:]
 		h.serveScanned(length)
@@ -123,7 +127,7 @@ func (h *http1) parse(p *parser) {
 func (h *http1) serveScanned(length int64) {
 	x := &Exchange{conn: h.Conn, length: length, received: length == 0}
 	h.current = x
-	x.receiver = h.handler.Request(x)
+	h.serve(x)
 	for length > 0 && (!x.answered || !h.draining) && h.wait() {
 		piece := h.take(length)
 		length -= int64(len(piece))
@@ -143,6 +147,7 @@ func (h *http1) serveScanned(length int64) {
 func (h *http1) serveByLibrary(p *parser) {
 	p.buffer.Reset(h)
 	h.allowed = h.server.limits.HeaderBytes + p.buffer.Size()
+	h.gatherHead()
 	r, err := http.ReadRequest(p.buffer)
 	if h.closed || h.draining {
 		return
@@ -151,9 +156,11 @@ func (h *http1) serveByLibrary(p *parser) {
 	h.current = x
 	if status := h.fault(r, err); status != 0 {
 		h.refuse(x, status)
+		x.dropHeaders()
 		return
 	}
 	h.server.block.take(r)
+	h.work += time.Duration(len(h.server.block.fields)) * mappedFieldWork
 	body := r.Body
 	h.allowed, r.Body, x.length = math.MaxInt, http.NoBody, r.ContentLength
 	h.unasked = r.ProtoAtLeast(1, 1) && r.ContentLength != 0 && r.Header["Expect"] != nil
@@ -161,18 +168,41 @@ func (h *http1) serveByLibrary(p *parser) {
 	if r.Close {
 		h.draining = true
 	}
-	x.receiver = h.handler.Request(x)
+	h.serve(x)
 	if h.unasked && !x.answered {
 		h.unasked = false
 		_, _ = h.Write([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 	}
 	h.readBody(x, body)
+	x.dropHeaders() // its trailers
 	if !h.lingering {
 		h.due = 0
 	}
 	if rest, _ := p.buffer.Peek(p.buffer.Buffered()); len(rest) > 0 {
 		h.in = slices.Concat(rest, h.in)
 	}
+}
+
+// gatherHead waits until the library can read the head, or fault it, without waiting. Its map of headers takes up to twenty times
+// their size, so no connection may keep one while it waits.
+func (h *http1) gatherHead() {
+	if hasBlankLine(h.in) {
+		return
+	}
+	var head []byte
+	for lineSeen, enough := false, false; !enough && h.wait(); {
+		from := max(len(head)-len("\n\r"), 0)
+		head = append(head, h.take(int64(h.allowed-len(head)))...)
+		enough = len(head) >= h.allowed || hasBlankLine(head[from:])
+		if end := bytes.IndexByte(head[from:], '\n'); end >= 0 && !lineSeen {
+			lineSeen, enough = true, enough || !bytes.Contains(head[:from+end], []byte(" HTTP/"))
+		}
+	}
+	h.in = append(head, h.in...)
+}
+
+func hasBlankLine(b []byte) bool {
+	return bytes.Contains(b, []byte("\n\r\n")) || bytes.Contains(b, []byte("\n\n"))
 }
 
 // fault returns the status for a request that can't be served, or 0. It adds the checks that net/http's server makes.
@@ -205,7 +235,7 @@ func (h *http1) refuse(x *Exchange, status int) {
 func (h *http1) readBody(x *Exchange, body io.Reader) {
 	// A read of a chunked body may wait with bytes in its buffer, so it can't share the server's.
 	buffer := h.server.body[:]
-	if x.request.ContentLength < 0 {
+	if x.length < 0 {
 		buffer = make([]byte, 4<<10)
 	}
 	for !x.answered || !h.draining {
@@ -242,7 +272,7 @@ func (h *http1) announce(x *Exchange, status int, header http.Header, length str
 	} else {
 		// A pool that heeds this closes an idle connection first, so it can't take the 408 of drain for its next answer.
 		b.WriteString("Keep-Alive: timeout=")
-		b.Write(strconv.AppendInt(b.AvailableBuffer(), int64(h.server.limits.Silence/2/time.Second), 10))
+		b.Write(strconv.AppendInt(b.AvailableBuffer(), int64(h.server.limits.Silence/time.Second), 10))
 		b.WriteString("\r\n")
 		if r != nil && r.ProtoMinor == 0 {
 			b.WriteString("Connection: keep-alive\r\n")

@@ -125,6 +125,7 @@ func (h *http2Conn) parse(*parser) {
 		h.greeted = true
 	}
 	for len(h.in) > 0 && !h.closed && !h.failed {
+		h.work += frameWork
 		header, err := h.framer.ReadFrameHeader()
 		if err == nil {
 			err = h.read(header)
@@ -283,7 +284,7 @@ func (h *http2Conn) widen(f *http2.WindowUpdateFrame) error {
 
 func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 	id, last, circular := f.StreamID, f.StreamEnded(), f.HasPriority() && f.Priority.StreamDep == f.StreamID
-	h.span.begun++
+	h.brought.requests++
 	b, err := h.readBlock(f)
 	if err != nil {
 		return err
@@ -312,7 +313,7 @@ func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 	x := &Exchange{conn: h.Conn, length: length, stream: stream{id: id}, inflow: h.newInflow(!last)}
 	h.streams[id], h.lastID, h.used = x, id, h.server.now
 	x.Expect(true)
-	x.receiver = h.handler.Request(x)
+	h.serve(x)
 	if last && !x.ended {
 		return h.received(x)
 	}
@@ -323,6 +324,7 @@ func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 func (h *http2Conn) parsed([]byte) {
 	h.pingIfDue()
 	if h.widened {
+		h.work += time.Duration(len(h.blocked)) * streamWork
 		h.sendBlocked()
 	}
 }

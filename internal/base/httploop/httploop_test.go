@@ -176,12 +176,12 @@ const (
 // Each case ends with the server closing. The pattern must match all that it sent.
 var http1Cases = []struct{ name, sent, want string }{
 	{"pipelined", post + "Content-Length: 2\r\n\r\nab\r\n" + post + "Content-Length: 1\r\n\r\nc" + last, `200.*echo:abHTTP.*echo:cHTTP.*close.*echo:$`},
-	{"chunked", post + "Transfer-Encoding: chunked\r\n\r\n2;x\r\nab\r\n1\r\nc\r\n0\r\nA: b\r\n\r\n" + last, `Length: 8\r\nKeep-Alive: timeout=1800\r\nX-Echo: yes\r\n\r\necho:abcHTTP.*echo:$`},
+	{"chunked", post + "Transfer-Encoding: chunked\r\n\r\n2;x\r\nab\r\n1\r\nc\r\n0\r\nA: b\r\n\r\n" + last, `Length: 8\r\nKeep-Alive: timeout=3600\r\nX-Echo: yes\r\n\r\necho:abcHTTP.*echo:$`},
 	{"asked for its body", post + "Expect: 100-continue\r\nContent-Length: 1\r\n\r\na" + last, `100 Continue\r\n\r\nHTTP/1.1 200.*echo:aHTTP`},
 	{"never asked for its body", "POST /early HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", `418.*close\r\n\r\n$`},
-	{"answered before its body", "POST /early HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\n\r\nGET" + last, `418[^C]*Content-Length: 0\r\nKeep-Alive: timeout=1800\r\n\r\nHTTP/1.1 200`},
+	{"answered before its body", "POST /early HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\n\r\nGET" + last, `418[^C]*Content-Length: 0\r\nKeep-Alive: timeout=3600\r\n\r\nHTTP/1.1 200`},
 	{"answered before a large body", "POST /early HTTP/1.1\r\nHost: a\r\nContent-Length: 9999999\r\n\r\n" + last, `418.*close\r\n\r\n$`},
-	{"HEAD", "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n" + last, `Length: 5\r\nKeep-Alive: timeout=1800\r\nX-Echo: yes\r\n\r\nHTTP`},
+	{"HEAD", "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n" + last, `Length: 5\r\nKeep-Alive: timeout=3600\r\nX-Echo: yes\r\n\r\nHTTP`},
 	{"HTTP/1.0", "GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\nGET / HTTP/1.0\r\n\r\n", `keep-alive.*close.*echo:$`},
 	{"no host", "GET / HTTP/1.1\r\n\r\n" + last, `400.*Bad Request\n$`},
 	{"two lengths", post + "Content-Length: 1\r\nContent-Length: 2\r\n\r\nab" + last, `400.*Bad Request\n$`},

@@ -33,7 +33,7 @@ type inflow struct {
 	room             int64         // bytes that the client may still send, beside what firstRoom has gained since
 	firstRoom        int64         // the connection's, as the client had acknowledged it when the stream began
 	window           int64         // the room that a renewal restores
-	spanRoom         int64         // what is left of the room that it had when the connection's span began
+	unheard          []grant       // the part of that room which the client may not know of yet
 	due              time.Duration // when it is cancelled, or 0
 	sending, held    bool          // the client is; its window is
 	fitted           bool          // its one message has been given room
@@ -43,7 +43,7 @@ type inflow struct {
 
 func (h *http2Conn) newInflow(sending bool) inflow {
 	known := h.knownFirstRoom
-	return inflow{room: known, firstRoom: known, spanRoom: known, window: int64(h.server.limits.Window), sending: sending}
+	return inflow{room: known, firstRoom: known, window: int64(h.server.limits.Window), sending: sending}
 }
 
 // Expect starts or stops the time within which the request must arrive. It runs from the headers until the body's end,
@@ -152,6 +152,7 @@ func (x *Exchange) renew(room int64) {
 	}
 	h := x.http2()
 	_ = h.framer.WriteWindowUpdate(x.id, uint32(room-x.room))
+	x.noteGrant(room - x.room)
 	x.room = room
 	h.replied()
 }
@@ -206,7 +207,7 @@ func (h *http2Conn) readPadLength(header http2.FrameHeader) (size, padding int64
 
 // charge counts a frame with that many bytes of data against the windows. It returns the frame's stream, if that is open.
 func (h *http2Conn) charge(header http2.FrameHeader, size int64) (*Exchange, error) {
-	h.span.bytes += int(header.Length)
+	h.brought.bytes += int64(header.Length)
 	h.unacknowledged += int(header.Length)
 	if h.unacknowledged >= connWindow/4 {
 		_ = h.framer.WriteWindowUpdate(0, uint32(h.unacknowledged))
@@ -219,7 +220,6 @@ func (h *http2Conn) charge(header http2.FrameHeader, size int64) (*Exchange, err
 	x.read += size
 	x.noteBytes(size)
 	x.room -= int64(header.Length)
-	x.spanRoom -= int64(header.Length)
 	switch {
 	case x.received:
 		return nil, streamError(x.id, http2.ErrCodeStreamClosed)

@@ -45,7 +45,7 @@ func (c *Conn) Stalled() bool { return c.stalledTo > 0 }
 // noteTaken ends a stall once the socket has taken its bytes, or has closed.
 func (c *Conn) noteTaken() {
 	if c.Stalled() && c.taken >= c.stalledTo {
-		c.stalledTo = 0
+		c.stalledTo, c.answersTo = 0, c.Mark()
 		c.server.stalled--
 	}
 }
@@ -53,9 +53,11 @@ func (c *Conn) noteTaken() {
 // delivery bounds how late an answer can reach its client once this process has stopped, though the kernel runs on.
 type delivery struct {
 	unattended time.Duration // that bound, or 0 if the answers need none
-	answersTo  int64         // where the latest answer ends, or 0 if it is known to have arrived
-	// When an answer was last written or some bytes were last seen to arrive, and when the kernel was last given more time.
-	advanced, renewed time.Duration
+	retriesFor time.Duration // as the kernel was last told
+	// These are marks: the end of the latest answer that the socket has taken, and what Mark and Reached gave at the last look.
+	answersTo, markAtLook, reached int64
+	// looked is when that look was. At advanced, the client's host had taken everything, or more than before.
+	looked, advanced time.Duration
 }
 
 // AwaitDelivery has nothing reach the client after the connection is closed, even by this process's death: no one could tell when
@@ -72,30 +74,46 @@ func (c *Conn) undelivered() bool {
 	return c.unattended > 0 && (c.delivering() || c.delivered < c.written)
 }
 
+// Mark returns a place in the outgoing stream. During a Waiter's Left, its bytes lie before that place, unless they have Stalled.
+func (c *Conn) Mark() int64 { return c.raw.Sent() }
+
+// Reached returns the Mark up to which the client's host has taken everything. It takes a system call.
+func (c *Conn) Reached() int64 { return c.raw.Sent() - int64(c.raw.Unacknowledged()) }
+
 // noteAnswer follows the last byte of each answer, before the socket has it. A busy connection makes no system call here.
 func (c *Conn) noteAnswer() {
-	if c.unattended == 0 {
-		return
+	if c.unattended > 0 {
+		c.attend()
+		c.limitRetries()
 	}
-	if c.answersTo == 0 || c.renewed > c.advanced {
-		c.raw.RetryFor(c.unattended)
-	}
-	c.answersTo, c.advanced = c.written, c.server.now
 }
 
-// attend keeps the kernel from giving up the connection while this process runs.
+// attend keeps the kernel from giving up the connection while this process runs. Only what the client's host acknowledges is
+// progress: our own socket goes on taking pings and answers throughout a partition.
 func (c *Conn) attend() {
-	now := c.server.now
-	if c.answersTo == 0 || now-max(c.advanced, c.renewed) < renewEvery {
+	now, before := c.server.now, c.reached
+	if now-c.looked < renewEvery {
 		return
 	}
-	c.noteProgress()
-	c.advanced, c.renewed = max(c.advanced, c.moved), now
-	limit := longestPartition
-	if c.delivered >= c.answersTo {
-		c.answersTo = 0
-	} else {
-		limit = min(limit, now-c.advanced+c.unattended)
+	c.looked = now
+	if before < c.Mark() {
+		c.reached = c.Reached()
 	}
-	c.raw.RetryFor(limit)
+	if c.reached > before || before == c.markAtLook {
+		c.advanced = now
+	}
+	c.markAtLook = c.Mark()
+	c.limitRetries()
+}
+
+// limitRetries allows for the time that the kernel has counted already. It counts from the first byte that was lost, even a ping's.
+func (c *Conn) limitRetries() {
+	limit := longestPartition
+	if c.unattended > 0 && (len(c.leaving) > 0 || c.Stalled() || c.reached < c.answersTo) {
+		limit = min(limit, c.looked-c.advanced+c.unattended)
+	}
+	if limit != c.retriesFor && !c.closed {
+		c.retriesFor = limit
+		c.raw.RetryFor(limit)
+	}
 }

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"time"
 
-	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 )
 
@@ -49,17 +48,18 @@ type Handler interface {
 
 // Server is the connections of one loop.
 type Server struct {
-	loop    *netloop.Loop
-	limits  Limits
-	conns   map[*Conn]struct{}
-	unsent  []*Conn // those with bytes that the host has not taken
-	parsers []*parser
-	heavy   []*Conn       // see weigh
-	stalled int           // connections; see Conn.stall
-	now     time.Duration // the time of the last sweep, or of the last read since
-	turn    int64         // counts from 1
-	sweeps  node.Timer
-	pause   pause
+	loop       Loop
+	limits     Limits
+	conns      map[*Conn]struct{}
+	unsent     []*Conn // those with bytes that the host has not taken
+	parsers    []*parser
+	heavy      []*Conn       // see weigh
+	stalled    int           // connections; see Conn.stall
+	now        time.Duration // the time of the last sweep, or of the last read since
+	turn       int64         // counts from 1
+	sweeps     node.Timer
+	pause      pause
+	warnedUsed time.Duration // when an HTTP/1.1 connection that Warn has warned was last used
 
 	block block
 
@@ -88,7 +88,7 @@ func (p *pause) arrival(stamp time.Duration) time.Duration {
 }
 
 // New returns a server with no connections. Its EachTurn hook writes, so add those that answer first.
-func New(loop *netloop.Loop, limits Limits) *Server {
+func New(loop Loop, limits Limits) *Server {
 	s := &Server{loop: loop, limits: limits, turn: 1, conns: map[*Conn]struct{}{}}
 	s.sweeps = loop.NewTimer(s.sweep)
 	loop.EachTurn(s.flush)
@@ -96,14 +96,15 @@ func New(loop *netloop.Loop, limits Limits) *Server {
 }
 
 // Serve starts to serve a connection, which its client has had for that long at most. The result must be given its bytes.
-func (s *Server) Serve(raw netloop.Raw, http2 bool, age time.Duration, h Handler) *Conn {
+func (s *Server) Serve(raw Socket, http2 bool, age time.Duration, h Handler) *Conn {
 	s.now = s.loop.Now()
 	if len(s.conns) == 0 {
 		s.pause.awake = s.now // the loop has only slept
 		s.prepareSweep()
 	}
 	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now}
-	c.earliest = Earliest{Written: s.now - age, Sent: s.now - age}
+	c.delivery = delivery{advanced: s.now, looked: s.now, retriesFor: longestPartition}
+	c.earliest = Earliest{Written: s.now - age, Sent: s.now - age, Likely: s.now - age}
 	s.conns[c] = struct{}{}
 	raw.RetryFor(longestPartition)
 	if http2 {

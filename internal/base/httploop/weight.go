@@ -1,9 +1,13 @@
 package httploop
 
-import "slices"
+import (
+	"slices"
+
+	"larkspur/internal/base/sets"
+)
 
 // The parsers' buffers grow with what a client sends, before any handler can count it or ask for a token. Thousands of
-// connections could each fill theirs. So only a few may be heavy at once, and the one that has been so longest makes way.
+// connections could each fill theirs. So only a few may be heavy at once, and the host that has most of them gives up its oldest.
 const (
 	// maxHeavy is for each server. One takes up to 150 KiB.
 	maxHeavy = 64
@@ -12,14 +16,18 @@ const (
 )
 
 type weight struct {
-	stranger  bool // see SetStranger
-	gathering bool // it is in the middle of a header block of over lightBytes
+	host      uint32 // see SetHost
+	stranger  bool   // see SetStranger
+	gathering bool   // it is in the middle of a header block of over lightBytes
 	heavy     bool
 }
 
 // SetStranger says whether the client has yet to show that it may be served. A stranger may make small requests, and must
 // read their answers. Otherwise it may be dropped.
 func (c *Conn) SetStranger(on bool) { c.stranger = on }
+
+// SetHost names the client's host.
+func (c *Conn) SetHost(host uint32) { c.host = host }
 
 // weigh follows the parsing of that many bytes. A stranger stays heavy, since the buffers never shrink.
 func (c *Conn) weigh(bytes int) {
@@ -35,7 +43,7 @@ func (c *Conn) setHeavy(on bool) {
 	case on:
 		c.heavy, s.heavy = true, append(s.heavy, c)
 		if len(s.heavy) > maxHeavy {
-			s.heavy[0].Close()
+			sets.FirstOfCommonest(s.heavy, func(c *Conn) uint32 { return c.host }).Close()
 		}
 	default:
 		i := slices.Index(s.heavy, c)

@@ -44,10 +44,11 @@ type conn struct {
 	dozer  bool // it is among the loop's dozers
 	// dirty says that it is to be written at the end of this turn.
 	dirty     bool
-	full      bool // the socket took no more, and epoll has not reported room since
-	behind    bool // the last write left bytes
-	flooded   bool // the last turn left bytes in the socket
-	suspended bool // by an Interceptor
+	full      bool  // the socket took no more, and epoll has not reported room since
+	behind    bool  // the last write left bytes
+	flooded   bool  // the last turn left bytes in the socket
+	sent      int64 // bytes that the socket has taken
+	suspended bool  // by an Interceptor
 	closed    bool
 
 	alarm alarm.Alarm // the end of a hold, or the report of err

@@ -151,6 +151,9 @@ func (r Raw) Unread() bool {
 // Pending is the bytes that the socket has not yet taken.
 func (r Raw) Pending() int { return r.c.Pending() }
 
+// Sent is all the bytes that the socket has taken, those of TLS too.
+func (r Raw) Sent() int64 { return r.c.sent }
+
 // Unacknowledged is the bytes that the socket has taken, and the peer's host has not.
 func (r Raw) Unacknowledged() int { return r.c.unacknowledged() }
 

@@ -283,6 +283,7 @@ func (c *conn) countWrites() {
 	if out.taken > 0 {
 		c.takenAt = l.Now()
 		c.count(out.taken)
+		c.sent += int64(out.taken)
 	}
 	out.writes, out.taken = 0, 0
 	if out.err != nil {

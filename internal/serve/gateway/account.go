@@ -7,13 +7,16 @@ import (
 )
 
 // resource is something that a gateway has a limit on, and shares out.
-// The three are open queries, the bytes of their bodies and answers, and the bytes of calls.
 type resource int
 
 const (
 	openQueries resource = iota
-	heldBytes
+	heldBytes            // of their bodies and answers
 	callsBytes
+	streamsBytes // see call.grow
+	openInquiries
+	restConns
+	grpcConns
 	resources
 )
 

@@ -28,6 +28,7 @@ type learner interface {
 type State struct {
 	Accepting bool                    // it takes queries, if only to refuse them
 	Ready     bool                    // it also has machines, and stock clients would do no better elsewhere
+	Deep      bool                    // a majority of the registrars has its whole memory
 	Features  int                     // that the model needs for each product
 	Deadline  time.Duration           // of a query that names none; 0 until there is a configuration
 	Models    map[string][]wire.Model // what each live cell serves, by dispatcher

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,7 @@ import (
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/internal/serve/xds"
 )
 
 // A call is one REST request or gRPC call, of any kind. It takes memory whatever its body holds, and HTTP/2 lets each
@@ -32,14 +34,16 @@ type call struct {
 	exchange *httploop.Exchange
 	conn     *conn
 	identity
-	payer    *tenant    // that its bytes count for, if any
-	parent   wire.Trace // as the caller gave it
-	until    time.Time  // the call's own deadline, if it has one
-	sending  sending    // of its next query
-	bytes    int64      // that it counts for
-	lodged   bool       // among strangers' calls
-	refusal  *failure   // of each further query, if set
-	arriving *Job       // whose body is on its way, if any
+	payer    *tenant     // that its bytes count for, if any
+	parent   wire.Trace  // as the caller gave it
+	until    time.Time   // the call's own deadline, if it has one
+	sending  sending     // of its next query
+	bytes    int64       // that it counts for
+	lasting  int64       // of those; see grow
+	lodged   bool        // among strangers' calls
+	refusal  *failure    // of each further query, if set
+	arriving *Job        // whose body is on its way, if any
+	done     atomic.Bool // it has ended; any goroutine may ask
 }
 
 // Request implements httploop.Handler.
@@ -52,6 +56,15 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 		} else if f.Name == "authorization" && c.listener == g.grpc {
 			authorization += "," + f.Value
 		}
+	}
+	c.settle()
+	if c.isCutOff() && !c.http1 {
+		g.refusals[wire.Unavailable].Add(1)
+		x.Refuse()
+		if !c.known.Load() {
+			c.served.Close()
+		}
+		return nil
 	}
 	who := c.identify(authorization)
 	if who.denied == nil {
@@ -71,7 +84,9 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 		if base.denied == nil {
 			hasRoom = base.chargeTo(base.tenant, bytes)
 		} else {
-			hasRoom = c.front.lodge(base)
+			// An xDS caller that is displaced asks again at once, and would displace the next. One that is refused waits first.
+			churns := c.loneCall != nil && x.Field(":path") == xds.Method && c.front.wouldDisplaceAnEqual(c)
+			hasRoom = !churns && c.front.lodge(base)
 		}
 		if !hasRoom {
 			g.refusals[wire.Unavailable].Add(1)
@@ -88,10 +103,18 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 
 // authorize returns why the call isn't served, if it needs a token.
 func (c *call) authorize() *failure {
-	if c.denied != nil || c.tenant.Name == "" {
+	if c.denied != nil {
 		return c.denied
 	}
 	return c.conn.bind(c.tenant)
+}
+
+// authorizeQuery is authorize for a call that brings queries.
+func (c *call) authorizeQuery() *failure {
+	if f := c.queryDenied(); f != nil {
+		return f
+	}
+	return c.authorize()
 }
 
 // chargeTo counts that many bytes as the tenant's, if there is room.
@@ -105,14 +128,34 @@ func (c *call) chargeTo(t *tenant, bytes int64) bool {
 	return true
 }
 
-// grow counts more bytes for a call that has been charged, unless calls would then have more than the limit.
-func (c *call) grow(more, limit int64) *failure {
-	if g := c.conn.front.g; !(account{c.payer, c.conn.sender}).fits(callsBytes, more, g.calls.Load(), limit) {
+// grow counts more bytes for a call that has been charged, which it may hold for as long as it likes, if there is room.
+func (c *call) grow(more int64) *failure {
+	g, a := c.conn.front.g, account{c.payer, c.conn.sender}
+	if !a.fits(callsBytes, more, g.calls.Load(), memory.Bound[int64](MaxCallBytes)) ||
+		!a.fits(streamsBytes, more, g.lasting.Load(), memory.Bound[int64](maxStreamBytes)) {
 		c.payer.refused.Add(1)
 		return g.refused(unavailable.because("this server has too many calls open, and this caller has its share of them"))
 	}
 	c.resize(more)
+	c.lasting += more
+	c.countLasting(more)
 	return nil
+}
+
+func (c *call) countLasting(bytes int64) {
+	if c.payer != nil && bytes != 0 {
+		c.conn.front.g.lasting.Add(bytes)
+		account{c.payer, c.conn.sender}.add(streamsBytes, bytes)
+	}
+}
+
+// passTo has the call's bytes count for another tenant, or for none.
+func (c *call) passTo(t *tenant) {
+	c.count(-c.bytes)
+	c.countLasting(-c.lasting)
+	c.payer = t
+	c.count(c.bytes)
+	c.countLasting(c.lasting)
 }
 
 // resize is grow whether or not there is room, or by less than nothing.
@@ -139,13 +182,10 @@ func (c *call) dropArriving() {
 
 // Done implements httploop.Receiver, with the methods below. A job that has been submitted runs its course.
 func (c *call) Done() {
+	c.done.Store(true)
 	c.dropArriving()
-	c.count(-c.bytes)
-	c.payer = nil
-	if c.lodged {
-		c.conn.front.strange--
-		c.conn.front.forget(c)
-	}
+	c.passTo(nil)
+	c.conn.front.dislodge(c)
 }
 
 func (*call) Body([]byte) {}

@@ -44,6 +44,8 @@ func retrySoon(fd int, deadline time.Duration) {
 type conn struct {
 	socket         net.Conn // until its front has taken it over
 	listener       *listener
+	host           uint32 // see senderOf
+	vouched        bool   // see origin. Its front sets it, under its listener's lock.
 	sender         *sender
 	tenant         atomic.Pointer[tenant] // that it counts for, if any
 	known          atomic.Bool            // its client may be served; see strangers.go
@@ -61,6 +63,8 @@ type conn struct {
 	late        bool    // it came during a stop, so it can only probe
 	owner       *tenant // of its latest request that was let in
 	flooding    flooding
+	overhead    overhead
+	loneCall    *call    // see front.lodge
 	identity    identity // of its latest request
 	http1       bool
 	nextTiming  time.Time       // of its round trip, by HTTP/1.1
@@ -89,10 +93,10 @@ func (g *Gateway) accept(l *listener) {
 // adopt runs off the front's loop, since it may have to wait for a TLS handshake.
 func (f *front) adopt(c *conn) {
 	c.loop.Store(f.loop)
-	sender := senderOf(c.socket)
 	socket, isGRPC := c.socket.(*net.TCPConn), c.listener == f.g.grpc
-	opened := c.born
+	opened, sentOn := c.born, false
 	control(socket, func(fd int) { // these fail only once the socket is closed
+		sentOn = isGRPC && f.g.steering.sendsOn(fd)
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpLongestRetry, int(longestRetry.Milliseconds())) // and before Linux 6.15
 		retrySoon(fd, f.g.state.Load().Deadline)
 		if c.listener.tls == nil {
@@ -105,13 +109,18 @@ func (f *front) adopt(c *conn) {
 	if f.g.divertProbe(ctx, c) {
 		return
 	}
+	if sentOn {
+		c.close()
+		return
+	}
 	err := f.loop.Adopt(ctx, socket, c.listener.tls, func(raw netloop.Raw, alpn string) netloop.RawHandler {
 		c.http1 = !isGRPC && alpn != "h2"
 		c.front, c.served = f, f.server.Serve(raw, !c.http1, time.Since(opened), c)
 		if !isGRPC { // gRPC's libraries answer pings while they are idle
 			c.served.KeepQuiet()
 		}
-		c.sender = f.g.senders.join(sender)
+		c.sender = f.g.senders.join(c.host)
+		c.served.SetHost(c.host)
 		c.listener.door.served(c.waitedHere())
 		c.late = f.g.draining.Load()
 		if !c.late {
@@ -171,6 +180,7 @@ func (c *conn) hangUp(end func(*httploop.Conn)) {
 
 // Closed implements httploop.Handler.
 func (c *conn) Closed() {
+	c.settle()
 	if c.used.Load() == c.firstUsed {
 		c.listener.door.unanswered(time.Since(c.born))
 	}

@@ -66,7 +66,11 @@ func (j *Job) addDate(date time.Time) *failure {
 
 // after returns the earliest that a request can have been sent, if its front's clock began at origin. A date covers the wait in
 // the caller's own library. It counts as maxAhead earlier, since a first attempt may have been accepted so long before its date.
-func (s *sending) after(origin time.Time) time.Time {
+// The slow proof counts only while the registrars' memory is deep, since that makes up for what it leaves open.
+func (s *sending) after(origin time.Time, deep bool) time.Time {
+	if s.date.IsZero() && deep {
+		return origin.Add(s.earliest.Likely)
+	}
 	if s.date.IsZero() {
 		return origin.Add(s.earliest.Sent)
 	}

@@ -1,17 +1,18 @@
 package gateway
 
 import (
+	"net"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"larkspur/internal/base/memory"
+	"larkspur/internal/base/node"
 	"larkspur/internal/serve/xds"
 )
 
-// discoveryCall is one caller's xDS stream. It needs no token, since a bootstrap file can't carry one, so off loopback it is
-// among the strangers' calls. At most one write of it waits to leave.
+// discoveryCall is one caller's xDS stream. A library sends no token on it, so off loopback it is among the strangers' calls. At most
+// one write of it waits to leave.
 type discoveryCall struct {
 	grpcCall
 	session *xds.Session
@@ -21,13 +22,21 @@ type discoveryCall struct {
 
 func newDiscoveryCall(call grpcCall) (*discoveryCall, error) {
 	front := call.conn.front
-	if !call.lodged {
-		if f := call.grow(xds.SessionBytes, memory.Bound[int64](maxStreamBytes)); f != nil {
+	if call.payer != nil {
+		if f := call.grow(xds.SessionBytes); f != nil {
 			return nil, f.status()
 		}
 	}
-	session, err := front.g.steering.server.Open()
+	l, fd := call.conn.listener, call.conn.served.FD()
+	caller := xds.Caller{Trusted: l.tls == nil || call.denied == nil, Key: l.creds.DiscoveryKey()}
+	if local, ok := call.conn.socket.LocalAddr().(*net.TCPAddr); ok {
+		caller.Reached = local.AddrPort().Addr().Unmap()
+	}
+	session, err := front.g.steering.server.Open(caller)
 	if err != nil {
+		if front.g.steering.sendOn(fd) {
+			call.conn.served.Drain()
+		}
 		return nil, err
 	}
 	c := &discoveryCall{grpcCall: call, session: session}
@@ -37,7 +46,7 @@ func newDiscoveryCall(call grpcCall) (*discoveryCall, error) {
 
 func (c *discoveryCall) Body(b []byte) {
 	c.split(b, c)
-	c.poll(time.Now())
+	c.conn.spend(c.poll(time.Now()))
 }
 
 func (*discoveryCall) takes() bool      { return true }
@@ -54,25 +63,66 @@ func (c *discoveryCall) begin(size int64) {
 
 func (c *discoveryCall) end() {
 	c.exchange.Expect(false)
-	if err := c.session.Receive(c.message); err != nil {
+	c.conn.spend(time.Duration(len(c.message)) * slowestDecoding)
+	err := c.session.Receive(c.message)
+	if c.session.Trusted() {
+		c.conn.vouch()
+	}
+	if err == nil && !c.findRoom() {
+		err = unavailable.because("too many xDS streams are open that ask for several targets").status()
+	}
+	if err != nil {
 		c.finish(err)
 	}
 	c.message = c.message[:0]
 }
 
-func (f *front) pollDiscoveries() {
-	now := time.Now()
-	for s := range f.streams {
-		if c, ok := s.(*discoveryCall); ok {
-			c.poll(now)
-		}
+// findRoom moves a connection's one call in with the others, once its session is no longer small.
+func (c *discoveryCall) findRoom() bool {
+	if c.conn.loneCall != c.call || c.session.Small() {
+		return true
 	}
+	front := c.conn.front
+	front.dislodge(c.call)
+	return !front.wouldDisplaceAnEqual(c.conn) && front.lodgeWithOthers(c.call)
 }
 
-// poll sends the responses that are due, in one write.
-func (c *discoveryCall) poll(now time.Time) {
-	if c.writing || c.exchange.Answered() {
+// discoveries is a front's round of its xDS streams. A change may give thousands of them work, so a round can take many turns.
+type discoveries struct {
+	unpolled []*discoveryCall
+	next     node.Timer
+}
+
+// pollDiscoveries begins a round, unless one is under way.
+func (f *front) pollDiscoveries() {
+	d := &f.discoveries
+	if len(d.unpolled) > 0 {
 		return
+	}
+	for s := range f.streams {
+		if c, ok := s.(*discoveryCall); ok {
+			d.unpolled = append(d.unpolled, c)
+		}
+	}
+	f.pollSome()
+}
+
+func (f *front) pollSome() {
+	d, now := &f.discoveries, time.Now()
+	for work := time.Duration(0); len(d.unpolled) > 0; d.unpolled = d.unpolled[1:] {
+		if work > 2*frontPace {
+			d.next.Set(f.loop.Now() + frontPace/2)
+			return
+		}
+		work += d.unpolled[0].poll(now)
+	}
+	d.unpolled = nil
+}
+
+// poll sends the responses that are due, in one write. It returns an estimate of the CPU that it took.
+func (c *discoveryCall) poll(now time.Time) time.Duration {
+	if c.writing || c.exchange.Answered() {
+		return 0
 	}
 	var out []byte
 	for _, response := range c.session.Poll(now) {
@@ -84,6 +134,7 @@ func (c *discoveryCall) poll(now time.Time) {
 		c.writing = true
 		c.exchange.Write(out, c)
 	}
+	return c.session.TakeWork()
 }
 
 // Left implements httploop.Waiter.

@@ -29,6 +29,7 @@ func (c *conn) isStale(t *tenant) bool {
 
 // noteRefusal counts the work of refusing a query, of which that many bytes have been read.
 func (c *conn) noteRefusal(t *tenant, size int64) {
+	c.earn(smallQueryWork)
 	if c.http1 { // its client waits for each answer
 		return
 	}
@@ -46,6 +47,9 @@ func (ts *tenants) flooder(t *tenant) *tenant {
 
 // Defers implements netloop.Deferrer. A connection is still read once in each usual deadline, so one whose flood has ended catches up.
 func (c *conn) Defers() bool {
+	if c.rests() {
+		return true
+	}
 	if c.flooding.refused == nil {
 		return false
 	}

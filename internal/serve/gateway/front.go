@@ -23,6 +23,11 @@ const (
 	frontPace = time.Millisecond
 )
 
+var connLimits = httploop.Limits{
+	HeaderBytes: maxHeaderBytes, Streams: maxPerConn, Window: windowBytes, Transfer: transferTimeout,
+	Silence: longestSilence, Idle: idleTimeout, TimeEvery: timeEvery,
+}
+
 // front is an event loop that reads, decodes and answers the requests of some of the connections. Jobs cross to the
 // backend's loop and back in batches, one in a turn, so no query wakes a thread. A flood of requests or connections
 // fills the fronts, and leaves the backend's loop to the queries that it has accepted.
@@ -38,10 +43,14 @@ type front struct {
 	lodgers []*call // strangers' calls, oldest first
 	strange int     // those, and the ones that have made way and are yet to end
 
+	discoveries discoveries
+
 	refusing  debt.Book // see flood.go
 	debts     debt.Book // see shed.go
 	full      *tenant   // the latest that has found no room in this turn
 	shedsLeft float64
+	excused   map[*tenant]time.Duration // see hasHadItsTurn
+	overheads overheads
 	nextTurn  node.Timer
 
 	read     []*Job // in this turn, for the backend
@@ -68,7 +77,7 @@ type front struct {
 // newFronts returns fronts that aren't running yet.
 func (g *Gateway) newFronts() error {
 	cores := runtime.GOMAXPROCS(0)
-	shared := &encoders{free: min(max(cores-1, 1), maxEncoders)}
+	shared := &encoders{turns: turns{free: min(max(cores-1, 1), maxEncoders)}}
 	for range min(max(cores-1, 1), maxFronts) { // one core is the backend's
 		loop, err := netloop.New(netloop.Options{Pace: frontPace, MaxPending: MaxHeldBytes + MaxCallBytes})
 		if err != nil {
@@ -80,14 +89,12 @@ func (g *Gateway) newFronts() error {
 		loop.EachTurn(f.writeOff)
 		f.shedsLeft, f.nextTurn = maxSheds, loop.NewTimer(func() {})
 		loop.EachTurn(f.releaseIfDue)
+		f.discoveries.next = loop.NewTimer(f.pollSome)
 		f.releases = loop.NewTimer(func() {})
-		f.server = httploop.New(loop, httploop.Limits{
-			HeaderBytes: maxHeaderBytes, Streams: maxPerConn, Window: windowBytes, Transfer: transferTimeout,
-			Silence: longestSilence, Idle: idleTimeout, TimeEvery: timeEvery,
-		})
+		f.server = httploop.New(loop, connLimits)
 		g.fronts = append(g.fronts, f)
 	}
-	g.decoders = make(chan struct{}, len(g.fronts))
+	g.decoders.free, g.inquiries.free = len(g.fronts), 1
 	return nil
 }
 
@@ -143,16 +150,16 @@ func (f *front) submit(j *Job) {
 		return
 	}
 	if stream, isStreamed := j.request.caller.(*streamCall); isStreamed && j.Shed == nil {
-		stream.noteDeadline(j.request.asked)
+		stream.noteDeadline(j)
 	}
 	s := f.g.state.Load()
 	j.sign()
-	j.sentAfter = j.sending.after(f.origin)
+	j.sentAfter = j.sending.after(f.origin, s.Deep)
 	if j.Shed == nil {
 		f.g.forwarder.backlog.join(j, s.usualDeadline())
 	}
 	if j.Shed == nil && !j.request.admitted {
-		j.conn.charge(j.tenant, j.conn.workOf(j.request.meter.length, j.request.text), j.Query.Deadline)
+		j.conn.charge(j.tenant, j.conn.workOf(j.request.meter.length, j.request.text)+j.request.inflation, j.Query.Deadline)
 	}
 	f.g.startSpan(j)
 	f.read = append(f.read, j)

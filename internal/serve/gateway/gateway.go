@@ -85,8 +85,8 @@ type Gateway struct {
 	rest, grpc *listener // nil if turned off
 	fronts     []*front
 	threads    threads
-	decoders   chan struct{} // holds one for each large body that is being decoded
-	running    sync.Once     // the fronts are started, or never will be
+	decoders   turns     // of large bodies
+	running    sync.Once // the fronts are started, or never will be
 
 	// env is the backend's loop, on which the forwarder runs.
 	env       node.Env
@@ -108,12 +108,12 @@ type Gateway struct {
 	leaving         atomic.Bool // set by Stop
 	draining        atomic.Bool // it takes no more queries
 	// open is the queries that have been admitted, and held is their bytes. MaxOpen and MaxHeldBytes bound them.
-	open, held atomic.Int64
-	advanced   atomic.Int64                 // bytes; see meter
-	unread     atomic.Int64                 // queries that are arriving, or being decoded
-	served     atomic.Int64                 // connections that the fronts have, from before a stop
-	calls      atomic.Int64                 // bytes
-	refusals   [wire.Outcomes]atomic.Uint64 // since the last report
+	open, held     atomic.Int64
+	advanced       atomic.Int64                 // bytes; see meter
+	unread         atomic.Int64                 // queries that are arriving, or being decoded
+	served         atomic.Int64                 // connections that the fronts have, from before a stop
+	calls, lasting atomic.Int64                 // bytes: of all calls, and what they have grown by
+	refusals       [wire.Outcomes]atomic.Uint64 // since the last report
 }
 
 // Listen binds the addresses, which the dispatcher must know before it starts. Serve then answers on them.
@@ -148,7 +148,7 @@ func (g *Gateway) Serve(env node.Env, d Dispatcher) {
 	if g.rest != nil || g.grpc != nil {
 		p := newPool(env, d)
 		g.ServeBackend(env, p, d.Hooks)
-		g.steer(d, p.router)
+		g.steer(p)
 	}
 }
 
@@ -196,13 +196,14 @@ func (g *Gateway) StopWith(stopDispatcher func(done func()), done func()) {
 	go func() {
 		probed := g.probes.any()
 		g.serveNotice(g.noticeTime(probed))
-		g.draining.Store(true)
 		for _, l := range g.listeners() {
 			// A balancer whose probes were refused would take the server for dead, and cut its streams.
 			if l != g.rest || !probed {
 				_ = l.Close()
 			}
 		}
+		g.warnCallers()
+		g.draining.Store(true)
 		for _, f := range g.fronts {
 			f.drain()
 		}
@@ -227,6 +228,30 @@ func (g *Gateway) serveNotice(notice time.Duration) {
 		f.loop.Post(func() { f.server.Retire(moving / 2) })
 	}
 	time.Sleep(moving)
+}
+
+// warnCallers returns once the requests that callers had on their way have come, or after longestWarning.
+func (g *Gateway) warnCallers() {
+	const longestWarning = 3 * time.Second
+	var unheeded atomic.Int64
+	for _, f := range g.fronts {
+		unheeded.Add(1)
+		f.loop.Post(func() {
+			f.server.Warn()
+			var look node.Timer
+			look = f.loop.NewTimer(func() {
+				if f.server.Heeded() {
+					unheeded.Add(-1)
+				} else {
+					look.Set(f.loop.Now() + reviewEvery)
+				}
+			})
+			look.Set(f.loop.Now())
+		})
+	}
+	for began := time.Now(); unheeded.Load() > 0 && time.Since(began) < longestWarning; {
+		time.Sleep(reviewEvery)
+	}
 }
 
 func awaitZero(n *atomic.Int64) {

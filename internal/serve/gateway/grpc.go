@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"larkspur/internal/base/httploop"
-	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/tracing"
@@ -135,7 +134,7 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 	}
 	if m != nil && m.stream != nil && m.stream.ClientStreams {
 		c.exchange.Expect(false) // it may be idle for as long as it likes
-		return c.grow(windowBytes, memory.Bound[int64](maxStreamBytes)).status()
+		return c.grow(windowBytes).status()
 	}
 	return nil
 }
@@ -150,7 +149,7 @@ func (c *grpcCall) authorizeCall(r *grpcRequest) *failure {
 		return nil
 	}
 	if strings.HasSuffix(r.path, "Infer") {
-		return c.conn.front.g.refused(c.authorize())
+		return c.conn.front.g.refused(c.authorizeQuery())
 	}
 	return c.authorize()
 }

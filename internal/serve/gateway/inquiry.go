@@ -3,44 +3,52 @@ package gateway
 import (
 	"encoding/json"
 	"net/http"
-	"sync"
 	"sync/atomic"
-
-	"larkspur/internal/base/memory"
+	"time"
 )
 
-// An inquiry asks for statistics, the index of models or a configuration. It may take milliseconds of CPU or wait for a worker,
-// so it is answered away from its front.
+// An inquiry asks for statistics, the index of models, a configuration or an explanation. It may take milliseconds of CPU or wait for
+// a worker, so it is answered away from its front.
 
 // maxInquiries bounds those that are open.
 const maxInquiries = 1024
 
 // inquiries lets one inquiry at a time use the CPU, so that a flood of them takes one core at most.
 type inquiries struct {
-	open    atomic.Int64
-	working sync.Mutex
+	turns
+	count atomic.Int64
 }
 
 // inquire runs encode on another goroutine, and then gives its result to answer on the call's front, unless the call has ended.
 func (c *call) inquire(encode func() ([]byte, *failure), answer func([]byte, *failure)) {
-	front := c.conn.front
+	front, a := c.conn.front, account{c.tenant, c.conn.sender}
 	all := &front.g.inquiries
-	if all.open.Add(1) > maxInquiries {
-		all.open.Add(-1)
-		answer(nil, unavailable.because("too many requests for statistics, configurations or the index are open"))
+	f := unavailable.because("too many requests for statistics, configurations, explanations or the index are open")
+	if !a.fits(openInquiries, 1, all.count.Load(), maxInquiries) {
+		answer(nil, f)
 		return
 	}
+	all.count.Add(1)
+	a.add(openInquiries, 1)
+	t := all.join(c.tenant, 1)
 	go func() {
-		defer all.open.Add(-1)
-		all.working.Lock()
-		body, f := encode()
-		all.working.Unlock()
+		var body []byte
+		if all.take(t, time.Now().Add(transferTimeout)) {
+			if !c.done.Load() {
+				body, f = encode()
+			}
+			all.give()
+		}
+		all.leave(t)
 		front.loop.Post(func() {
+			all.count.Add(-1)
+			a.add(openInquiries, -1)
 			if c.exchange.Answered() {
 				return
 			}
-			if f == nil && c.payer != nil { // the answer may never be read
-				f = c.grow(int64(len(body)), memory.Bound[int64](maxStreamBytes))
+			if f == nil && len(body) > maxOtherBytes { // the answer may never be read
+				c.passTo(c.tenant)
+				f = c.grow(int64(len(body)))
 			}
 			answer(body, f)
 		})
@@ -49,9 +57,10 @@ func (c *call) inquire(encode func() ([]byte, *failure), answer func([]byte, *fa
 
 // idle lets other inquiries work while this one waits.
 func (all *inquiries) idle(wait func()) {
-	all.working.Unlock()
-	defer all.working.Lock()
+	all.give()
 	wait()
+	for !all.take(&turn{granted: make(chan struct{}, 1)}, time.Now().Add(transferTimeout)) {
+	}
 }
 
 // inquireJSON answers a REST inquiry with a value.

@@ -254,7 +254,7 @@ func (m *meter) assemble(encoding string) (body []byte, _ *failure) {
 
 func inflate(source io.Reader, encoding string) (io.Reader, error) {
 	switch encoding {
-	case "gzip":
+	case "gzip", "x-gzip":
 		return gzip.NewReader(source)
 	case "deflate":
 		return zlib.NewReader(source)

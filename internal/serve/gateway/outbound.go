@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -25,12 +26,19 @@ type outbound struct {
 
 // unacknowledged is the answers that one connection's socket has taken.
 type unacknowledged struct {
-	holders []Holder // oldest first
-	marked  int      // so many of them are within the socket's first mark bytes
-	mark    uint64
-	since   time.Duration // when they were marked
+	answers []sentAnswer  // oldest first
 	askAt   time.Duration // 0 until its first review
 }
+
+// sentAnswer has arrived once its connection has reached its mark.
+type sentAnswer struct {
+	Holder
+	mark int64
+	seen time.Duration // when a review first found that it had not, or 0
+}
+
+// stalledMark stands for the mark of an answer that the socket has yet to take.
+const stalledMark = math.MaxInt64
 
 // outlastsWindow reports whether the job's caller may wait for longer than the ID window.
 func (j *Job) outlastsWindow() bool { return 2*j.Query.Deadline > registrar.Window }
@@ -66,7 +74,11 @@ func (o *outbound) left(j *Job) {
 		}
 		o.sent[j.conn] = u
 	}
-	u.holders = append(u.holders, j.holder)
+	mark := j.conn.served.Mark()
+	if j.conn.served.Stalled() {
+		mark = stalledMark
+	}
+	u.answers = append(u.answers, sentAnswer{Holder: j.holder, mark: mark})
 }
 
 // review drops the answers whose holds have lapsed, and returns the holders that are no longer needed. It runs before a turn's
@@ -83,11 +95,11 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 	done, o.done = o.done, nil
 	for c, u := range o.sent {
 		u.askAt = cmp.Or(u.askAt, now+askEvery)
-		if now < u.askAt && len(u.holders) < askForMany && !u.lapsedBy(now) {
+		if now < u.askAt && len(u.answers) < askForMany && !lapsedBy(u.answers, now) {
 			continue
 		}
 		done, u.askAt = u.review(c, now, done), now+askEvery
-		if len(u.holders) == 0 {
+		if len(u.answers) == 0 {
 			delete(o.sent, c)
 			u.askAt = 0
 			o.spare = append(o.spare, u)
@@ -98,30 +110,34 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 
 // review moves to done the holders whose answers have arrived, or never will.
 func (u *unacknowledged) review(c *conn, now time.Duration, done []Holder) []Holder {
-	arrived, stalled := len(u.holders), c.served.Stalled()
-	info := tcpInfo(c.served.FD())
-	inTransit := func() bool { return info.Unacked > 0 || info.Notsent_bytes > 0 }
-	if info != nil && (stalled || inTransit()) {
-		arrived = 0
-		if !stalled && (info.Bytes_acked >= u.mark || u.marked == 0) {
-			arrived, u.marked = u.marked, len(u.holders)-u.marked
-			u.mark, u.since = info.Bytes_sent-info.Bytes_retrans+uint64(info.Notsent_bytes), now
+	reached := int64(stalledMark)
+	if c.served.FD() >= 0 {
+		reached = c.served.Reached()
+	}
+	kept := u.answers[:0]
+	for _, a := range u.answers {
+		if a.mark == stalledMark && !c.served.Stalled() {
+			a.mark = c.served.Mark()
 		}
-	} else {
-		u.marked = 0
+		if a.mark <= reached {
+			done = append(done, a.Holder)
+			continue
+		}
+		a.seen = cmp.Or(a.seen, now)
+		kept = append(kept, a)
+		// One that has only just been seen may be waiting for no more than a delayed acknowledgement. That excuse ends soon after
+		// the lapse, so a process that wakes only for one turn still drops it.
+		if until := a.Until(); now > until+2*askEvery || (now > until && now-a.seen >= askEvery) {
+			c.served.Abort()
+		}
 	}
-	done = append(done, u.holders[:arrived]...)
-	u.holders = slices.Delete(u.holders, 0, arrived)
-	// Those that have only just been marked may be waiting for no more than a delayed acknowledgement. That excuse ends soon after
-	// the lapse, so a process that wakes only for one turn still drops them.
-	if (now-u.since >= askEvery && u.lapsedBy(now)) || u.lapsedBy(now-2*askEvery) {
-		c.served.Abort()
-	}
+	clear(u.answers[len(kept):])
+	u.answers = kept
 	return done
 }
 
-func (u *unacknowledged) lapsedBy(at time.Duration) bool {
-	return slices.ContainsFunc(u.holders, func(h Holder) bool { return at > h.Until() })
+func lapsedBy(answers []sentAnswer, at time.Duration) bool {
+	return slices.ContainsFunc(answers, func(a sentAnswer) bool { return at > a.Until() })
 }
 
 func (c *call) cancel() { c.exchange.Cancel() }

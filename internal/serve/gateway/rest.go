@@ -1,10 +1,10 @@
 package gateway
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
@@ -89,7 +89,11 @@ func (g *Gateway) restReady(w *restCall, r *http.Request) *failure {
 	if !g.probe() || !g.hasMachines(r.PathValue("model"), r.PathValue("version")) {
 		return unavailable.because("not ready")
 	}
-	w.writeJSON(http.StatusOK, map[string]bool{"ready": true})
+	answer := map[string]any{"ready": true}
+	if name := r.PathValue("model"); name != "" {
+		answer["name"] = name
+	}
+	w.writeJSON(http.StatusOK, answer)
 	return nil
 }
 
@@ -111,12 +115,30 @@ func (g *Gateway) restExplain(w *restCall, r *http.Request) *failure {
 	if f != nil {
 		return f
 	}
-	g.env.Post(func() {
-		all := slices.DeleteFunc(g.hooks.Explain(wire.Key(id)), func(e config.Explanation) bool {
+	w.inquireJSON(func() (any, *failure) {
+		return slices.DeleteFunc(g.explain(id, w.conn.front.loop.Done()), func(e config.Explanation) bool {
 			return t.Name != "" && t.Sender() != e.Sender
-		})
-		text, _ := json.Marshal(all) // it holds only text and numbers
-		w.conn.front.loop.Post(func() { w.writeJSON(http.StatusOK, json.RawMessage(text)) })
+		}), nil
 	})
 	return nil
+}
+
+// explain searches the dispatcher's traces, which only its loop can do. Only an inquiry may call it. It then keeps its turn
+// for a while, so that searches take a quarter of that loop's time at most.
+func (g *Gateway) explain(id string, closed <-chan struct{}) (found []config.Explanation) {
+	const longestSearch = 5 * time.Millisecond // the rest would be a pause
+	var took time.Duration
+	result := make(chan []config.Explanation, 1)
+	g.env.Post(func() {
+		began := time.Now()
+		all := g.hooks.Explain(wire.Key(id))
+		took = time.Since(began)
+		result <- all
+	})
+	select {
+	case found = <-result:
+		time.Sleep(3 * min(took, longestSearch))
+	case <-closed:
+	}
+	return found
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -40,6 +41,7 @@ func (g *Gateway) openREST(base *call) httploop.Receiver {
 	} else if r, err := c.exchange.Request(); err != nil {
 		c.fail(invalid.because("the path can't be parsed"))
 	} else {
+		c.conn.spend(otherCallWork)
 		g.routes.ServeHTTP(c, r)
 	}
 	return c
@@ -91,6 +93,7 @@ func (c *restCall) announce(code, length int) {
 
 func (c *restCall) writeJSON(code int, v any) {
 	body, _ := json.Marshal(v) // our own types hold nothing that JSON can't
+	c.conn.spend(time.Duration(len(body)) * slowestDecoding)
 	c.Header()["Content-Type"] = jsonType
 	c.respond(code, append(body, '\n'))
 }
@@ -112,7 +115,7 @@ func (c *restCall) fail(f *failure) {
 // infer admits a query, whose body is then read.
 func (c *restCall) infer(model, version string) *failure {
 	g, x := c.conn.front.g, c.exchange
-	switch f := c.admit(model, version); {
+	switch f := cmp.Or(c.queryDenied(), c.admit(model, version)); {
 	case f != nil:
 		return g.refused(f)
 	case c.conn.turnsAway(c.tenant):
@@ -130,7 +133,7 @@ func (c *restCall) infer(model, version string) *failure {
 		}
 	}
 	c.parent, c.model, c.version = tracing.FromHeader(traceparent), model, version
-	c.encoding, c.jsonLength = x.Field("content-encoding"), x.Field(lengthField)
+	c.encoding, c.jsonLength = strings.ToLower(x.Field("content-encoding")), x.Field(lengthField)
 	if c.encoding == "identity" {
 		c.encoding = ""
 	}
@@ -151,6 +154,7 @@ func (c *restCall) readShortBody(use func([]byte)) {
 // Body implements httploop.Receiver. A body that there is no room for is refused without waiting for the rest.
 func (c *restCall) Body(b []byte) {
 	if j := c.arriving; j != nil {
+		c.conn.earnForBytes(len(b))
 		j.request.failure = j.request.meter.add(b)
 		if j.request.failure != nil {
 			c.BodyEnd()

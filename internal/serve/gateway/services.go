@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -74,6 +75,7 @@ type serviceCall struct {
 
 func newServiceCall(call grpcCall, m *method) *serviceCall {
 	c := &serviceCall{grpcCall: call, method: m, inbox: make(chan []byte, 1), sent: make(chan struct{}, 1)}
+	c.conn.spend(otherCallWork)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if m.stream == nil {
 		return c
@@ -101,6 +103,7 @@ func (c *serviceCall) begin(size int64) {
 }
 
 func (c *serviceCall) end() {
+	c.conn.spend(c.workOfMessage())
 	message, err := c.inflated()
 	c.message = nil
 	switch streaming := c.method.stream != nil && c.method.stream.ClientStreams; {
@@ -116,6 +119,20 @@ func (c *serviceCall) end() {
 	default:
 		c.finish(errNotOne)
 	}
+}
+
+// workOfMessage estimates the CPU that the message which has come will take, with its answer.
+func (c *serviceCall) workOfMessage() time.Duration {
+	const reflectionWork, inflaterWork = 100 * time.Microsecond, 20 * time.Microsecond
+	size := time.Duration(len(c.message))
+	work := size * slowestDecoding
+	if c.compression() != "" {
+		work = inflaterWork + size*slowestInflation
+	}
+	if c.method.stream != nil && c.method.stream.ClientStreams {
+		work += reflectionWork
+	}
+	return work
 }
 
 func (c *serviceCall) inflated() ([]byte, error) {

@@ -102,13 +102,15 @@ func TestStrangersTakeOneAnothersPlaces(t *testing.T) {
 		return c
 	}
 	for range l.limit {
-		add().known.Store(true)
-		l.known++
+		c := add()
+		l.unlistUnbound(c)
+		c.tenant.Store(new(tenant))
+		l.bound++
 	}
 	for range 100 {
 		add()
 	}
-	if lost := l.limit - l.known; lost > l.limit/strangerDivisor+1 {
+	if lost := l.limit - l.bound; lost > l.limit/unboundDivisor+1 {
 		t.Errorf("%d connections with tokens have made way", lost)
 	}
 }

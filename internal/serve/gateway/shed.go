@@ -110,11 +110,25 @@ func (c *conn) charge(t *tenant, work, deadline time.Duration) {
 	f := c.front
 	usual := f.g.state.Load().usualDeadline()
 	f.shedsLeft = min(f.shedsLeft+shedsPerQuery*float64(work)/float64(smallQueryWork), maxSheds)
-	f.debts.Charge(t, byUrgency(work, deadline, usual))
+	owed := byUrgency(work, deadline, usual)
+	f.debts.Charge(t, owed)
+	if deadline > usual {
+		if f.excused == nil {
+			f.excused = map[*tenant]time.Duration{}
+		}
+		f.excused[t] += work - owed
+	}
+	c.earn(work)
 	c.flooding.refused = nil
 	if c.isBacklogged() {
 		f.debts.Behind(t, f.loop.Now()+usual/waitDivisor)
 	}
+}
+
+// hasHadItsTurn reports whether the tenant's patient queries have taken a turn's work in this turn. They add little to its debt, but
+// decoding them holds up the front as long as any others.
+func (f *front) hasHadItsTurn(t *tenant) bool {
+	return len(f.excused) > 0 && f.excused[t] > f.g.state.Load().usualDeadline()/turnDivisor
 }
 
 // noteWait follows a job's decoding. If the job has waited for that too long, in its socket or for a decoder, the front is behind
@@ -130,6 +144,7 @@ func (f *front) noteWait(j *Job, waited, now time.Duration) {
 func (f *front) writeOff() {
 	now, turnWork := f.loop.Now(), f.g.state.Load().usualDeadline()/turnDivisor
 	f.full = nil
+	clear(f.excused)
 	owed := f.debts.WriteOff(now, turnWork)
 	if f.refusing.WriteOff(now, turnWork)+owed > 0 {
 		f.nextTurn.Set(now + frontPace)

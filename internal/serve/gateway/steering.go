@@ -32,11 +32,34 @@ type steering struct {
 	othersReady atomic.Bool
 	// erred says that a caller has had enough failures in a row to eject this gateway, since the last look.
 	erred atomic.Bool
+	// awaitsView says that this is a dispatcher's gateway, which can't serve xDS yet. sentOn is when each group of hosts last asked it to.
+	awaitsView atomic.Bool
+	sentOn     [senderGroups]atomic.Pointer[time.Time]
+}
+
+// sendOnFor outlasts a library's first few waits before it asks again.
+const sendOnFor = 30 * time.Second
+
+// sendOn reports whether the peer of a socket should look for another xDS server. A library stays with the first address of a name
+// that takes its connection, however its streams end there. So that host's next connections are refused too.
+func (s *steering) sendOn(fd int) bool {
+	s.sentOn[hostGroup(fd)].Store(new(time.Now()))
+	return s.awaitsView.Load()
+}
+
+// sendsOn reports whether a new connection is one of those.
+func (s *steering) sendsOn(fd int) bool {
+	if !s.awaitsView.Load() {
+		return false
+	}
+	asked := s.sentOn[hostGroup(fd)].Load()
+	return asked != nil && time.Since(*asked) < sendOnFor
 }
 
 // steer follows the cluster through the gateway's router, which is connected to every dispatcher. Call it on their loop.
-func (g *Gateway) steer(d Dispatcher, router *route.Router) {
-	s := &g.steering
+func (g *Gateway) steer(p *pool) {
+	s, d, router := &g.steering, p.dispatcher, p.router
+	s.awaitsView.Store(true)
 	var erringUntil time.Duration
 	node.Every(g.env, lookEvery, func() {
 		if s.erred.Swap(false) {
@@ -46,7 +69,7 @@ func (g *Gateway) steer(d Dispatcher, router *route.Router) {
 			d.SetState(wire.GatewayState{Ready: g.Ready(), Erring: g.env.Now() < erringUntil})
 		}
 		if snapshot := d.ConfigSnapshot(); snapshot != nil {
-			s.update(g.env.Self().Name, snapshot, router.Heard())
+			s.update(g.env.Self().Name, snapshot, router.Heard(), p.reserver != nil && p.reserver.Reachable())
 		}
 		steers := s.server.HasSessions()
 		router.WatchClosely(steers)
@@ -59,7 +82,7 @@ func (g *Gateway) steer(d Dispatcher, router *route.Router) {
 	})
 }
 
-func (s *steering) update(self string, snapshot *config.Snapshot, heard map[string]route.Heard) {
+func (s *steering) update(self string, snapshot *config.Snapshot, heard map[string]route.Heard, hasRegistrars bool) {
 	view := &xds.View{Self: self, Snapshot: snapshot}
 	now := time.Now()
 	places := map[netip.AddrPort]int{} // in view.Gateways
@@ -70,6 +93,9 @@ func (s *steering) update(self string, snapshot *config.Snapshot, heard map[stri
 			continue
 		}
 		w := describeGateway(d, addr, heard)
+		if d.Name == self && len(heard) == 1 && !hasRegistrars { // it is likelier to be cut off than to be the last one left
+			w.Health = xds.NotReady
+		}
 		othersReady = othersReady || (d.Name != self && w.Health == xds.Ready)
 		// A new dispatcher may have the address of a dead one that is still listed. A library rejects a list that repeats one.
 		if i, taken := places[addr]; !taken {
@@ -82,6 +108,7 @@ func (s *steering) update(self string, snapshot *config.Snapshot, heard map[stri
 	s.othersReady.Store(othersReady)
 	if len(view.Gateways) > 0 {
 		s.server.Update(view, now)
+		s.awaitsView.Store(false)
 	}
 	if report := s.server.LoadReport(); report != "" {
 		// It is kept out of HPACK's table, where its changing values would push out the fields of every answer.
@@ -119,7 +146,7 @@ func (g *Gateway) noticeTime(probed bool) (wait time.Duration) {
 
 // noteStatus takes the status that a gRPC call ends with.
 func (c *conn) noteStatus(code codes.Code) {
-	if code == codes.OK {
+	if code == codes.OK || !c.known.Load() {
 		c.failedInRow = 0
 		return
 	}

@@ -160,11 +160,21 @@ func TestDiscoveryWithoutATokenIsBounded(t *testing.T) {
 	if _, err := ask(strings.Repeat("n", 5000)); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("a large request got %v", err)
 	}
-	oldest := orPanic(ask("shop"))
-	for range 256 {
-		orPanic(ask("shop"))
+	var kept []discovery.AggregatedDiscoveryService_StreamAggregatedResourcesClient
+	for range 1 + 256 {
+		kept = append(kept, orPanic(ask("shop")))
 	}
-	if _, err := oldest.Recv(); status.Code(err) != codes.Canceled {
-		t.Errorf("the oldest stream got %v", err)
+	if _, err := ask("shop"); status.Code(err) != codes.Unavailable {
+		t.Errorf("a stream past the limit got %v", err)
+	}
+	service = discovery.NewAggregatedDiscoveryServiceClient(openChannel(t, c.Dispatchers[0].GRPC, security))
+	if _, err := ask("shop"); err != nil {
+		t.Errorf("another caller's only stream got %v", err)
+	}
+	for i, stream := range kept { // one that is displaced would ask again at once, and displace the next
+		_ = stream.Send(&discovery.DiscoveryRequest{TypeUrl: "type.googleapis.com/envoy.config.listener.v3.Listener", ResourceNames: []string{"ads"}})
+		if _, err := stream.Recv(); err != nil {
+			t.Fatalf("stream %d got %v", i, err)
+		}
 	}
 }

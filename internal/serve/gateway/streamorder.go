@@ -2,30 +2,34 @@ package gateway
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/serve/route"
 )
 
 // A caller that gives its queries no IDs can match their answers only by their order, as Triton's image clients do. So on a
-// stream, such a query is answered after all that came before it. That holds only while the open queries have like deadlines, since a
-// query with a short one would otherwise pass two of its own behind a query with a long one.
+// stream, such a query is answered after all that came before it. It passes only those whose deadlines are over a tenth longer
+// than its own, behind which it could be late.
 
 // streamPlace is a job's place among its stream's queries whose answers have yet to be written.
 type streamPlace struct {
 	before, after *Job
-	ended         bool // its answer waits for those before it
+	ended         bool          // its answer waits for some of those before it
+	deadline      time.Duration // 0 until it has been decoded
 }
 
 // streamDeadlines describes a stream's queries since it last had none open. The stream's own deadline plays no part: it would
 // make like deadlines differ as it nears, and no answer can wait past it.
 type streamDeadlines struct {
-	shortest, longest time.Duration
+	shortest, longest, latest time.Duration
+	waiting                   int // answers
 }
 
-// differ allows a tenth.
-func (d streamDeadlines) differ() bool { return d.longest > d.shortest+d.shortest/10 }
+// differ reports whether any query may pass another.
+func (d streamDeadlines) differ() bool { return d.longest > longestWait(d.shortest) }
+
+func longestWait(deadline time.Duration) time.Duration { return deadline + deadline/10 }
 
 // enqueue puts a query last.
 func (s *streamCall) enqueue(j *Job) {
@@ -38,26 +42,42 @@ func (s *streamCall) enqueue(j *Job) {
 	s.last = j
 }
 
-// noteDeadline takes the deadline of a query that has been decoded. If it differs, the answers that wait are written.
-func (s *streamCall) noteDeadline(deadline time.Duration) {
-	was := s.deadlines
-	s.deadlines = streamDeadlines{min(cmp.Or(was.shortest, deadline), deadline), max(was.longest, deadline)}
-	if was.differ() || !s.deadlines.differ() {
-		return
+// noteDeadline follows the decoding of a query.
+func (s *streamCall) noteDeadline(j *Job) {
+	d, deadline := &s.deadlines, j.request.asked
+	j.place.deadline, d.latest = deadline, deadline
+	d.shortest, d.longest = min(cmp.Or(d.shortest, deadline), deadline), max(d.longest, deadline)
+	if j.place.after != nil {
+		s.writeFrom(s.firstToPass())
 	}
-	var queue []*Job
-	for j := s.last; j != nil; j = j.place.before {
-		queue = append(queue, j)
+}
+
+// firstToPass returns the first answer that waits, and has no query before it that is sure to be answered within its wait.
+func (s *streamCall) firstToPass() *Job {
+	if s.deadlines.waiting == 0 || !s.deadlines.differ() {
+		return nil
 	}
-	for _, j := range slices.Backward(queue) {
-		if j.place.ended {
-			s.writeFrom(j)
+	const stepWork = 10 * time.Nanosecond
+	j, work := s.last, stepWork
+	for ; j.place.before != nil; j = j.place.before {
+		work += stepWork
+	}
+	s.conn.spend(work)
+	for soonest := node.Never; j != nil; j = j.place.after {
+		switch {
+		case soonest <= longestWait(j.place.deadline):
+		case j.place.ended:
+			return j
+		default:
+			soonest = j.place.deadline
 		}
 	}
+	return nil
 }
 
 // dequeue takes a query out, if it is still in. It returns the query whose answer had waited only for this one, if any.
 func (s *streamCall) dequeue(j *Job) (due *Job) {
+	s.stopWaiting(j)
 	before, after := j.place.before, j.place.after
 	j.place = streamPlace{}
 	if s.last == j {
@@ -72,23 +92,34 @@ func (s *streamCall) dequeue(j *Job) (due *Job) {
 	if before == nil && after != nil && after.place.ended {
 		return after
 	}
-	return nil
+	return s.firstToPass()
 }
 
 func (s *streamCall) answer(j *Job) {
-	if j.place.before != nil && !s.deadlines.differ() && j.anonymous() {
-		j.place.ended = true
-		return
+	if j.place.before != nil && j.anonymous() {
+		j.place.ended, j.place.deadline = true, cmp.Or(j.place.deadline, s.deadlines.latest) // one that has failed has none
+		s.deadlines.waiting++
+		j = s.firstToPass()
 	}
 	s.writeFrom(j)
+}
+
+func (s *streamCall) stopWaiting(j *Job) {
+	if j.place.ended {
+		j.place.ended = false
+		s.deadlines.waiting--
+	}
 }
 
 // writeFrom writes the answer of a job, which may be nil, and of those that waited for it. A large answer is encoded elsewhere,
 // so it keeps its place until it has left.
 func (s *streamCall) writeFrom(j *Job) {
 	for j != nil {
-		j.place.ended = false
+		s.stopWaiting(j)
 		j = s.write(j)
+		if j == nil {
+			j = s.firstToPass()
+		}
 	}
 }
 

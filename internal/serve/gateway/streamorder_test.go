@@ -149,3 +149,21 @@ func TestTheIndexTakesOnlyAShortBodyAndNoModelCanBeUnloaded(t *testing.T) {
 	expect(t, d, "/v2/repository/index", strings.Repeat(" ", 5000), http.StatusRequestEntityTooLarge, "4096 bytes")
 	expect(t, d, "/v2/repository/models/ranker/unload", "{}", http.StatusBadRequest, "larkspur retire")
 }
+
+func TestOneOddDeadlineLeavesTheOtherAnswersOfAStreamInOrder(t *testing.T) {
+	t.Parallel()
+	for _, deadline := range []time.Duration{time.Minute, 15 * time.Second} {
+		h := &hoarder{jobs: make(chan *gateway.Job, 1)}
+		d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
+		stream := orPanic(dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context()))
+		odd, first := h.send(t, stream, 1, deadline), h.send(t, stream, 2, 30*time.Second)
+		h.end(h.send(t, stream, 3, 30*time.Second))
+		h.end(odd)
+		receiveSize(t, stream, 1)
+		h.end(h.send(t, stream, 4, 30*time.Second))
+		h.end(first)
+		for size := range int64(3) {
+			receiveSize(t, stream, 2+size)
+		}
+	}
+}

@@ -30,7 +30,6 @@ type tenant struct {
 	priorities    rankings
 
 	holdings
-	conns atomic.Int64
 
 	refused     atomic.Uint64 // since the last report
 	undecoded   atomic.Int64  // bodies; see front.decodeElsewhere
@@ -97,6 +96,16 @@ type identity struct {
 	tenant *tenant             // nil if it is denied
 	token  string              // if it is a tenant's
 	denied *failure
+	// onlyAsks is for the operator's token once the default tenant is revoked. It may ask about queries, and send none.
+	onlyAsks bool
+}
+
+// queryDenied returns why no query is taken from this caller, or nil.
+func (who *identity) queryDenied() *failure {
+	if who.onlyAsks {
+		return unauthenticated.because(auth.ErrNoTenant.Error())
+	}
+	return who.denied
 }
 
 // identify goes by an Authorization header. A tenant's token counts on loopback too. Nobody is admitted before the first
@@ -127,8 +136,8 @@ func (g *Gateway) identify(c *conn, header string) identity {
 		}
 	case !declared:
 		t, who.denied = &g.tenants.groups[c.sender.id%senderGroups], l.authorize(header)
-	case t == nil && l.creds.CheckBearer(node.Operator, header) == nil: // to ask about queries: the cells take none of its own
-		t = &g.tenants.groups[0]
+	case t == nil && l.creds.CheckBearer(node.Operator, header) == nil:
+		t, who.onlyAsks = &g.tenants.groups[0], true
 	case t == nil:
 		who.denied = unauthenticated.because(auth.ErrNoTenant.Error())
 	default:
@@ -155,44 +164,13 @@ func (c *conn) identify(header string) *identity {
 func (c *call) authorizeAgain() *failure {
 	g := c.conn.front.g
 	if c.table == g.tenants.byHash.Load() {
-		return c.denied
+		return c.queryDenied()
 	}
 	c.identity = g.identify(c.conn, c.header)
 	if c.denied == nil && c.payer != nil {
-		c.count(-c.bytes)
-		c.payer = c.tenant
-		c.count(c.bytes)
+		c.passTo(c.tenant)
 	}
-	return c.denied
-}
-
-// bind counts the connection as a tenant's, from its first request. While connections are short, one that the tenant has
-// no share for gets no query in, and is the first to make way for a new one.
-func (c *conn) bind(t *tenant) *failure {
-	l := c.listener
-	if c.tenant.Load() != nil {
-		return nil
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !t.fits(&t.conns, int64(len(l.conns)-1), int64(l.limit)) {
-		if c.used.Swap(0) != 0 {
-			l.idle = nil
-		}
-		t.refused.Add(1)
-		return unavailable.because("connections are short, and this tenant has its share of them")
-	}
-	if _, open := l.conns[c]; open && c.tenant.CompareAndSwap(nil, t) {
-		t.conns.Add(1)
-	}
-	return nil
-}
-
-// unbind follows the connection's leaving the listener's list.
-func (c *conn) unbind() {
-	if t := c.tenant.Swap(nil); t != nil {
-		t.conns.Add(-1)
-	}
+	return c.queryDenied()
 }
 
 // senderOf returns the wire.Query.Sender of a connection, for a cluster without tenants. A sender is a host, since one

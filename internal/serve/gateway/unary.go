@@ -27,6 +27,7 @@ func tooLargeStatus(f *failure) error { return status.Error(codes.ResourceExhaus
 func (c *inferCall) piece(b []byte) {
 	r := &c.arriving.request
 	if r.failure == nil {
+		c.conn.earnForBytes(len(b))
 		had := min(r.meter.length, firstBufferBytes)
 		r.failure = r.meter.add(b)
 		if r.failure == nil {

@@ -23,6 +23,7 @@ type Addresses struct {
 type host struct {
 	ip       netip.Addr // from the last look-up that succeeded
 	lookedUp time.Time
+	looking  bool
 }
 
 // Resolve never waits. It fails until a host's name has been found for the first time.
@@ -51,22 +52,45 @@ func (a *Addresses) ipOf(name string, now time.Time) netip.Addr {
 		h = &host{}
 		a.hosts[name] = h
 	}
-	if now.Sub(h.lookedUp) >= lookUpEvery {
-		h.lookedUp = now
+	if now.Sub(h.lookedUp) >= lookUpEvery && !h.looking {
+		h.lookedUp, h.looking = now, true
 		go a.lookUp(name, h)
 	}
 	return h.ip
 }
 
 func (a *Addresses) lookUp(name string, h *host) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookUpEvery)
+	ctx, cancel := context.WithTimeout(context.Background(), forgetAfter/2) // a resolver waits 5 s for each dead name server
 	defer cancel()
-	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", name)
-	if err != nil || len(found) == 0 {
-		return
+	found, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", name) // after a failure the last address stands
+	var own []net.Addr
+	if len(found) > 1 {
+		own, _ = net.InterfaceAddrs() // without them, the name is taken for another host's
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	// The lowest is the same in whatever order they come, and is IPv4 if any is.
-	h.ip = slices.MinFunc(found, func(x, y netip.Addr) int { return x.Unmap().Compare(y.Unmap()) }).Unmap()
+	h.looking = false
+	if len(found) > 0 {
+		h.ip = choose(found, own)
+	}
+}
+
+// choose returns the lowest of a name's addresses, which is the same in whatever order they come, and is IPv4 if any is. A host's own name
+// may lead to all its interfaces, a bridge's too. Then it returns loopback, for which each caller is given the address that it has reached.
+func choose(found []netip.Addr, own []net.Addr) netip.Addr {
+	lowest := slices.MinFunc(found, func(x, y netip.Addr) int { return x.Unmap().Compare(y.Unmap()) }).Unmap()
+	ours := 0
+	for _, ip := range found {
+		isIt := func(a net.Addr) bool {
+			network, ok := a.(*net.IPNet)
+			return ok && network.IP.Equal(ip.AsSlice())
+		}
+		if ip.Unmap().Is4() && slices.ContainsFunc(own, isIt) {
+			ours++
+		}
+	}
+	if ours > 1 && !lowest.IsLoopback() {
+		return netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	return lowest
 }

@@ -8,6 +8,7 @@ type Bootstrap struct {
 		Locality struct {
 			Zone string `json:"zone,omitempty"`
 		} `json:"locality"`
+		Metadata map[string]string `json:"metadata,omitempty"`
 	} `json:"node"`
 }
 

@@ -21,9 +21,10 @@ const reweighEvery = 250 * time.Millisecond
 
 // Server is what one dispatcher's sessions share. Its zero value has no view. It is safe on any goroutine.
 type Server struct {
-	view     atomic.Pointer[View]
-	changes  atomic.Uint64 // counts those of view and of groups
-	sessions atomic.Int64
+	view, bare      atomic.Pointer[View]
+	changes         atomic.Uint64 // counts those of view and of groups
+	news            atomic.Uint64 // counts those of them that can't wait: of the gateways, or their health
+	sessions, seats atomic.Int64
 
 	mu      sync.Mutex
 	updated time.Time
@@ -31,20 +32,28 @@ type Server struct {
 }
 
 // group is the callers that choose among the same gateways.
-type group struct{ zone, target string }
+type group struct {
+	zone, target string
+	bare         bool // see Caller
+}
 
 // Update takes what the dispatcher sees now, and keeps it if callers should hear of it. The caller must not change it afterwards.
 func (s *Server) Update(v *View, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if old := s.view.Load(); old != nil && old.sameButForWeights(v) {
+	old := s.view.Load()
+	if old != nil && old.sameButForWeights(v) {
 		if now.Sub(s.updated) < reweighEvery || old.weighsAlike(v) {
 			return
 		}
 	}
 	s.updated = now
+	s.bare.Store(v.bare())
 	s.view.Store(v)
 	s.changes.Add(1)
+	if old == nil || !old.sameGateways(v) {
+		s.news.Add(1)
+	}
 }
 
 // HasSessions reports whether any caller is being steered.
@@ -57,6 +66,7 @@ func (s *Server) join(g group, caller *Session) {
 		s.groups = map[group][]*Session{}
 	}
 	s.groups[g] = append(s.groups[g], caller)
+	s.seats.Add(1)
 	s.changes.Add(1)
 }
 
@@ -64,6 +74,7 @@ func (s *Server) leave(g group, caller *Session) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.groups[g] = slices.DeleteFunc(s.groups[g], func(member *Session) bool { return member == caller })
+	s.seats.Add(-1)
 	if len(s.groups[g]) == 0 {
 		delete(s.groups, g)
 	}

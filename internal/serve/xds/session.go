@@ -24,6 +24,13 @@ const (
 	SessionBytes = 96 << 10
 	// answersPerBeat is how often in a beatEvery a caller is answered at once. A new target takes four answers.
 	answersPerBeat = 16
+	// A session is small while the names that it has asked for have smallBytes together, and are those of smallTargets.
+	smallBytes, smallTargets = 2 << 10, 2
+	// resourceWork is about the CPU that it takes to work out one target's shares, or to encode one resource.
+	resourceWork = 10 * time.Microsecond
+	// Each caller that comes or goes moves the seats of all in its group. So a session follows changes of seats and weights only
+	// once in reseatGap for each seat that its server has, and all together take about a fiftieth of a core.
+	reseatGap = 2 * time.Millisecond
 )
 
 // FailuresToEject is the fewest failures in a row for which a caller ejects a gateway.
@@ -36,6 +43,8 @@ const (
 	retryEvery = 10 * time.Second
 	// renewEvery is how often a caller builds a new balancer, which in grpc-go opens new connections.
 	renewEvery = 10 * time.Minute
+	// maxEarlyRenewals come in between, after pauses. Before gRFC A115, a library keeps each old balancer's connections for 15 minutes.
+	maxEarlyRenewals = 2
 	// judgeAfter is how long after the last heartbeat a caller judges its gateways, and then how often. The first round has
 	// calls from before the fault, so a frozen gateway is ejected in the second.
 	judgeAfter = 350 * time.Millisecond
@@ -47,18 +56,22 @@ const (
 // Session is one caller's stream of requests and responses. Use it on one goroutine.
 type Session struct {
 	server *Server
+	caller Caller
 	zone   string
 	named  bool // the first request has come, which alone names the zone
 
 	listeners, clusters, endpoints subscription
 
-	groups  []group            // that it has joined
-	shares  map[string][]share // as last sent, by cluster
-	changes uint64             // the server's count when those were worked out
-	nonce   uint64
+	groups        []group            // that it has joined
+	shares        map[string][]share // as last sent, by cluster
+	changes, news uint64             // the server's counts when those were worked out
+	shared        time.Time          // when that was
+	work          time.Duration      // see TakeWork
+	nonce         uint64
 
-	generation int // see renew
-	renewed    time.Time
+	generation int       // see renew
+	renewed    time.Time // when the last was that no pause caused
+	early      int       // renewals since
 
 	erring       bool // some gateway of its subsets is
 	beaten       time.Time
@@ -75,18 +88,35 @@ type subscription struct {
 }
 
 // Open starts a session, which must be closed. It fails while the server has no view, so that the caller tries another.
-func (s *Server) Open() (*Session, error) {
+func (s *Server) Open(caller Caller) (*Session, error) {
 	if s.view.Load() == nil {
 		return nil, status.Error(codes.Unavailable, "this server knows of no gateway; only a dispatcher that has its configuration serves xDS")
 	}
 	s.sessions.Add(1)
-	return &Session{server: s}, nil
+	return &Session{server: s, caller: caller}, nil
 }
 
 // Close gives the caller's seats to the others.
 func (s *Session) Close() {
 	s.regroup(nil)
 	s.server.sessions.Add(-1)
+}
+
+// Small reports whether the session holds no more than a stock caller's does, which is a small part of SessionBytes.
+func (s *Session) Small() bool {
+	bytes := len(s.zone)
+	for _, name := range slices.Concat(s.listeners.names, s.clusters.names, s.endpoints.names) {
+		bytes += len(name)
+	}
+	targets := max(len(s.listeners.names), len(targetsOf(s.clusters.names)), len(targetsOf(s.endpoints.names)))
+	return bytes <= smallBytes && targets <= smallTargets
+}
+
+// TakeWork returns an estimate of the CPU that Poll has taken since the last call.
+func (s *Session) TakeWork() time.Duration {
+	work := s.work
+	s.work = 0
+	return work
 }
 
 // Receive takes a request. An error is a gRPC status, with which the stream must end.
@@ -96,7 +126,10 @@ func (s *Session) Receive(message []byte) error {
 		return status.Error(codes.InvalidArgument, "a discovery request can't be decoded: "+err.Error())
 	}
 	if !s.named {
-		s.named, s.zone = true, request.GetNode().GetLocality().GetZone()
+		s.named = true
+		if err := s.introduce(request.GetNode()); err != nil {
+			return err
+		}
 	}
 	names := request.GetResourceNames()
 	switch request.GetTypeUrl() {
@@ -130,8 +163,15 @@ func (s *subscription) set(names []string, targets int) error {
 func (s *Session) Poll(now time.Time) (responses [][]byte) {
 	// After a pause of this server, the caller has most likely ejected its gateway.
 	wasPaused := now.Sub(s.polled) > judgeAfter
-	if wasPaused || now.Sub(s.renewed) >= renewEvery {
-		s.renew(now)
+	if now.Sub(s.renewed) >= renewEvery {
+		s.renewed, s.early = now, 0
+		s.renew()
+	} else if wasPaused && s.early < maxEarlyRenewals {
+		s.early++
+		s.renew()
+	}
+	if wasPaused {
+		s.beaten = time.Time{}
 	}
 	s.polled = now
 	beatDue := now.Sub(s.beaten) >= s.beatGap()
@@ -153,7 +193,7 @@ func (s *Session) Poll(now time.Time) (responses [][]byte) {
 	if s.endpoints.owed {
 		s.regroup(s.endpoints.names)
 	}
-	if s.reshare() {
+	if s.reshare(now) {
 		responses = append(responses, s.endpointsResponse())
 	}
 	s.listeners.owed, s.clusters.owed, s.endpoints.owed = false, false, false
@@ -166,9 +206,8 @@ func (s *Session) Poll(now time.Time) (responses [][]byte) {
 // renew renames the caller's localities, for which its library builds a new balancer. grpc-go 1.86 counts a gateway as ejected
 // a second time when the calls that were open there fail, and takes only one off when it returns. So after a few ejections a
 // balancer has room for only one at a time, and could not leave a whole zone.
-func (s *Session) renew(now time.Time) {
+func (s *Session) renew() {
 	s.generation++
-	s.renewed = now
 	s.beaten = time.Time{}
 	s.endpoints.owed = s.endpoints.owed || len(s.groups) > 0
 }
@@ -193,7 +232,7 @@ func (s *Session) heartbeat() [][]byte {
 func (s *Session) regroup(clusters []string) {
 	var wanted []group
 	for _, target := range targetsOf(clusters) {
-		wanted = append(wanted, group{s.zone, target})
+		wanted = append(wanted, s.groupOf(target))
 	}
 	for _, g := range s.groups {
 		if !slices.Contains(wanted, g) {
@@ -209,24 +248,29 @@ func (s *Session) regroup(clusters []string) {
 }
 
 // reshare brings the shares up to date, and reports whether the caller must be sent them.
-func (s *Session) reshare() bool {
-	changes := s.server.changes.Load()
-	if changes == s.changes && !s.endpoints.owed {
+func (s *Session) reshare(now time.Time) bool {
+	news, changes := s.server.news.Load(), s.server.changes.Load()
+	due := changes != s.changes && now.Sub(s.shared) >= time.Duration(s.server.seats.Load())*reseatGap
+	if !due && news == s.news && !s.endpoints.owed {
 		return false
 	}
 	view := s.server.view.Load()
+	if !s.caller.Trusted {
+		view = s.server.bare.Load()
+	}
+	s.work += time.Duration(len(s.groups)) * resourceWork
 	shares, used := map[string][]share{}, map[string]bool{}
 	for _, g := range s.groups {
 		seat := s.server.seatOf(g, s)
-		shares[subsetPrefix+g.target] = subset(view.candidates(g), seat, view.Self)
-		shares[sparesPrefix+g.target] = view.endWithSelf(subset(view.spares(g.zone), seat, view.Self))
+		shares[subsetPrefix+g.target] = s.caller.reachable(subset(view.candidates(g), seat, view.Self))
+		shares[sparesPrefix+g.target] = s.caller.reachable(view.endWithSelf(subset(view.spares(g.zone), seat, view.Self)))
 		for _, own := range shares[subsetPrefix+g.target] {
 			used[own.name] = true
 		}
 	}
 	s.erring = slices.ContainsFunc(view.Gateways, func(w Gateway) bool { return w.Erring && used[w.Name] })
 	changed := !maps.EqualFunc(shares, s.shares, slices.Equal)
-	s.shares, s.changes = shares, changes
+	s.shares, s.changes, s.news, s.shared = shares, changes, news, now
 	return changed || s.endpoints.owed
 }
 
@@ -260,6 +304,7 @@ func (s *Session) endpointsResponse() []byte {
 
 func (s *Session) response(typeURL string, resources []*anypb.Any) []byte {
 	s.nonce++
+	s.work += time.Duration(len(resources)) * resourceWork
 	return encode(&discovery.DiscoveryResponse{TypeUrl: typeURL, Resources: resources, VersionInfo: s.lastNonce(), Nonce: s.lastNonce()})
 }
 

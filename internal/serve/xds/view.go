@@ -40,7 +40,12 @@ type View struct {
 }
 
 func (v *View) sameButForWeights(other *View) bool {
-	return v.Snapshot == other.Snapshot && slices.EqualFunc(v.Gateways, other.Gateways, func(a, b Gateway) bool {
+	return v.Snapshot == other.Snapshot && v.sameGateways(other)
+}
+
+// sameGateways ignores their weights.
+func (v *View) sameGateways(other *View) bool {
+	return slices.EqualFunc(v.Gateways, other.Gateways, func(a, b Gateway) bool {
 		a.Weight = b.Weight
 		return a == b
 	})

@@ -46,7 +46,7 @@ func request(zone, typeURL, nonce string, names ...string) []byte {
 }
 
 func subscribe(t rapid.TB, s *Server, zone, typeURL string, names ...string) *Session {
-	session, err := s.Open()
+	session, err := s.Open(Caller{Trusted: true})
 	if err == nil {
 		err = session.Receive(request(zone, typeURL, "", names...))
 	}
@@ -132,6 +132,7 @@ func TestCallersLoadTheGatewaysByWeightOverFewConnections(t *testing.T) {
 		sessions[0].Close()
 		loads, connections := map[string]float64{}, 0
 		for _, s := range sessions[1:] {
+			s.shared = start.Add(-time.Duration(callers) * reseatGap)
 			maps.Copy(told[s], sharesOf(t, s))
 			for name, share := range told[s][subsetPrefix] {
 				loads[name] += share / float64(callers)
@@ -244,7 +245,7 @@ func TestAnOlderListOfNamesDeletesNoCluster(t *testing.T) {
 }
 
 func TestASessionKeepsToItsLimits(t *testing.T) {
-	if _, err := new(Server).Open(); status.Code(err) != codes.Unavailable {
+	if _, err := new(Server).Open(Caller{Trusted: true}); status.Code(err) != codes.Unavailable {
 		t.Errorf("a server with no view gave %v", err)
 	}
 	s := subscribe(t, serverOf(viewOf(make([]string, 500)...)), "", endpointsType, subsetPrefix)
@@ -284,7 +285,7 @@ func FuzzSession(f *testing.F) {
 	f.Add(request("", listenerType, "", "x"), request("", clusterType, "", "list:x", "subset:x", "other"))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		server := serverOf(viewOf("a", "b"))
-		s, _ := server.Open()
+		s, _ := server.Open(Caller{Trusted: true})
 		for _, message := range [][]byte{first, second} {
 			if s.Receive(message) != nil {
 				break

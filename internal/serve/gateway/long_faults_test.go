@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/httploop"
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
+	"larkspur/internal/serve/route"
+	"larkspur/lab/cut"
+	"larkspur/lab/virtual"
+	"larkspur/lab/virtual/tcp"
+)
+
+// staged is a gateway in virtual time: its connections, its backend, the holds of its answers, and three registrars. A request's path
+// is its ID. Its only response is a refusal.
+type staged struct {
+	*virtual.World
+	t         *testing.T
+	node      *virtual.Node
+	forwarder *forwarder
+	server    *httploop.Server
+	outbound  outbound
+	state     State
+	library   *tcp.Library
+}
+
+var responded = wire.Overloaded.String()
+
+func stage(t *testing.T) *staged {
+	s := &staged{t: t}
+	s.World, s.node, s.forwarder = beforeARefuser(t, nil, func(state State) { s.state = state })
+	s.server = httploop.New(tcp.Loop{Node: s.node}, connLimits)
+	node.Every(s.node, lookEvery, func() {
+		for _, h := range s.outbound.review(s.node.Now()) {
+			h.Release()
+		}
+	})
+	s.RunFor(time.Minute)
+	s.library = tcp.NewLibrary(s.connect)
+	s.RunFor(5 * time.Second)
+	return s
+}
+
+func (s *staged) connect(receive func([]byte)) *tcp.Socket {
+	socket, c := tcp.New(s.node, receive), &stagedConn{staged: s}
+	c.conn.served = s.server.Serve(socket, true, 0, c)
+	socket.Arrive = c.conn.served.Arrive
+	return socket
+}
+
+// ask sends an ID on a new connection, and returns its outcome.
+func (s *staged) ask(id string) string {
+	other := tcp.NewLibrary(s.connect)
+	other.Call(id, 0)
+	s.RunFor(3 * time.Second)
+	return other.Answers[id]
+}
+
+// queueCopy has an ID answered, and puts a copy of it behind as many calls as the connection has streams.
+func (s *staged) queueCopy() {
+	if got := s.ask("copy"); got != responded {
+		s.t.Fatalf("the first attempt ended %q", got)
+	}
+	for i := range maxPerConn {
+		s.library.Call(fmt.Sprint(i), 10)
+		s.RunFor(time.Millisecond)
+	}
+	s.library.Call("copy", 10)
+}
+
+// heal ends the fault, and checks that the copy gets no response, and that a new ID does.
+func (s *staged) heal() {
+	s.library.Socket.Cut(false, false)
+	s.library.Reconnect()
+	s.RunFor(10 * time.Second)
+	if got := s.library.Answers["copy"]; got == responded || got == "" {
+		s.t.Errorf("the copy ended %q", got)
+	}
+	s.library.Call("new", 10)
+	s.RunFor(3 * time.Second)
+	if got := s.library.Answers["new"]; got != responded {
+		s.t.Errorf("a new ID ended %q", got)
+	}
+}
+
+type stagedConn struct {
+	*staged
+	conn conn
+}
+
+func (*stagedConn) RoundTrip(time.Duration) {}
+func (*stagedConn) Closed()                 {}
+func (c *stagedConn) Request(x *httploop.Exchange) httploop.Receiver {
+	q, _ := route.Pack(x.Field(":path")[1:], 1, []uint64{1}, nil, time.Second)
+	call := &stagedCall{staged: c.staged, call: &call{exchange: x}}
+	call.job = &Job{Query: q, conn: &c.conn, collector: call, sending: sending{earliest: x.Earliest()}}
+	return call
+}
+
+type stagedCall struct {
+	*staged
+	*call
+	job *Job
+}
+
+func (*stagedCall) Done() {}
+
+func (c *stagedCall) BodyEnd() {
+	c.job.arrived, c.job.sentAfter = epoch.Add(c.node.Now()), c.job.sending.after(epoch, c.state.Deep)
+	c.forwarder.start(c.job, 0)
+}
+
+func (c *stagedCall) collect(j *Job) {
+	c.node.Post(func() {
+		text := j.result.Outcome.String()
+		c.outbound.add(j)
+		c.exchange.Announce(http.StatusOK, nil, len(text))
+		c.exchange.Write([]byte(text), c)
+		c.exchange.Finish(nil)
+	})
+}
+
+func (c *stagedCall) Left() {
+	if c.job.holder != nil {
+		c.outbound.left(c.job)
+	}
+}
+
+// meanwhile is what may happen during a fault.
+var meanwhile = map[string]func(*staged){
+	"for minutes":                func(s *staged) { s.RunFor(5 * time.Minute) },
+	"past the end of the memory": func(s *staged) { s.RunFor(registrar.LongestMemory + 35*time.Minute) },
+	"with the registrars out of reach": func(s *staged) {
+		s.node.Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+		s.RunFor(time.Minute)
+		s.node.Heal(1)
+		s.RunFor(time.Minute)
+	},
+}
+
+func TestAPartitionBreaksNoConnectionWhoseAnswersHaveArrived(t *testing.T) {
+	for name, wait := range meanwhile {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := stage(t)
+			s.RunUntil(2*time.Second, func() bool { return s.library.Socket.Unacknowledged() > 0 }) // a ping
+			s.RunFor(800 * time.Millisecond)                                                        // so that the next is lost before anyone asks whether this answer has arrived
+			s.library.Call("answered", 10)
+			s.RunFor(50 * time.Millisecond)
+			s.library.Socket.Cut(true, true)
+			s.queueCopy()
+			wait(s)
+			if s.library.Socket.Broken || !s.outbound.empty() {
+				t.Error("the connection has been broken, or an ID is still held")
+			}
+			s.heal()
+		})
+	}
+}
+
+func TestAPartitionBreaksNoConnectionWhoseAnswerIsOnItsWay(t *testing.T) {
+	for _, lostPings := range []time.Duration{0, 3 * time.Minute} {
+		t.Run(fmt.Sprint("behind lost pings of ", lostPings), func(t *testing.T) {
+			t.Parallel()
+			s := stage(t)
+			s.library.Socket.Cut(false, true)
+			s.RunFor(lostPings)
+			s.library.Call("lost", 10)
+			s.RunFor(time.Second)
+			s.library.Socket.Cut(true, true)
+			s.queueCopy()
+			meanwhile["past the end of the memory"](s)
+			if s.library.Socket.Broken {
+				t.Error("the connection has been broken")
+			}
+			if got := s.ask("lost"); got != wire.Duplicate.String() {
+				t.Errorf("another attempt at the ID whose answer is on its way ended %q", got)
+			}
+			s.heal()
+		})
+	}
+}
+
+func TestACopyThatQueuesWhileOnlyItsDirectionIsHeldUpGetsNoResponse(t *testing.T) {
+	for name, wait := range meanwhile {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := stage(t)
+			s.library.Socket.Cut(true, false)
+			s.queueCopy()
+			wait(s)
+			s.heal()
+		})
+	}
+}

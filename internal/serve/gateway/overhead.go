@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"maps"
+	"time"
+)
+
+// A query that is admitted or shed is a debt of its tenant's; see shed.go. Overhead is all else that a peer makes a front do: calls that
+// aren't queries, queries that fail or are cancelled, and frames that bring no request. It has an owner, which is a tenant, or else the
+// peer's host. All owners together get 1/overheadDivisor of the front's time, in equal parts.
+//
+// An owner that is over its part has its wasteful connections left unread until it is back within it. One read can bring thousands of
+// calls, so if it is far over, those are refused, and its other connections wait too. A stranger's wasteful connection is then
+// closed instead, and the others from its host go on: they may be a probe, or a tenant's that has yet to show its token.
+
+const (
+	overheadDivisor = 4
+	// An owner is over its part once it has used that for overheadAhead from now, and far over at twice that.
+	overheadAhead = 50 * time.Millisecond
+	// A connection is wasteful once it has used up fullGrace, which comes back at 1/graceDivisor of the time that passes.
+	fullGrace, graceDivisor = 2 * time.Millisecond, 10_000
+	// otherCallWork is for a call that is no query.
+	otherCallWork = 10 * time.Microsecond
+	// A query covers coverFactor times its own work, and up to maxCovered is kept for later.
+	coverFactor, maxCovered = 2, 2 * time.Millisecond
+)
+
+// spender is an owner of overhead.
+type spender struct {
+	tenant *tenant // if it has a name
+	host   uint32  // otherwise
+	known  bool
+}
+
+// overheads is one front's owners.
+type overheads struct {
+	usedUntil map[spender]time.Duration // each has had its part of the time until then
+	many      int                       // of them, at the last review
+	reviewed  time.Duration
+}
+
+func (o *overheads) charge(s spender, work, now time.Duration) {
+	if o.usedUntil == nil {
+		o.usedUntil = map[spender]time.Duration{}
+	}
+	if now-o.reviewed >= reviewEvery {
+		maps.DeleteFunc(o.usedUntil, func(_ spender, until time.Duration) bool { return until <= now })
+		o.many, o.reviewed = len(o.usedUntil), now
+	}
+	o.usedUntil[s] = max(o.usedUntil[s], now) + work*time.Duration(overheadDivisor*max(o.many, 1))
+}
+
+// overhead is one connection's. It belongs to its front.
+type overhead struct {
+	covered  time.Duration // by its queries, and not yet used
+	wasted   time.Duration // of fullGrace
+	wastedAt time.Duration
+}
+
+// earn has a query of that much work cover its own frames and headers.
+func (c *conn) earn(work time.Duration) { c.overhead.covered += coverFactor * work }
+
+// earnForBytes is earn for a piece of a query's body.
+func (c *conn) earnForBytes(size int) { c.earn(c.workOfReading(int64(size))) }
+
+func (c *conn) spender() spender {
+	if c.owner != nil && c.owner.Name != "" {
+		return spender{tenant: c.owner}
+	}
+	return spender{host: c.host, known: c.owner != nil}
+}
+
+// ahead returns for how long from now the connection's owner has had its part.
+func (c *conn) ahead() time.Duration {
+	if until, ok := c.front.overheads.usedUntil[c.spender()]; ok {
+		return until - c.front.loop.Now()
+	}
+	return 0
+}
+
+// spend counts work as overhead, as far as no query covers it.
+func (c *conn) spend(work time.Duration) {
+	o := &c.overhead
+	work -= o.covered
+	o.covered = min(max(-work, 0), maxCovered)
+	if work <= 0 {
+		return
+	}
+	now := c.front.loop.Now()
+	if c.ahead() <= 2*overheadAhead {
+		o.wasted = max(o.wasted-(now-o.wastedAt)/graceDivisor, 0)
+	}
+	o.wasted, o.wastedAt = min(o.wasted+work, 2*fullGrace), now
+	c.front.overheads.charge(c.spender(), work, now)
+}
+
+// settle spends what reading the connection has taken.
+func (c *conn) settle() {
+	if c.served != nil {
+		c.spend(c.served.TakeWork())
+	}
+}
+
+func (c *conn) isWasteful() bool { return c.overhead.wasted > fullGrace }
+
+// isCutOff reports whether the rest of what has been read of the connection must be refused.
+func (c *conn) isCutOff() bool { return c.isWasteful() && c.ahead() > 2*overheadAhead }
+
+// rests reports whether the connection must be left unread for its owner's overhead.
+func (c *conn) rests() bool {
+	c.settle()
+	ahead := c.ahead()
+	over := c.isWasteful() && ahead > overheadAhead
+	if c.known.Load() {
+		return over || ahead > 2*overheadAhead
+	}
+	if c.isCutOff() {
+		c.served.Close()
+	}
+	return over
+}
