@@ -100,7 +100,7 @@ func (p *pool) State() State {
 		d.SetIntake(p.router.Intake())
 	}
 	s := State{Accepting: p.obstacle() == nil, Features: snapshot.Catalog.Features, Models: p.router.Models(), Routes: p.router.Routes()}
-	s.Tenants = &snapshot.Tenants
+	s.Tenants, s.Deep = &snapshot.Tenants, p.reserver.Deep()
 	if s.Accepting {
 		p.awaitsRegistrars = 0
 	}

@@ -77,7 +77,7 @@ func (b *Backend) State() gateway.State {
 	}
 	d, r := b.defaults, b.informed.router
 	s := gateway.State{Accepting: d.Deadline > 0 && r.Live() > 0, Features: d.Features, Deadline: d.Deadline, Models: r.Models(), Refused: b.own.denied()}
-	s.Ready, s.Routes = s.Accepting && r.Ready(), r.Routes()
+	s.Ready, s.Routes, s.Deep = s.Accepting && r.Ready(), r.Routes(), r.Deep()
 	s.Uninformed = s.Refused && r.Live() == 0
 	return s
 }
