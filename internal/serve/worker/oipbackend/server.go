@@ -89,6 +89,11 @@ func StartServer(ctx context.Context, command []string, names Names, log io.Writ
 
 // StartServerAt is StartServer for a command that needn't print the model's URL, unless url is empty.
 func StartServerAt(ctx context.Context, command []string, url string, names Names, log io.Writer, ended func(error)) (*Model, error) {
+	if url != "" && names.Basis == LoadedByName {
+		if err := checkVacant(ctx, url); err != nil {
+			return nil, err
+		}
+	}
 	p := launch(ctx, command, url == "", log)
 	context.AfterFunc(p.life, func() {
 		if ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package oipbackend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,14 +35,20 @@ type source interface {
 
 // processes runs a type's start command once for each version.
 type processes struct {
-	life    context.Context // its end kills them all
-	profile *catalog.Type
-	log     io.Writer
-	kills   sync.Map // by catalog.ModelID: a func(context.Context) error that ends the version's process, and waits for that
+	life      context.Context // its end kills them all
+	profile   *catalog.Type
+	log       io.Writer
+	kills     sync.Map // by catalog.ModelID: a func(context.Context) error that ends the version's process, and waits for that
+	addresses sync.Map // by URL: the catalog.ModelID whose process has it
 }
 
 func (s *processes) load(ctx context.Context, id catalog.ModelID, exited func(error)) (string, error) {
 	t := s.profile.Running(id)
+	if t.ModelURL != "" { // before the process can take another's socket over
+		if err := cmp.Or(s.claim(id, t.ModelURL), checkVacant(ctx, t.ModelURL)); err != nil {
+			return "", err
+		}
+	}
 	wanted, kill := context.WithCancel(s.life)
 	p := launch(wanted, t.Start, t.ModelURL == "", s.log)
 	context.AfterFunc(p.life, func() {
@@ -62,6 +69,10 @@ func (s *processes) load(ctx context.Context, id catalog.ModelID, exited func(er
 	if err != nil {
 		return "", err
 	}
+	if err := s.claim(id, url); err != nil {
+		kill()
+		return "", err
+	}
 	client, err := modelclient.Open(url)
 	if err != nil {
 		return "", err
@@ -78,6 +89,7 @@ func (s *processes) load(ctx context.Context, id catalog.ModelID, exited func(er
 }
 
 func (s *processes) unload(ctx context.Context, id catalog.ModelID) error {
+	defer s.release(id)
 	stored, _ := s.kills.LoadAndDelete(id)
 	if kill, started := stored.(func(context.Context) error); started {
 		return kill(ctx)

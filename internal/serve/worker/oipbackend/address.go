@@ -1,0 +1,44 @@
+package oipbackend
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/serve/worker/modelclient"
+)
+
+// A server that names no version is taken for the one that its command was given. That holds only if nothing else can answer at its URL.
+
+const addressAdvice = "each version's process needs a port or a socket of its own, or {version} in its URL"
+
+// claim reserves a URL for one version's process, until release.
+func (s *processes) claim(id catalog.ModelID, url string) error {
+	address, _, _ := strings.Cut(url, "?")
+	if holder, taken := s.addresses.LoadOrStore(address, id); taken && holder != id {
+		return fmt.Errorf("its URL is also that of %v: %s", holder, addressAdvice)
+	}
+	return nil
+}
+
+func (s *processes) release(id catalog.ModelID) {
+	for address := range s.addresses.Range {
+		s.addresses.CompareAndDelete(address, id)
+	}
+}
+
+// checkVacant returns an error if a model is ready at the URL of a server that has yet to be started.
+func checkVacant(ctx context.Context, url string) error {
+	client, err := modelclient.Open(url)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, reachWait)
+	defer cancel()
+	if client.Ready(ctx) == nil {
+		return fmt.Errorf("another server already answers for %s at its URL: %s", client.Name, addressAdvice)
+	}
+	return nil
+}
