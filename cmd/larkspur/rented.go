@@ -14,6 +14,7 @@ import (
 // realMachine is a worker in front of model servers.
 type realMachine interface {
 	Dispatcher() string
+	Warm() bool
 	Warn(left time.Duration)
 	Stop(done func())
 }
@@ -70,12 +71,12 @@ func (c *workerCmd) stopServer(done func()) {
 	}
 }
 
-// unattached is why a worker whose model has loaded may not be ready.
-const unattached = "no dispatcher has taken this machine"
+// These are why a worker may not be ready.
+const unattached, unloaded = "no dispatcher has taken this machine", "the model hasn't loaded"
 
 func (c *workerCmd) serverObstacle() string {
-	if c.server == nil {
-		return "the model hasn't loaded"
+	if c.server == nil || (c.serverAttached() && !c.server.Warm()) {
+		return unloaded
 	}
 	return unless(c.serverAttached(), unattached)
 }

@@ -203,7 +203,8 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 		w := worker.New(loop, options)
 		c.notice.listen(loop, w.Warn)
 		c.endIfOrphaned(loop, options, func() bool { return w.Dispatcher() != "" })
-		return running{Stop: w.Stop, Health: health.Role{Obstacle: func() string { return unless(w.Dispatcher() != "", unattached) }}}, nil
+		obstacle := func() string { return cmp.Or(unless(w.Dispatcher() != "", unattached), unless(w.Warm(), unloaded)) }
+		return running{Stop: w.Stop, Health: health.Role{Obstacle: obstacle}}, nil
 	case c.Model != "":
 		t.Start, t.ModelURL = nil, c.Model
 		if c.Runs == "" && options.Own && strings.Contains(c.Model, catalog.ModelPlace) {
