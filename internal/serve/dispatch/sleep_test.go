@@ -37,6 +37,8 @@ func TestServiceResumesAfterAHostIsSuspended(t *testing.T) {
 
 // The repeat is sent as its dispatcher's host is suspended. It arrives when that wakes, or later, as TCP tries again.
 func TestARepeatThatWaitedForASuspendedDispatcherGetsNoResponse(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	for _, length := range []time.Duration{9 * time.Second, untilForgotten} {
 		repeatForASuspendedDispatcher(t, length)
 	}

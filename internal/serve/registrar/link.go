@@ -326,8 +326,12 @@ func (l *link) vouches(b *batch, sentAfter time.Duration, stock bool) bool {
 	if !stock {
 		oldest = min(oldest, MaxAge)
 	}
-	// No query with an ID was taken before a majority was first reached.
-	awake := l.clock.Vouches(max(sentAfter, cmp.Or(c.direct, c).firstReached))
 	// It voted before now, so it remembers from earlier than this supposes.
-	return awake && (b.renews || c.sleep.Earliest(sentAfter) >= c.env.Now()-oldest)
+	return l.watchedSince(sentAfter) && (b.renews || c.sleep.Earliest(sentAfter) >= c.env.Now()-oldest)
+}
+
+// watchedSince reports whether the registrar's clock would have shown a sleep since that time. No query with an ID was taken before
+// a majority was first reached.
+func (l *link) watchedSince(t time.Duration) bool {
+	return l.clock.Vouches(max(t, cmp.Or(l.reserver.direct, l.reserver).firstReached))
 }

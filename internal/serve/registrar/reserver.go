@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
 )
 
 // Verdict is how a reservation ended.
@@ -314,7 +315,16 @@ func (c *Reserver) Hurry() {
 // can't, since they may be from before it.
 func (c *Reserver) Reachable() bool {
 	now := c.env.Now()
-	return c.Reached() && now-c.sleep.Earliest(now) <= MaxAge
+	return c.Reached() && now-c.sleep.Earliest(now) <= MaxAge && c.voters.metBy(c.watchedSince(now-LeastCover-wire.MaxFirstTrip))
+}
+
+// watchedSince returns the registrars whose clocks would have shown a sleep of this host since that time. Those that restarted while
+// it was paused or cut off can't say so of the first undated queries that come afterwards.
+func (c *Reserver) watchedSince(t time.Duration) (watched voters) {
+	for _, l := range c.links {
+		watched = watched.with(l.bit, c.live&l.bit != 0 && l.watchedSince(t))
+	}
+	return watched
 }
 
 // Reached reports whether a majority of registrars is answering and voting, and in a handover, recording too.

@@ -73,3 +73,17 @@ func TestAnOutageThatOthersSawProvesNothing(t *testing.T) {
 		c.expect(1, 8, Won, ms)
 	}
 }
+
+func TestAReserverThatWakesAfterALossAsksForNoLoadThatItWouldRefuse(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	c.nodes[1].Pause()
+	c.restart(0)
+	c.restart(2)
+	c.RunFor(14 * time.Second)
+	c.nodes[1].Resume()
+	c.RunFor(ms)
+	c.RunUntil(Window, c.reservers[1].Reachable)
+	if v := c.verdictOn(7, LeastCover); v != Won || !c.reservers[1].Reachable() {
+		t.Errorf("an undated query is %v", v)
+	}
+}

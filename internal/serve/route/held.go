@@ -11,7 +11,7 @@ import (
 // A client can lose the last dispatcher that it uses while another works: one outside its subset, one that has come
 // back since it was last dialled, or one that it was passing over for a short stall. It then dials those that have no
 // connection, and holds its queries until one answers, or until their deadlines. It holds them too while every
-// connection is backed up or briefly silent, unless it has a home: a gateway's callers are better told at once.
+// connection is backed up, briefly silent or refused, unless it has a home: a gateway's callers are better told at once.
 
 // maxHeldBytes bounds the rows that are held, and those that wait for any one side connection.
 const maxHeldBytes = 256 << 20
@@ -37,13 +37,17 @@ func (r *Router) hold(q *Query, now time.Duration) bool {
 	if !q.goesAnywhere() || now >= q.Due+q.Deadline {
 		return false
 	}
-	if !r.awaitsMembers() && !r.awaitsLink(q, now) {
+	awaitsRestart := r.awaitsRestart(q, now)
+	if !awaitsRestart && !r.awaitsMembers() && !r.awaitsLink(q, now) {
 		return false
 	}
 	h := heldQuery{*q, q.Rows.Keep()}
 	h.Rows = h.kept.Rows
 	r.held, r.heldBytes = append(r.held, h), r.heldBytes+h.kept.Footprint()
 	r.wakeBy(q.Due + q.Deadline)
+	if awaitsRestart {
+		r.wakeBy(min(q.restartBy(), now+wire.PingEvery))
+	}
 	return true
 }
 
@@ -65,9 +69,20 @@ func (r *Router) awaitsLink(q *Query, now time.Duration) bool {
 		}
 		return l.backedUp() || (!l.live && now-l.heard < q.Deadline/2)
 	}
-	mayHold := r.opts.Home == "" && !r.closed && r.heldBytes < memory.Bound(maxHeldBytes)
-	return mayHold && slices.ContainsFunc(r.links, maySoon)
+	return r.mayHold() && slices.ContainsFunc(r.links, maySoon)
 }
+
+func (r *Router) mayHold() bool {
+	return r.opts.Home == "" && !r.closed && r.heldBytes < memory.Bound(maxHeldBytes)
+}
+
+// awaitsRestart reports whether a dispatcher that has served before may be back in time for the query.
+func (r *Router) awaitsRestart(q *Query, now time.Duration) bool {
+	return r.mayHold() && now < q.restartBy() && slices.ContainsFunc(r.links, func(l *link) bool { return l.everLive })
+}
+
+// restartBy is until when the query waits for a dispatcher to restart.
+func (q *Query) restartBy() time.Duration { return q.Due + min(q.Deadline/2, 1500*time.Millisecond) }
 
 // joining reports whether the dispatcher is a new member or a last resort, whose first answer is yet to come and isn't overdue.
 func (l *link) joining() bool {

@@ -44,3 +44,18 @@ func TestAStalledDispatcherTakesOverFromTheLastOneWhenItWakes(t *testing.T) {
 	r.stubs[1].Resume()
 	r.expect(t, handle, wire.Predicted, false)
 }
+
+func TestAQueryWaitsForItsOnlyDispatcherToRestart(t *testing.T) {
+	for down, want := range map[time.Duration]wire.Outcome{time.Second: wire.Predicted, 2 * time.Second: wire.DeadlineExceeded} {
+		r := newRig(Options{}, 1)
+		r.stubs[0].Kill()
+		r.RunFor(10 * ms)
+		handle := r.send(Query{Deadline: 10 * time.Second, Generated: true})
+		r.RunFor(down)
+		r.start(0, 1)
+		r.RunFor(time.Second)
+		if got := r.done[handle]; len(got) != 1 || got[0].Outcome != want {
+			t.Errorf("after %v down: got %+v, want %v", down, got, want)
+		}
+	}
+}
