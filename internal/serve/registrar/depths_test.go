@@ -106,3 +106,40 @@ func TestAQueryWhoseClientHoldsItsIDIsNoDuplicateAfterARollingRestart(t *testing
 	c.expect(0, 7, Won, ms)
 	c.expect(0, 7, Duplicate, ms)
 }
+
+func TestAMajorityThatHasLostItsMemoryHeedsTheSurvivor(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	c.expect(0, 7, Won, ms)
+	c.restart(0)
+	c.restart(1)
+	c.cut(1, c.registrars[2], c.registrars[:2]...) // as if its copy took minutes
+	c.RunFor(10 * time.Second)
+	if again, other := c.verdictOn(7, LeastCover), c.verdictOn(8, LeastCover); again == Won || other != Won {
+		t.Errorf("the key is %v, and a new one is %v", again, other)
+	}
+}
+
+// A wrong wall clock makes a copy look new. So does a gateway whose wakings are too short to renew or drop its answer.
+func TestACopyThatPassesForNewIsADuplicateForAllOfKeep(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	end := c.Now() + Keep
+	c.stock().Answered()
+	c.nodes[0].Pause()
+	c.Run(end - time.Second)
+	c.busy()
+	c.expect(1, 7, Duplicate, ms)
+}
+
+func TestFreshVouchesForNothingFromBeforeTheFounding(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	for i := range c.registrars {
+		c.restart(i).opts.MayBeFresh = true
+	}
+	c.RunFor(10 * ms)
+	c.joinAs("first")
+	c.reservers[0].UnusedAt(c.nodes[0].Now())
+	c.RunFor(time.Second)
+	if undated, earlier := c.stockVerdict(0, 7, LeastCover), c.stockVerdict(0, 8, 10*time.Second); undated != Won || earlier != Unknown {
+		t.Errorf("a new request is %v, and one from before is %v", undated, earlier)
+	}
+}

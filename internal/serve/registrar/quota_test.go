@@ -41,7 +41,8 @@ func TestAFloodTakesNoOtherSendersRoomEvenThroughARollingRestart(t *testing.T) {
 			r.Kill()
 			c.start(i, true)
 		}
-		c.reservers[c.joinAs("only")].shares = shares{1, of}
+		c.joinAs("only")
+		c.reservers[0].shares = shares{1, of}
 		c.RunFor(time.Second)
 		ask := func(sender uint32) *asked {
 			return c.request(0, Request{Key: Key{Hash: c.nodes[0].Rand().Uint64()}, Sender: sender}, 0, 100*ms)

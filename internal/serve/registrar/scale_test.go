@@ -65,7 +65,7 @@ type offer struct {
 }
 
 const (
-	// warmUp lets a registrar fill with keys, and sweep those that have expired.
+	// warmUp gives a registrar a twelfth of the keys that it would come to hold. BenchmarkTable times a full table.
 	warmUp, measureFor = Recent + 35*time.Second, 20 * time.Second
 	// senderLoops is how many threads the reservers share.
 	senderLoops = 4
@@ -194,7 +194,7 @@ func serveBenchmark(dir string) {
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(10)
 	loop := newLoop(dir, node.Registrar)
-	s := must(New(loop, Options{Listen: cmp.Or(os.Getenv(restartEnv), "127.0.0.1:0"), Fresh: os.Getenv(restartEnv) == ""}))
+	s := must(New(loop, Options{MaxKeys: MaxKeys, LoadLasts: 2 * warmUp, Listen: cmp.Or(os.Getenv(restartEnv), "127.0.0.1:0"), Fresh: os.Getenv(restartEnv) == ""}))
 	must(0, syscall.SetNonblock(syscall.Stdin, true))
 	go func() {
 		defer loop.Stop()

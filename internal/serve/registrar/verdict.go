@@ -69,6 +69,9 @@ func (c *Reserver) suffice(b *batch, cl *reservation, grants voters) bool {
 	if !b.cards.meet(c.voters, grants) || !c.voters.inTheOpen(grants&b.introduced, recorded) {
 		return false
 	}
+	if c.survivors(b)&^recorded != 0 && !b.cards.meet(c.voters, grants&b.depths.caughtUp) {
+		return false
+	}
 	return b.cards.meet(c.recorders, recorded) && (b.voters == c.voters || b.cards.meet(b.voters, recorded&b.depths.whole&b.depths.caughtUp&^cl.forgetful))
 }
 
