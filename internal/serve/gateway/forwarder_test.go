@@ -47,25 +47,57 @@ func newJob(q route.Query, c *conn) *job {
 
 func (j *job) collect(ended *Job) { j.answer <- ended }
 
-// beforeARefuser starts a forwarder, with registrars, in front of a refuser.
-func beforeARefuser(t *testing.T, ejected func() bool, publish func(State)) (*virtual.World, *virtual.Node, *forwarder) {
-	t.Helper()
-	w, snapshot := virtual.NewWorld(1), &config.Snapshot{}
-	for i := range 3 {
-		s, err := registrar.New(w.Start(node.Peer{Role: node.Registrar, Name: fmt.Sprint("r", i)}), registrar.Options{Listen: fmt.Sprint("127.0.0.1:720", i), Fresh: true})
-		if err != nil {
-			t.Fatal(err)
-		}
-		snapshot.Registrars = append(snapshot.Registrars, s.Addr())
-	}
-	addr, err := w.Start(node.Peer{Role: node.Dispatcher, Name: "d"}).Listen("127.0.0.1:7100", func(node.Conn) node.Handler { return refuser{} })
+// refusing is a refuser and three registrars.
+type refusing struct {
+	*virtual.World
+	t          *testing.T
+	addr       string
+	snapshot   config.Snapshot
+	registrars []*virtual.Node
+}
+
+func startRefusing(t *testing.T) *refusing {
+	c := &refusing{World: virtual.NewWorld(1), t: t}
+	c.snapshot.Registrars = c.startRegistrars()
+	var err error
+	c.addr, err = c.Start(node.Peer{Role: node.Dispatcher, Name: "d"}).Listen("127.0.0.1:7100", func(node.Conn) node.Handler { return refuser{} })
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := w.Start(node.Peer{Role: node.Dispatcher, Name: "g"})
-	f := newForwarder(n, newPool(n, Dispatcher{Addr: addr, ConfigSnapshot: func() *config.Snapshot { return snapshot }, Ejected: ejected}), publish)
-	w.RunFor(time.Second)
-	return w, n, f
+	return c
+}
+
+// startRegistrars kills any that run.
+func (c *refusing) startRegistrars() (addrs []string) {
+	fresh := c.registrars == nil
+	for _, n := range c.registrars {
+		n.Kill()
+	}
+	c.registrars = nil
+	for i := range 3 {
+		n := c.Start(node.Peer{Role: node.Registrar, Name: fmt.Sprint("r", i)})
+		s, err := registrar.New(n, registrar.Options{Listen: fmt.Sprint("127.0.0.1:720", i), Fresh: fresh})
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.registrars, addrs = append(c.registrars, n), append(addrs, s.Addr())
+	}
+	return addrs
+}
+
+func (c *refusing) startForwarder(name string, ejected func() bool, publish func(State)) (*virtual.Node, *forwarder) {
+	n := c.Start(node.Peer{Role: node.Dispatcher, Name: name})
+	f := newForwarder(n, newPool(n, Dispatcher{Addr: c.addr, ConfigSnapshot: func() *config.Snapshot { return &c.snapshot }, Ejected: ejected}), publish)
+	c.RunFor(time.Second)
+	return n, f
+}
+
+// beforeARefuser starts a forwarder, with registrars, in front of a refuser.
+func beforeARefuser(t *testing.T, ejected func() bool, publish func(State)) (*virtual.World, *virtual.Node, *forwarder) {
+	t.Helper()
+	c := startRefusing(t)
+	n, f := c.startForwarder("g", ejected, publish)
+	return c.World, n, f
 }
 
 func TestAShunnedDispatchersGatewayIsNotReady(t *testing.T) {

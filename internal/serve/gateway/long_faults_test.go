@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/known"
 	"larkspur/lab/virtual"
 	"larkspur/lab/virtual/tcp"
 )
@@ -19,8 +20,7 @@ import (
 // staged is a gateway in virtual time: its connections, its backend, the holds of its answers, and three registrars. A request's path
 // is its ID. Its only response is a refusal.
 type staged struct {
-	*virtual.World
-	t         *testing.T
+	*refusing
 	node      *virtual.Node
 	forwarder *forwarder
 	server    *httploop.Server
@@ -31,9 +31,11 @@ type staged struct {
 
 var responded = wire.Overloaded.String()
 
-func stage(t *testing.T) *staged {
-	s := &staged{t: t}
-	s.World, s.node, s.forwarder = beforeARefuser(t, nil, func(state State) { s.state = state })
+func stage(t *testing.T) *staged { return startRefusing(t).stage("g") }
+
+func (c *refusing) stage(name string) *staged {
+	s := &staged{refusing: c}
+	s.node, s.forwarder = c.startForwarder(name, nil, func(state State) { s.state = state })
 	s.server = httploop.New(tcp.Loop{Node: s.node}, connLimits)
 	node.Every(s.node, lookEvery, func() {
 		for _, h := range s.outbound.review(s.node.Now()) {
@@ -61,14 +63,14 @@ func (s *staged) ask(id string) string {
 	return other.Answers[id]
 }
 
-// queueCopy has an ID answered, and puts a copy of it behind as many calls as the connection has streams.
+// queueCopy fills the connection's streams with 100 calls a second. Then it has an ID answered, and puts a copy of it behind them.
 func (s *staged) queueCopy() {
-	if got := s.ask("copy"); got != responded {
-		s.t.Fatalf("the first attempt ended %q", got)
-	}
 	for i := range maxPerConn {
 		s.library.Call(fmt.Sprint(i), 10)
-		s.RunFor(time.Millisecond)
+		s.RunFor(10 * time.Millisecond)
+	}
+	if got := s.ask("copy"); got != responded {
+		s.t.Fatalf("the first attempt ended %q", got)
 	}
 	s.library.Call("copy", 10)
 }
@@ -135,6 +137,10 @@ func (c *stagedCall) Left() {
 var meanwhile = map[string]func(*staged){
 	"for minutes":                func(s *staged) { s.RunFor(5 * time.Minute) },
 	"past the end of the memory": func(s *staged) { s.RunFor(registrar.LongestMemory + 35*time.Minute) },
+	"with a majority that loses its memory": func(s *staged) {
+		s.startRegistrars()
+		s.RunFor(5 * time.Minute)
+	},
 	"with the registrars out of reach": func(s *staged) {
 		s.node.Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
 		s.RunFor(time.Minute)
@@ -148,9 +154,10 @@ func TestAPartitionBreaksNoConnectionWhoseAnswersHaveArrived(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := stage(t)
-			s.RunUntil(2*time.Second, func() bool { return s.library.Socket.Unacknowledged() > 0 }) // a ping
-			s.RunFor(800 * time.Millisecond)                                                        // so that the next is lost before anyone asks whether this answer has arrived
 			s.library.Call("answered", 10)
+			s.RunFor(50 * time.Millisecond)
+			s.library.Socket.Cut(false, true)
+			s.library.Call("answered", 10) // it brings a ping, which is lost
 			s.RunFor(50 * time.Millisecond)
 			s.library.Socket.Cut(true, true)
 			s.queueCopy()
@@ -197,4 +204,58 @@ func TestACopyThatQueuesWhileOnlyItsDirectionIsHeldUpGetsNoResponse(t *testing.T
 			s.heal()
 		})
 	}
+}
+
+func coveredWait(s *staged) { s.RunFor(20 * time.Minute) }
+
+// beyondTheMemory plays a case once the registrars have forgotten its ID, in either way.
+func beyondTheMemory(t *testing.T, play func(*testing.T, func(*staged))) {
+	for _, name := range []string{"past the end of the memory", "with a majority that loses its memory"} {
+		t.Run(name, func(t *testing.T) { play(t, meanwhile[name]) })
+	}
+}
+
+// sendCopyOnANewConnection is what a pool does once the request ahead of the copy has failed, and curl once its connection has broken.
+func sendCopyOnANewConnection(t *testing.T, wait func(*staged)) {
+	s := stage(t)
+	first := s.ask("a")
+	wait(s)
+	if second := s.ask("a"); first != responded || second != wire.Duplicate.String() {
+		t.Errorf("the attempts ended %q and %q", first, second)
+	}
+}
+
+func TestACopyThatComesOnANewConnectionAfterTwentyMinutesIsADuplicate(t *testing.T) {
+	sendCopyOnANewConnection(t, coveredWait)
+}
+
+func TestKnownIssueAnUndatedCopyOnANewConnectionIsADuplicateBeyondTheMemory(t *testing.T) {
+	known.Issue(t, "it is byte for byte a new request")
+	beyondTheMemory(t, sendCopyOnANewConnection)
+}
+
+// pauseWithAnAnswerOnItsWay sends the copy to another gateway. The first one's kernel goes on sending to a caller that reads slowly.
+func pauseWithAnAnswerOnItsWay(t *testing.T, wait func(*staged)) {
+	s := stage(t)
+	other := s.stage("other")
+	s.library.Socket.Cut(false, true)
+	s.library.Call("a", 10)
+	s.RunFor(time.Second)
+	if s.outbound.empty() {
+		t.Fatal("no answer is on its way")
+	}
+	s.node.Pause()
+	wait(other)
+	if got := other.ask("a"); got != wire.Duplicate.String() {
+		t.Errorf("the copy ended %q", got)
+	}
+}
+
+func TestAnIDOutlastsItsAnswerInAGatewayThatIsPausedForTwentyMinutes(t *testing.T) {
+	pauseWithAnAnswerOnItsWay(t, coveredWait)
+}
+
+func TestKnownIssueAnIDOutlastsItsAnswerInAPausedGatewayBeyondTheMemory(t *testing.T) {
+	known.Issue(t, "a host that has stopped can't be told from a dead one")
+	beyondTheMemory(t, pauseWithAnAnswerOnItsWay)
 }

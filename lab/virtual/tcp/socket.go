@@ -32,10 +32,14 @@ type Socket struct {
 	giveUp             node.Timer
 }
 
+// packetTime spreads out what has been held up, so that the server acts on its start before its end has come.
+const packetTime = 200 * time.Microsecond
+
 // direction is one way of the path.
 type direction struct {
 	cut     bool
 	packets []packet
+	free    time.Duration // for its next packet
 	due     node.Timer
 	deliver func([]byte)
 }
@@ -78,11 +82,10 @@ func (s *Socket) enqueue(d *direction, b []byte) {
 }
 
 func (s *Socket) carry(d *direction) {
-	for !s.Broken && len(d.packets) > 0 && d.packets[0].sent+s.Delay <= s.env.Now() {
-		p := d.packets[0]
-		d.packets[0], d.packets = packet{}, d.packets[1:]
-		d.deliver(p.data)
-	}
+	p := d.packets[0]
+	d.free = s.env.Now() + packetTime
+	d.packets[0], d.packets = packet{}, d.packets[1:]
+	d.deliver(p.data)
 	s.schedule()
 }
 
@@ -91,7 +94,7 @@ func (s *Socket) schedule() {
 	for _, d := range []*direction{&s.in, &s.out} {
 		d.due.Set(node.Never)
 		if len(d.packets) > 0 && !d.cut && !s.Broken {
-			d.due.Set(d.packets[0].sent + s.Delay)
+			d.due.Set(max(d.packets[0].sent+s.Delay, d.free))
 		}
 	}
 	s.giveUp.Set(node.Never)
