@@ -92,8 +92,11 @@ func (h *http2Conn) drain() {
 	}
 }
 
-// lastByte cancels the streams that can never end.
+// lastByte cancels the streams that can never end. A client that has gone, and not only closed its half, has its host reset the ping.
 func (h *http2Conn) lastByte() {
+	if !h.idle() && !h.failed {
+		h.ping()
+	}
 	for _, x := range h.streams {
 		if !x.received {
 			h.reset(x.id, http2.ErrCodeCancel)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -28,14 +29,16 @@ type holdings [resources]atomic.Int64
 type sender struct {
 	host  *sender // of a connection's own
 	id    uint32
+	group int // see senderGroups
 	conns int // under the table's lock
 	holdings
 }
 
 // senders are those that have connections.
 type senders struct {
-	mu   sync.Mutex
-	byID map[uint32]*sender
+	mu      sync.Mutex
+	byID    map[uint32]*sender
+	inGroup [senderGroups]int
 }
 
 // join returns a new connection's own sender.
@@ -44,11 +47,12 @@ func (ss *senders) join(id uint32) *sender {
 	defer ss.mu.Unlock()
 	s := ss.byID[id]
 	if s == nil {
-		s = &sender{id: id}
+		s = &sender{id: id, group: slices.Index(ss.inGroup[:], slices.Min(ss.inGroup[:]))}
+		ss.inGroup[s.group]++
 		ss.byID[id] = s
 	}
 	s.conns++
-	return &sender{host: s, id: id}
+	return &sender{host: s, id: id, group: s.group}
 }
 
 func (ss *senders) leave(s *sender) {
@@ -57,6 +61,7 @@ func (ss *senders) leave(s *sender) {
 	s.host.conns--
 	if s.host.conns == 0 {
 		delete(ss.byID, s.id)
+		ss.inGroup[s.group]--
 	}
 }
 

@@ -14,7 +14,12 @@ type flooding struct {
 	// all are refused until the backlog is gone.
 	catchesUp bool
 	readAt    time.Duration // when it was last read, while it had a refusal
+	// standing goes up with each query that is admitted, to fullStanding, and down with each refusal. A connection that has some is
+	// a bystander's, so a stray refusal doesn't leave it unread, which would make all its next queries stale.
+	standing int
 }
+
+const fullStanding = 32
 
 // isBacklogged reports whether the connection's queries queue for this process. A client that only sends in bursts fills its
 // windows too, so some thread must also be full.
@@ -33,7 +38,11 @@ func (c *conn) noteRefusal(t *tenant, size int64) {
 	if c.http1 { // its client waits for each answer
 		return
 	}
-	c.flooding.refused, c.flooding.catchesUp = t, c.isBacklogged()
+	if c.flooding.standing > 0 {
+		c.flooding.standing--
+	} else {
+		c.flooding.refused, c.flooding.catchesUp = t, c.isBacklogged()
+	}
 	c.front.refusing.Charge(c.front.g.tenants.flooder(t), c.workOfRefusal(size))
 }
 

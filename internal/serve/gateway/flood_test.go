@@ -37,3 +37,34 @@ func TestOnlyAFloodersConnectionsAreLeftUnreadAndNeverForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrayRefusalLeavesNoBystanderUnread(t *testing.T) {
+	g, _, _ := withTenants()
+	f, group := idleFront(t, g), &g.tenants.groups[0]
+	f.refusing.Charge(group, time.Hour)
+	for refusalsInARow, floods := range map[int]bool{1: false, 20: true} {
+		c := &conn{front: f, listener: new(listener)}
+		for range 10 {
+			for range 5 {
+				c.charge(group, smallQueryWork, usualDeadline)
+			}
+			for range refusalsInARow {
+				c.noteRefusal(group, 0)
+			}
+		}
+		if got := c.flooding.refused != nil; got != floods {
+			t.Errorf("with %d refusals for every 5 answers, it is taken for a flooder: %v", refusalsInARow, got)
+		}
+	}
+}
+
+func TestAFewSendersEachHaveAGroupOfTheirOwn(t *testing.T) {
+	all, taken := senders{byID: map[uint32]*sender{}}, map[int]bool{}
+	for host := range uint32(senderGroups) {
+		all.leave(all.join(1))
+		taken[all.join(host*senderGroups).group] = true
+	}
+	if len(taken) != senderGroups {
+		t.Errorf("%d senders have %d groups", senderGroups, len(taken))
+	}
+}

@@ -119,7 +119,7 @@ func (c *conn) charge(t *tenant, work, deadline time.Duration) {
 		f.excused[t] += work - owed
 	}
 	c.earn(work)
-	c.flooding.refused = nil
+	c.flooding.refused, c.flooding.standing = nil, min(c.flooding.standing+1, fullStanding)
 	if c.isBacklogged() {
 		f.debts.Behind(t, f.loop.Now()+usual/waitDivisor)
 	}

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// Without tenants, senders are hashed into senderGroups that share the CPU equally. So a light sender is shed with a
-	// heavy one once in that many cases.
+	// Without tenants, senders are dealt into senderGroups that share the CPU equally. So a light sender can be shed with a
+	// heavy one only if there are more senders than that.
 	senderGroups = 64
 )
 
@@ -135,7 +135,7 @@ func (g *Gateway) identify(c *conn, header string) identity {
 			who.denied = unauthenticated.because(auth.ErrUnknownTenant.Error())
 		}
 	case !declared:
-		t, who.denied = &g.tenants.groups[c.sender.id%senderGroups], l.authorize(header)
+		t, who.denied = &g.tenants.groups[c.sender.group], l.authorize(header)
 	case t == nil && l.creds.CheckBearer(node.Operator, header) == nil:
 		t, who.onlyAsks = &g.tenants.groups[0], true
 	case t == nil:
