@@ -82,7 +82,7 @@ type progress map[string]string
 
 // settled prints how the rollouts have moved. It reports whether all have ended, and every model has machines.
 func (said progress) settled(s telemetry.Status) (bool, error) {
-	settled := true
+	settled := len(s.Models) > 0 || s.RatedQPS > 0 || s.BudgetUSD == 0 // a cluster that lists no model has one all the same
 	for i := range s.Models {
 		m := &s.Models[i]
 		moving := m.Rollout != nil && !hasEnded(m.Rollout.Phase)

@@ -102,6 +102,7 @@ func (p *poolRound) free(d *store.Draft) catalog.Money {
 
 // tend steers and rates every pool, moves the versions' weights, and calls next with the pools' targets as one plan.
 func (l *leader) tend(d *store.Draft, edited bool, next func(plan.Plan)) {
+	d.Stuck = l.fleet.Stuck()
 	pools, c := l.poolsOf(d), l.fleet.TakeCensus(d)
 	l.divideBudget(d, c, pools)
 	for _, p := range pools {

@@ -32,7 +32,7 @@ func (l *leader) addRequests(d *store.Draft) {
 	}
 	ch := d.Change
 	ch.Put, ch.Remove = d.MachineChanges()
-	picked := l.ledger.Pick(queued, d.Base.RequestsAfter(&ch), d.Spendable()-d.Base.LiabilityAfter(&ch))
+	picked := l.ledger.Pick(queued, d.Base.RequestsAfter(&ch), d.Spendable()+d.Stuck-d.Base.LiabilityAfter(&ch)) // which has the stuck machines too
 	for i, m := range picked {
 		if i == 0 || m.Type != picked[i-1].Type {
 			d.Change.Requests = append(d.Change.Requests, l.newRequest(d, m.Type, m.Price))

@@ -26,6 +26,7 @@ type Fleet struct {
 	// news names the machines whose instance changed in a way that no round has dealt with yet.
 	news     map[string]struct{}
 	troubles troubles
+	cut      cutProgress
 	outages  plan.Outages
 	retrials map[string]*retrial // by type
 	profiles catalog.Catalog     // as of the previous round

@@ -56,6 +56,7 @@ type machine struct {
 	report                    wire.Holdings
 	order                     wire.Order // the latest, which the report may not show yet
 	arrived, sentAt, failedAt time.Duration
+	losses                    map[string]loss // by version
 	vacateFrom, vacateUntil   time.Duration
 	joinedLate                bool // the pool was serving by then
 	stocked                   bool // it has had all of some order loaded
@@ -105,6 +106,7 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 		if len(h.Failed) > len(m.report.Failed) {
 			m.failedAt = now
 		}
+		m.noteLosses(&h.Holdings, now)
 		t.noteProofs(&h)
 		t.noteCrashes(&m.report, &h, now)
 		m.report = h.Holdings
@@ -304,7 +306,7 @@ func (t *Tracker) copies(name string, now time.Duration) (copies []place.Copy) {
 			} else if v != nil {
 				v.failure = "it failed on " + name + ": " + m.report.Failed[failure].Reason
 			}
-			t.wakeAt(m.failedAt + retryAfter)
+			t.wakeAt(t.retryAt(m, c.ID))
 		} else if held >= 0 {
 			c.State = place.Held
 			if v := t.versions[c.ID]; v != nil {
@@ -367,7 +369,7 @@ func (t *Tracker) Orders(versions []place.Version, now time.Duration) (map[strin
 // list returns a machine's copies as an order has them. It leaves out a failure that is due for another try, which clears it.
 func (t *Tracker) list(m *machine, copies []place.Copy, shares map[string]float64, now time.Duration) (list []wire.Wanted) {
 	for _, c := range copies {
-		if c.State == place.Failed && now >= m.failedAt+retryAfter {
+		if c.State == place.Failed && now >= t.retryAt(m, c.ID) {
 			continue
 		}
 		id, v := catalog.ParseModelID(c.ID), t.versions[c.ID]

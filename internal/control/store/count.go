@@ -15,7 +15,7 @@ func (c *Config) HoldsWholeBill() bool {
 	return c.Counted() && !c.Rebuilding && !c.Orphaned && len(c.Debts) == 0
 }
 
-// Spendable returns the part of the budget that the predecessors leave.
+// Spendable returns the part of the budget that the predecessors and the stuck machines leave.
 func (d *Draft) Spendable() catalog.Money {
-	return max(0, d.Settings().Budget-cmp.Or(d.Change.Predecessors, &d.Base.Predecessors).Bill)
+	return max(0, d.Settings().Budget-cmp.Or(d.Change.Predecessors, &d.Base.Predecessors).Bill-d.Stuck)
 }

@@ -118,7 +118,7 @@ func (s *Settings) FirstSharer() *Model {
 // ShareOf returns a model's share as a file has it. Where no model shares a demand, the file's own demand is the default model's.
 func (s *Settings) ShareOf(m *Model) float64 {
 	if m.Share > 0 || (m.Traffic == nil && s.FirstSharer() == nil) {
-		return cmp.Or(m.GivenShare, 1)
+		return cmp.Or(m.GivenShare, m.Share, 1)
 	}
 	return 0
 }

@@ -28,6 +28,8 @@ type Draft struct {
 	causes map[[2]string]int
 	// Ordered counts the new machines. It numbers their names.
 	Ordered int
+	// Stuck is the price of the evicted machines that are taken never to end.
+	Stuck catalog.Money
 	// dearer is what the moves add to the pool's price.
 	dearer catalog.Money
 	// byTag names each pool's machines. It is nil until FindIn first needs it.

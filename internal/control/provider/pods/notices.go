@@ -14,6 +14,7 @@ import (
 func (p *Provider) Watch(notice func(provider.Notice)) {
 	p.stopWatching()
 	p.watching.Store(notice != nil)
+	p.newTerm.Store(true)
 	if notice == nil {
 		p.table.tell(nil)
 		return

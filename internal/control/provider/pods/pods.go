@@ -79,7 +79,8 @@ type Provider struct {
 	// spentSince says since when each receipt has had no Pod left, by name. Only the goroutine that is tidying uses it, or tried.
 	spentSince map[string]time.Duration
 	// tried has the latest revision for which outdated Pods were given notice, by template.
-	tried map[string]string
+	tried   map[string]string
+	newTerm atomic.Bool // tried is from an earlier one
 }
 
 // New returns a provider whose calls end with ctx. It makes no call yet.

@@ -26,8 +26,13 @@ func revisionOf(template *object) string { return digest(template.Object["templa
 
 // renew gives notice to each template's next batch of outdated Pods, if it is due.
 func (p *Provider) renew(ctx context.Context) (failures error) {
+	if p.newTerm.Swap(false) {
+		clear(p.tried)
+	}
 	byTemplate := map[string][]pod{}
-	for _, k := range p.table.find(func(k *pod) bool { return k.live() && k.template != "" }) {
+	now := p.env.Now()
+	// One that has outlasted its grace period is on a lost node, and may never go.
+	for _, k := range p.table.find(func(k *pod) bool { return k.live() && k.template != "" && k.killAt > now-callTimeout }) {
 		byTemplate[k.template] = append(byTemplate[k.template], k)
 	}
 	for name, pods := range byTemplate {
@@ -47,11 +52,12 @@ func (p *Provider) renew(ctx context.Context) (failures error) {
 
 // nextBatch returns which of a template's live Pods to replace now. Tried says that a batch has already made way for this revision.
 // A batch waits until the last has gone and its replacements are ready, so a template that doesn't work costs only one.
+// Notices aren't saved, so a term's first batch waits for no replacement: it may be the batch that they are for.
 func nextBatch(pods []pod, revision string, tried bool) (outdated []pod) {
 	works := false
 	for _, k := range pods {
 		switch {
-		case k.warned(), k.revision == revision && !k.cameUp:
+		case k.warned(), tried && k.revision == revision && !k.cameUp:
 			return nil
 		case k.revision == revision:
 			works = true

@@ -24,6 +24,7 @@ func TestOutdatedPodsAreReplacedInBatchesWhileTheNewOnesWork(t *testing.T) {
 		{"there is only one", "o", false, 1},
 		{"the last batch still serves", "wwoooooonn", true, 0},
 		{"a replacement is booting", "oooooonb", true, 0},
+		{"a new leader finds replacements booting", "oooooobb", false, 2},
 		{"the replacements have failed", "oooooo", true, 0},
 		{"the replacements serve", "oooooonn", true, 2},
 		{"one is left", "onnnnnnn", true, 1},

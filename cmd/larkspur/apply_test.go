@@ -1,0 +1,15 @@
+package main
+
+import (
+	"testing"
+
+	"larkspur/internal/base/telemetry"
+)
+
+func TestApplyWaitsForMachinesThoughNoModelIsListed(t *testing.T) {
+	for rated, want := range map[float64]bool{0: false, 10: true} {
+		if got, _ := (progress{}).settled(telemetry.Status{BudgetUSD: 1, RatedQPS: rated}); got != want {
+			t.Errorf("at a rating of %v, settled is %v", rated, got)
+		}
+	}
+}
