@@ -48,7 +48,7 @@ workers: {}
 #  ranker:
 #    replicas: 4
 #    type: cpu                      # in the catalog; optional if that has one type
-#    model: http://127.0.0.1:8000/v2/models/ranker?per_row=*
+#    model: http://127.0.0.1:8000/v2/models/ranker
 #    server:                        # a container, without its name
 #      image: registry.example.com/ranker:7
 #    volumes: []
@@ -65,8 +65,8 @@ controller:
     requests: {cpu: 500m, memory: 768Mi}
     limits: {memory: 768Mi}
 registrar:
-  # There are always three. Their memory follows the load: see docs/ids.md. The limit has room for a million IDs a second
-  # from Go clients, and the request for 200,000. Raise the request with the load, or a node that is short of memory may evict one.
+  # There are always three. Their memory follows the load: see docs/ids.md. The limit has room for 58,000 IDs a second, which
+  # bounds the rating, and the request for 9,000. Raise the request with the load, or a node that is short of memory may evict one.
   resources:
     requests: {cpu: 250m, memory: 1Gi}
     limits: {memory: 6Gi}
@@ -90,6 +90,8 @@ service:
 credentials:
   # "chart" makes the Secret NAME-tokens at the first install, and keeps it. With "existing", you make it.
   tokens: chart
+  # Under `helm template`, which can't read that Secret: the key in the file that `larkspur bootstrap` prints.
+  discoveryKey: ""
   # "chart" makes an authority at the first install, keeps it, and issues a certificate for each controller, registrar and dispatcher.
   # "cert-manager" has issuerRef issue one for each role, in the Secret NAME-ROLE-tls. With "existing", you make those.
   certificates: chart

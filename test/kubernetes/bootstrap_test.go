@@ -1,7 +1,9 @@
 package kubernetes
 
 import (
+	"encoding/base64"
 	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"reflect"
@@ -14,8 +16,11 @@ func TestTheBootstrapFilesAreThoseThatTheCommandPrints(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	files := objects["ConfigMap/larkspur-bootstrap"]["data"].(map[string]any)
+	credentials := t.TempDir()
+	token := objects["Secret/larkspur-client"]["data"].(map[string]any)["client.token"].(string)
+	check(os.WriteFile(filepath.Join(credentials, "client.token"), must(base64.StdEncoding.DecodeString(token)), 0o600))
 	for file, zone := range map[string]string{"bootstrap.json": "", "bootstrap-a.json": "a", "bootstrap-b.json": "b"} {
-		command := exec.Command(filepath.Join(release, "larkspur"), "bootstrap", "larkspur.default.svc.cluster.local:8001", "--ca=/etc/larkspur/ca.crt", "--zone="+zone)
+		command := exec.Command(filepath.Join(release, "larkspur"), "bootstrap", "larkspur.default.svc.cluster.local:8001", "--ca=/etc/larkspur/ca.crt", "--zone="+zone, "--credentials="+credentials)
 		var got, want any
 		check(json.Unmarshal([]byte(files[file].(string)), &got))
 		check(json.Unmarshal(must(command.Output()), &want))

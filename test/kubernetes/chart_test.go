@@ -52,6 +52,7 @@ func TestAMistakeInTheValuesIsNamed(t *testing.T) {
 		"registrar.replicas=5":                    "always runs 3",
 		"dispatcher.resources.limits.memory=512M": "under 512Mi",
 		"registrar.resources.limits.memory=64Mi":  "under 128Mi",
+		"settings.demand_qps=300000":              "under 31454Mi",
 		"machines.hold=soon":                      "hold",
 		"machines.types.large.args={}":            "no such type",
 		"machines.types.small.server.image=ours":  "needs a model_url",

@@ -2,6 +2,7 @@
 {{- $roles := include "larkspur.roles" . | splitList " " }}
 {{- /* What is made at random can be shared only within one template, so the tokens and the callers' Secret are here too. */}}
 {{- $forCallers := dict }}
+{{- $tokens := (lookup "v1" "Secret" .Release.Namespace (print $name "-tokens")).data }}
 
 {{- if eq .Values.credentials.certificates "chart" }}
 {{- /* The authority is made once, and outlasts the release. No pod mounts it. */}}
@@ -89,29 +90,28 @@ with them and ends an hour later. So no upgrade, reinstall or loss of disks can 
 */}}
 {{- if eq .Values.credentials.tokens "chart" }}
 {{- $secret := print $name "-tokens" }}
-{{- $data := (lookup "v1" "Secret" .Release.Namespace $secret).data }}
-{{- if not $data }}
+{{- if not $tokens }}
   {{- if .Release.IsUpgrade }}
     {{- fail (printf "the Secret %s can't be read, and new tokens would lock every caller out: restore it, or use --dry-run=server" $secret) }}
   {{- end }}
   {{- /* Even an empty list has fields. A rendering that gets none, as by Argo CD, can't tell a first install from a later one. */}}
   {{- $until := "1970-01-01T00:00:00Z" }}
   {{- if lookup "v1" "Secret" .Release.Namespace "" }}{{ $until = dateInZone "2006-01-02T15:04:05Z" (dateModify "1h" now) "UTC" }}{{ end }}
-  {{- $data = dict "new-cluster-until" (b64enc $until) }}
+  {{- $tokens = dict "new-cluster-until" (b64enc $until) }}
   {{- range list "client.token" "operator.token" }}
     {{- $token := randAlphaNum 32 }}
-    {{- $_ := set $data . (b64enc $token) }}
-    {{- $_ := set $data (print . ".sha256") (sha256sum $token | b64enc) }}
+    {{- $_ := set $tokens . (b64enc $token) }}
+    {{- $_ := set $tokens (print . ".sha256") (sha256sum $token | b64enc) }}
   {{- end }}
 {{- end }}
-{{- $_ := set $forCallers "client.token" (get $data "client.token") }}
+{{- $_ := set $forCallers "client.token" (get $tokens "client.token") }}
 ---
 apiVersion: v1
 kind: Secret
 metadata:
   {{- include "larkspur.metadata" (list $ "tokens") | nindent 2 }}
   annotations: {helm.sh/resource-policy: keep}
-data: {{ toJson $data }}
+data: {{ toJson $tokens }}
 {{- end }}
 
 {{- with $forCallers }}
@@ -123,3 +123,8 @@ metadata:
   {{- include "larkspur.metadata" (list $ "client") | nindent 2 }}
 data: {{ toJson . }}
 {{- end }}
+
+{{- $key := .Values.credentials.discoveryKey }}
+{{- with get ($tokens | default dict) "client.token.sha256" }}{{ $key = print "discovery:" (b64dec . | trim) | sha256sum }}{{ end }}
+---
+{{- include "larkspur.bootstrap" (list $ $key) }}

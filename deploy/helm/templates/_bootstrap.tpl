@@ -1,4 +1,8 @@
-{{- /* Each file is what `larkspur bootstrap` prints. The Service deals the callers' xDS streams to the dispatchers. */}}
+{{- /* Each file is what `larkspur bootstrap` prints. The Service deals the callers' xDS streams to the dispatchers. It takes (list $ KEY). */}}
+{{- define "larkspur.bootstrap" }}
+{{- $node := dict "id" "larkspur-caller" }}
+{{- with last . }}{{ $_ := set $node "metadata" (dict "larkspur_discovery_key" .) }}{{ end }}
+{{- with first . }}
 {{- $server := dict
   "server_uri" (printf "%s.%s.svc.%s:8001" (include "larkspur.name" .) .Release.Namespace .Values.clusterDomain)
   "channel_creds" (list (dict "type" "tls" "config" (dict "ca_certificate_file" "/etc/larkspur/ca.crt")))
@@ -11,9 +15,11 @@
 apiVersion: v1
 kind: ConfigMap
 metadata:
-  {{- include "larkspur.metadata" (list $ "bootstrap") | nindent 2 }}
+  {{- include "larkspur.metadata" (list . "bootstrap") | nindent 2 }}
 data:
   {{- range $file, $locality := $localities }}
   {{ $file }}: |
-    {{- dict "xds_servers" (list $server) "node" (dict "id" "larkspur-caller" "locality" $locality) | toPrettyJson | nindent 4 }}
+    {{- dict "xds_servers" (list $server) "node" (set (deepCopy $node) "locality" $locality) | toPrettyJson | nindent 4 }}
   {{- end }}
+{{- end }}
+{{- end }}
