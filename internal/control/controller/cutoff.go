@@ -68,10 +68,12 @@ type takeoverWatch struct {
 	// relay is pending for the term relayTerm, unless that is 0.
 	relay     node.Timer
 	relayTerm uint64
+	// cuts stands in where there is no leader to take over from.
+	cuts *cutWatch
 }
 
 func newTakeoverWatch(c *Controller) *takeoverWatch {
-	u := &takeoverWatch{c: c}
+	u := &takeoverWatch{c: c, cuts: newCutWatch(c)}
 	u.ping, u.takeover = c.env.NewTimer(u.pingCloud), c.env.NewTimer(u.takeOver)
 	u.relay = c.env.NewTimer(func() {
 		u.relayTerm = 0
@@ -93,6 +95,7 @@ func (u *takeoverWatch) lacks() store.Cutoff {
 // arm schedules a ping of the cloud, if the latest version says that the leader can't reach it. The jitter gives every
 // follower a chance to be first.
 func (u *takeoverWatch) arm() {
+	u.cuts.arm()
 	if is := u.c.state.Cutoff; is.Controllers != 0 && is.Term != u.relayTerm && u.c.opts.Provider != nil {
 		u.relayTerm = is.Term
 		u.relay.Set(u.c.env.Now() + relayAfter)

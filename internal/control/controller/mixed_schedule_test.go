@@ -121,6 +121,10 @@ func (m *mixture) restoreAny() {
 	from, who := m.draw.IntN(len(m.backups)), pick(m.draw, ownFolder, anotherFolder, aDispatcher, aDispatcher, noInformant)
 	late, oldDisk := who == aDispatcher && m.draw.IntN(2) == 0, m.draw.IntN(2) == 0
 	m.log(m.Now(), "backup", from, "is restored with", who, "late:", late, "an old disk:", oldDisk)
+	if m.draw.IntN(3) == 0 && m.steady() { // so that no replacement has room
+		m.budget = m.latest().Spend
+		m.change(edits.Edit{Budget: new(m.budget)})
+	}
 	m.change(edits.Edit{InTime: new(0.99)}) // a follower's disk learns of a commit only with the next
 	m.RunFor(100 * time.Millisecond)
 	if late {
@@ -131,6 +135,11 @@ func (m *mixture) restoreAny() {
 		m.nodes[1].Kill()
 		m.rig.disks[1] = *new(pick(m.draw, m.disks...)[1]).Copy()
 		m.start(1)
+	}
+	if m.draw.IntN(3) == 0 {
+		m.leader()
+		m.RunFor(time.Duration(m.draw.IntN(1000)) * time.Millisecond)
+		m.leader().member.Yield()
 	}
 	if late {
 		m.RunFor(8 * time.Second)
@@ -158,6 +167,7 @@ func (m *mixture) restoreAny() {
 }
 
 func (m *mixture) expectToEndServing() {
+	m.change(edits.Edit{Budget: &m.initial.Budget})
 	m.await("every model's goals and demand", 5*time.Minute, func() bool {
 		c := m.leader().Config()
 		return m.steady() && !c.Rebuilding && !c.Gathering && len(c.Debts)+len(c.Strays()) == 0 && !slices.ContainsFunc(c.Settings.Models, func(x store.Model) bool {

@@ -73,6 +73,7 @@ func TestARestoreKeepsAVersionThatItsBackupLacksWhileTheCloudIsDown(t *testing.T
 	r.restoreAll(backup)
 	r.expect(r.model("ranker").Version("3") != nil, "the only version that has machines isn't listed")
 	r.expect(r.weight("3") == whole, "it has a weight of %d", r.weight("3"))
+	r.expect(r.latest().RatedQPS >= 1500, "its machines are rated for %.0f", r.latest().RatedQPS)
 }
 
 // The backup's ranker/1 has no tag, and the machines' has one.

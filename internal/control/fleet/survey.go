@@ -133,6 +133,15 @@ func (f *Fleet) takeStock(d *store.Draft, c *Census, now time.Duration) {
 			c.of(m.Type).UnwellRated += sets.OneIf(unwell)
 		}
 	}
+	// After a restore, a machine may serve for minutes before the cloud lists it. Until then it is rated as the operator's are.
+	if d.Base.Rebuilding && !d.Base.Counted() {
+		orphans := f.ledger.OrphansNames()
+		for name, machineType := range f.presence.Unsaved() {
+			if _, listed := d.Machine(name); !listed && !orphans[name] && f.presence.Attached(name) {
+				c.of(machineType).Own++
+			}
+		}
+	}
 	// A machine that no dispatcher has reported in this term may keep a rating up, but not raise it: the previous leader
 	// may have found it missing.
 	for _, name := range f.presence.Unreported() {

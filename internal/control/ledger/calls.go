@@ -33,6 +33,10 @@ func (l *Ledger) Call() {
 		return
 	}
 	now := l.env.Now()
+	if l.onlyReleases {
+		l.callReleases(now)
+		return
+	}
 	if now-CloudTimeout > l.unanswered {
 		l.answers = false
 	}

@@ -75,6 +75,8 @@ type Ledger struct {
 	// began is when the term began.
 	began  time.Duration
 	closed bool
+	// onlyReleases is set in a Releaser.
+	onlyReleases bool
 
 	calls
 	listings

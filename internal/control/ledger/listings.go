@@ -99,6 +99,15 @@ func (l *Ledger) Orphans() (running []provider.Instance) {
 	return running
 }
 
+// OrphansNames returns the machines' names of all orphans, whether or not they are being released.
+func (l *Ledger) OrphansNames() map[string]bool {
+	names := map[string]bool{}
+	for _, orphan := range l.orphans {
+		names[orphan.Machine.Name] = true
+	}
+	return names
+}
+
 // learn adds what the cloud has said of an instance.
 func (l *Ledger) learn(got provider.Instance) {
 	i, known := l.instances[got.ID]

@@ -76,6 +76,9 @@ func (t *Tracker) OwnMachine(name string) (config.Machine, bool) {
 	return m, known
 }
 
+// Unsaved yields, with their types, the rented machines that served after a restore before any version listed them.
+func (t *Tracker) Unsaved() iter.Seq2[string, string] { return maps.All(t.unsaved) }
+
 // Declared yields each machine that has been reported and not forgotten, with the model that it runs.
 func (t *Tracker) Declared() iter.Seq2[string, wire.Model] { return maps.All(t.declared) }
 

@@ -54,6 +54,7 @@ type Tracker struct {
 	missedBefore map[string]time.Duration
 	relapses     map[string]relapse
 	own          map[string]config.Machine // the operator's machines
+	unsaved      map[string]string         // see Unsaved
 	notices      map[string]time.Duration  // when each machine that has told its dispatcher of a reclaim stops serving
 	ailing       map[string]config.Machine // those that were last reported as slow, degraded or an outlier
 	declared     map[string]wire.Model     // what each machine runs
@@ -95,6 +96,7 @@ func New(c *store.Config, now time.Duration) *Tracker {
 		attachments: map[string]int{}, lost: map[string]time.Duration{}, relapses: map[string]relapse{},
 		own: map[string]config.Machine{}, notices: map[string]time.Duration{}, ailing: map[string]config.Machine{},
 		declared: map[string]wire.Model{}, missedBefore: map[string]time.Duration{}, saved: c,
+		unsaved: map[string]string{},
 	}
 	for name, m := range c.Machines() {
 		if !m.Coming() {
@@ -197,6 +199,8 @@ func (t *Tracker) hearOf(c *cell, m config.Machine, now time.Duration) {
 		t.attach(c.machines, m.Name)
 		if m.Own {
 			t.own[m.Name] = m
+		} else if !known && t.saved.Rebuilding {
+			t.unsaved[m.Name] = m.Type
 		}
 		t.detach(t.inherited, m.Name, now)
 	case config.Silent:
@@ -346,6 +350,7 @@ func (t *Tracker) Forget(name string, now time.Duration) {
 	if t.Absence(name, now) >= MissingAfter {
 		sets.Discard(&t.lost, name)
 		delete(t.own, name)
+		delete(t.unsaved, name)
 		delete(t.missedBefore, name)
 		delete(t.declared, name)
 		sets.Discard(&t.ailing, name)
