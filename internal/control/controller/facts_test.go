@@ -188,6 +188,15 @@ func TestARestoreKeepsARaisedPriceThatTheCloudDoesNotCap(t *testing.T) {
 	r.expect(c.Type("dear").Price == 16*catalog.Dollar && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
 }
 
+func TestABackupsLowerBudgetIsAPendingCutFromTheFirstVersion(t *testing.T) {
+	r := ready(t, quick(5, 0))
+	backup := r.leader().Snapshot()
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
+	r.RunFor(10 * time.Second)
+	r.restoreAll(backup) // the rig fails at a version that hides the cut
+	r.expect(r.billed == r.initial.Budget && !r.cutPending, "the cloud bills %d", r.billed)
+}
+
 func TestALateInformantDoesNotHaveTheCloudCountedAgain(t *testing.T) {
 	r := onEC2(t, quick(30, 100))
 	backup := r.leader().Snapshot()

@@ -65,7 +65,7 @@ func newMixture(t *testing.T, seed uint64) *mixture {
 		t.Fatal(err)
 	}
 	habits := pick(draw, nil, &cloud.Habits{ListLag: 5 * time.Second}, &cloud.Habits{ListLag: 3 * time.Second, MinimumBill: 20 * time.Second, LateShare: 0.1, LateBy: 2 * time.Second})
-	r := newRigOn(t, seed, withoutReserve(s), habits, func(r *rig) { r.sold, r.dawn = &s.Describe().Catalog, 1<<40 })
+	r := newRigOn(t, seed, withoutReserve(s), habits, func(r *rig) { r.sold, r.dawn, r.restoresCuts = &s.Describe().Catalog, 1<<40, true })
 	r.await("the first pool", time.Minute, r.steady)
 	return &mixture{rig: r, draw: draw, log: t.Log, budget: s.Budget}
 }

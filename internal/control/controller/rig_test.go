@@ -65,6 +65,8 @@ type rig struct {
 	// givenTag makes the first founding wait for the listings. Otherwise its tag is new, as the cloud is.
 	givenTag bool
 	newTag   bool // the controllers say so, whatever the cloud has seen
+	// restoresCuts says that a backup may have a lower budget than the pool costs. With no informant, only a listing can show that.
+	restoresCuts bool
 	// dawn is what the controllers' clocks read at the start, in milliseconds.
 	dawn int64
 	// slowness is added to the planner's time.
@@ -188,7 +190,8 @@ func (r *rig) onSaved(c *store.Config) {
 	if !r.cutPending || r.habits == nil {
 		r.ceiling = v.Budget
 	}
-	r.expect(r.cutPending || r.maxBill() <= v.Budget, "no cut is pending, and the cloud can bill %d", r.maxBill())
+	unlisted := r.restoresCuts && (c.Rebuilding || c.Orphaned) // and the status then goes by the ledger
+	r.expect(r.cutPending || unlisted || r.maxBill() <= v.Budget, "no cut is pending, and the cloud can bill %d", r.maxBill())
 }
 
 // maxBill returns the most that the cloud can be billing the cluster for an hour just now.

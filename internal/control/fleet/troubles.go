@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/sets"
 	"larkspur/internal/control/plan"
@@ -204,11 +205,16 @@ func (f *Fleet) Condemned(name string) bool { return f.troubles.machines[name].r
 func (f *Fleet) NoteDegradedSpeeds(speeds map[string]float64) { f.troubles.speeds = speeds }
 
 // ReplaceStrays has each stray replaced. Where the budget has no room for both, they go first in waves, once that buys anything.
+// A pool's last machine waits for room, since its model would have none for a boot.
 func (f *Fleet) ReplaceStrays(d *store.Draft) {
-	t, strays := &f.troubles, d.Base.Strays()
-	for i, name := range strays {
-		m := t.machines[name]
-		m.replace, m.inWave = true, i <= d.Base.Version.Machines/pool.DipWaves && d.Base.Counted() && d.Base.AllServing()
+	t, room := &f.troubles, 1+d.Base.Version.Machines/pool.DipWaves
+	going := map[string]int{} // by tag
+	for _, name := range d.Base.Strays() {
+		m, tag := t.machines[name], catalog.TagOf(d.Base.Machine(name).Type)
+		m.replace, m.inWave = true, room > 0 && going[tag]+1 < d.Base.RentedIn(tag) && d.Base.Counted() && d.Base.AllServing()
+		if m.inWave {
+			room, going[tag] = room-1, going[tag]+1
+		}
 		t.machines[name] = m
 	}
 }

@@ -79,6 +79,15 @@ func (d *Draft) keepDebts(left *legacy) {
 	}
 }
 
+// keepBill has the restored budget shown as a pending cut if the machines that ran cost more.
+func (d *Draft) keepBill(bill catalog.Money) {
+	budget := min(d.Settings().Budget, cmp.Or(d.Change.Limits, &d.Base.Limits).Budget.Amount)
+	if bill > budget && !d.Base.CutUnmet && !d.Change.CutUnmet {
+		d.Change.CutUnmet = true
+		d.Note("the machines cost $%.2f an hour, so some will be released", bill.USD())
+	}
+}
+
 // keepPrices raises each price that a cloud doesn't enforce to an informant's. The budget holds only at what the cloud now charges.
 func (d *Draft) keepPrices(heard []catalog.Type) {
 	prices, raised := catalog.Prices(heard), map[string]catalog.Money{}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/ledger"
@@ -33,6 +34,8 @@ type legacy struct {
 	DefaultModel string        `json:"default_model,omitempty"`
 	Tags         []string      `json:"tags,omitempty"`
 	Debts        []ledger.Debt `json:"debts,omitempty"`
+	// Bill is the most that its machines and requests could cost.
+	Bill catalog.Money `json:"bill,omitempty"`
 	// Eras say which versions it descends from.
 	Eras eras `json:"eras,omitempty"`
 }
@@ -41,7 +44,7 @@ func (s *State) legacy() legacy {
 	l := legacy{
 		Limits: &s.Limits, Later: s.Predecessors.Later, Inherits: s.Restoration.Inherits,
 		Registrars: s.Settings.MemberLists().Keepers(), Generation: s.Settings.Members.Generation(),
-		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Eras: s.Eras.latest(legacyEras),
+		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Bill: s.Liability(), Eras: s.Eras.latest(legacyEras),
 	}
 	if m := s.Settings.Model(""); m != nil && l.RealModel {
 		l.DefaultModel = m.Name
@@ -155,6 +158,7 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	isLatest := !slices.ContainsFunc(heard, func(e era) bool { return e.Epoch > used.Epoch })
 	if s.Restoration.Unheard && isLatest {
 		d.keepPrices(types)
+		d.keepBill(left.Bill)
 		d.startFrom(used.Limits.Running)
 	}
 }
