@@ -39,9 +39,12 @@ func (c *Controller) checkTag() error {
 	}
 }
 
-// sign tells the provider of the latest version.
+// sign tells the provider and the registrars of the latest version.
 func (c *Controller) sign() {
 	s := &c.state
+	if c.leader != nil {
+		c.leader.leaveKeepsake()
+	}
 	if p := c.opts.Provider; p != nil {
 		p.Sign(s.Mark(s.Version.Number), s.Restoration.Inherits...)
 	}

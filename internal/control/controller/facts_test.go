@@ -237,21 +237,21 @@ func TestAnOrphanThatWillNotEndHoldsUpOnlyTheMachinesWhoseMoneyItTakes(t *testin
 // On EC2 a withdrawal launches. The rig fails at a rent over the budget.
 func TestALeaderThatWakesSendsNoRequestThatItsSuccessorHasSettled(t *testing.T) {
 	r := onEC2(t, quick(7, 100))
-	var stuck string
+	r.launch = func(provider.Request) error { return provider.ErrNoReply }
+	r.change(edits.Edit{DemandQPS: new(0.0)})
+	r.change(edits.Edit{Budget: new(6 * catalog.Dollar)}) // so the request is withdrawn
+	r.RunFor(30 * time.Second)
+	stuck, frozen := r.sent[len(r.sent)-1].Token, r.nodes[r.leading()]
+	frozen.Cut(fromControllers)
+	frozen.Pause()
 	r.launch = func(x provider.Request) error {
-		if stuck == "" || stuck == x.Token {
-			stuck = x.Token
+		if stuck == x.Token {
 			return errServer
 		}
 		return nil
 	}
-	r.change(edits.Edit{DemandQPS: new(0.0)})
-	r.RunFor(30 * time.Second)
-	frozen := r.nodes[r.leading()]
-	frozen.Cut(fromControllers)
-	frozen.Pause()
 	r.RunFor(10 * time.Second)
-	r.await("the whole pool", 3*testDoubt, func() bool { return r.billed == r.initial.Budget })
+	r.await("the whole pool", 3*testDoubt, func() bool { return r.billed == 6*catalog.Dollar })
 	r.heal()
 	frozen.Resume()
 	r.RunFor(10 * time.Second)

@@ -54,6 +54,7 @@ func (l *leader) vetMembers(r *request, dryRun bool) {
 // A step changes the settings, which has the pools rated. So the leader that takes over from a removed one first hears from the
 // dispatchers, or it would rate the operator's own machines at nothing.
 func (l *leader) stepMembers(d *store.Draft) {
+	l.leaveKeepsake() // for a term that saves nothing
 	if !l.presence.Informed(l.env.Now()) {
 		return
 	}

@@ -127,6 +127,7 @@ func (m *mixture) restoreAny() {
 	}
 	m.change(edits.Edit{InTime: new(0.99)}) // a follower's disk learns of a commit only with the next
 	m.RunFor(100 * time.Millisecond)
+	cost := m.maxBill()
 	if late {
 		m.dispatchers[0].node.Cut(cut.Rule{})
 	}
@@ -155,6 +156,9 @@ func (m *mixture) restoreAny() {
 	}
 	revived := slices.ContainsFunc(m.revoked, func(token string) bool { return honours(s.Tenants, token) })
 	m.expect(s.Budget <= m.budget && !revived, "the budget is %d, and the tenants are %+v", s.Budget, s.Tenants)
+	if s.Budget < cost { // so it may buy none of a model's machines
+		served = nil
+	}
 	for range pick(m.draw, 1, 30) {
 		m.must(m.saved().Check())
 		for _, name := range served {

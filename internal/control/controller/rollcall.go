@@ -118,6 +118,7 @@ func newRollCall(c *Controller) *rollCall {
 		}
 	})
 	r.followTrail()
+	r.trail.Keepsakes(c.state.Settings.MemberLists())
 	return r
 }
 
@@ -153,6 +154,7 @@ func (r *rollCall) review() {
 	case r.saving, lasted < minRollCall && !allOfNewCluster:
 	case !trailEnded:
 		r.timer.Set(c.env.Now() + roundEvery)
+	case !r.hearKeepsakes():
 	case len(silent) > 0 && !r.inEpoch && lasted < rollCallFor:
 		r.timer.Set(r.began + rollCallFor)
 	case r.unproven != nil && !r.vouched:

@@ -26,7 +26,8 @@ type contact struct {
 	// confirmed the leader since the first.
 	account         registrar.Account
 	heard, mayBrief bool
-	stopped         bool // by the last dial
+	stopped         bool   // by the last dial
+	left            uint64 // the latest version whose keepsake was sent on this connection
 }
 
 // keepContacts makes the contacts those to some addresses.
@@ -47,6 +48,19 @@ func (d *Driver) keepContacts(addrs []string) {
 		kept = append(kept, c)
 	}
 	d.contacts = kept
+}
+
+// LeaveKeepsake has each registrar hold what of returns of a version, unless it does already.
+func (d *Driver) LeaveKeepsake(version uint64, of func() []byte) {
+	if version == d.keepsake.Version || len(d.contacts) == 0 {
+		return
+	}
+	d.keepsake = registrar.Keepsake{Version: version, Data: of()}
+	for _, c := range d.contacts {
+		if c.heard {
+			c.hurry()
+		}
+	}
 }
 
 // contact returns the contact to an address, or nil.
@@ -105,7 +119,11 @@ func (c *contact) ask() {
 	c.asking = true
 	// A copy must wait until the lineup has spread. Its source could otherwise restart afterwards, and grant IDs by the last lineup.
 	copies := d.spread && d.lineup.Step == config.Copying && slices.Contains(d.lineup.Copiers(), c.addr)
-	node.SendJSON(c.conn, registrar.KindInquiry, registrar.Inquiry{Lineup: d.lineup, You: c.addr, Brief: c.mayBrief, Copy: copies})
+	q := registrar.Inquiry{Lineup: d.lineup, You: c.addr, Brief: c.mayBrief, Copy: copies}
+	if d.keepsake.Version != c.left {
+		c.left, q.Keepsake = d.keepsake.Version, &d.keepsake
+	}
+	node.SendJSON(c.conn, registrar.KindInquiry, q)
 	c.timer.Set(d.env.Now() + silentAfter)
 }
 
@@ -114,7 +132,7 @@ func (c *contact) hangUp(redialAt time.Duration) {
 		c.conn.Close()
 	}
 	c.conn, c.asking, c.heard, c.mayBrief = nil, false, false, false
-	c.stopped = false
+	c.stopped, c.left = false, 0
 	c.timer.Set(redialAt)
 }
 
@@ -140,6 +158,9 @@ func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
 	}
 	c.account, c.heard, c.asking, c.stopped = account, true, false, false
 	c.timer.Set(c.nextAskAt())
+	if c.left != c.driver.keepsake.Version {
+		c.hurry()
+	}
 	if !account.Briefed && !c.mayBrief {
 		// A deposed leader could hold a lineup from before one that this registrar knew in its last run.
 		c.driver.member.Confirm(func(err error) {

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/serve/registrar"
 )
 
 // Cluster is what a Driver needs of the latest saved version.
@@ -45,6 +46,7 @@ type Driver struct {
 	// controllers is where the saved version has dispatchers look for the leader, and controllersSince is a version that says so.
 	controllers      []string
 	controllersSince uint64
+	keepsake         registrar.Keepsake // the latest
 	// waitsFor says what holds up the change that is under way.
 	waitsFor string
 }

@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 )
 
 // A restore keeps the latest registrars that it hears of. It asks each that it knows of for a later list (Trail), so it doesn't
@@ -177,6 +178,21 @@ func (t Trail) Follow(l Lists, known uint64, given []string) (end TrailEnd, ende
 	}
 	t.registrars.ask(unasked)
 	return end, len(unasked) == 0
+}
+
+// Keepsakes returns what the registrars hold, by address. It reports whether a majority of the voters has answered, or each has
+// answered or failed to.
+func (t Trail) Keepsakes(l Lists) (kept map[string][]byte, enough bool) {
+	kept = map[string][]byte{}
+	for addr, reply := range t.registrars.replies {
+		if reply.Keepsake != nil {
+			kept[addr] = reply.Keepsake.Data
+		}
+	}
+	voters := l.lineup().Voters()
+	unasked := slices.DeleteFunc(slices.Clone(voters), func(addr string) bool { _, replied := t.registrars.replies[addr]; return replied })
+	t.registrars.ask(unasked)
+	return kept, len(unasked) == 0 || 2*len(without(voters, sets.Sorted(kept))) < len(voters)
 }
 
 func sameSet(a, b []string) bool {

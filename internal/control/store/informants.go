@@ -149,8 +149,14 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	if heard.has(used.Epoch, used.Version) || len(s.Settings.Models) == 0 {
 		return
 	}
+	if r := s.EditRestoration(d); !r.Billed.has(used.Epoch, used.Version) {
+		r.Billed = r.Billed.with(left.Eras)
+		d.keepDebts(left)
+	}
+	if used.Limits.Types.Profiles.IsZero() { // as in a keepsake, so another informant may yet tell more of this version
+		return
+	}
 	s.EditRestoration(d).Heard = heard.with(left.Eras)
-	d.keepDebts(left)
 	types := used.Limits.Types.Apply(nil)
 	if s.Gathering || s.Rebuilding {
 		d.ListRunning(sightings(used.Limits, types))

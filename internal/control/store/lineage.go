@@ -128,7 +128,8 @@ const SkippedVersions = 1_000_000
 
 // Loss is the evidence that saved versions are gone.
 type Loss struct {
-	Dispatcher string `json:"dispatcher"` // empty if the evidence is the cloud's
+	Dispatcher string `json:"dispatcher"` // this and Registrar are empty if the evidence is the cloud's
+	Registrar  string `json:"registrar,omitempty"`
 	uplink.Used
 }
 
@@ -138,7 +139,9 @@ func (s *State) Halted() string {
 		return ""
 	}
 	evidence := fmt.Sprintf("dispatcher %s has used a version %d", s.Loss.Dispatcher, s.Loss.Version)
-	if s.Loss.Dispatcher == "" {
+	if s.Loss.Registrar != "" {
+		evidence = fmt.Sprintf("registrar %s knows of a version %d", s.Loss.Registrar, s.Loss.Version)
+	} else if s.Loss.Dispatcher == "" {
 		evidence = fmt.Sprintf("the cloud has launched, released or marked a machine for a version %d", s.Loss.Version)
 	}
 	return fmt.Sprintf("saved versions were lost: %s that the controllers don't have, and their latest is %d. "+

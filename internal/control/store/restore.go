@@ -27,6 +27,8 @@ type restoration struct {
 	Inherits []string `json:"inherits,omitempty"`
 	// Heard has the eras of the source and of the informants so far.
 	Heard eras `json:"heard,omitempty"`
+	// Billed has those of the informants whose debts have been taken, which a registrar tells of too.
+	Billed eras `json:"billed,omitempty"`
 	// Unnamed says that none of those had a name for the default model.
 	Unnamed bool `json:"unnamed,omitempty"`
 	// Lineup and Voters are of the latest lineup of registrars that the source or an informant had. GivenRegistrars are those in the

@@ -107,7 +107,8 @@ func TestAReleaseMarksAnInstanceThatStays(t *testing.T) {
 		case <-time.After(time.Minute):
 		}
 	}
-	if slices.Sort(got); !slices.Equal(got, []string{"i-goes", "i-stays"}) {
+	slices.Sort(got)
+	if !slices.Equal(got, []string{"i-goes", "i-stays"}) {
 		t.Errorf("it marked %v", got)
 	}
 }

@@ -1,0 +1,27 @@
+package controller
+
+import (
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/store"
+)
+
+// leaveKeepsake makes the registrars witnesses of the latest version.
+func (l *leader) leaveKeepsake() { l.members.LeaveKeepsake(l.state.Version.Number, l.state.Keepsake) }
+
+// hearKeepsakes takes the versions that the registrars witness. It returns false while too many have yet to answer, and once one
+// has shown a loss, for which the controllers halt.
+func (r *rollCall) hearKeepsakes() bool {
+	s := &r.c.state
+	kept, enough := r.trail.Keepsakes(s.Settings.MemberLists())
+	for _, addr := range sets.Sorted(kept) {
+		switch used := s.ReadKeepsake(kept[addr]); {
+		case used == nil || s.Has(used):
+		case s.GivenUp(used) || s.SavedByReplaced(used):
+			r.informants[used.Hash+" at a registrar"] = used // after any dispatcher that has it, which knows more
+		default:
+			r.c.halt(store.Loss{Registrar: addr, Used: *used})
+			return false
+		}
+	}
+	return enough
+}

@@ -1,0 +1,33 @@
+package members_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/control/edits"
+)
+
+func TestRegistrarsWitnessVersionsThatEveryOtherNodeHasLost(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: strings.Repeat("a", 64)}}))
+	putBack := c.copyDisks(firstControllers...)
+	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}}))
+	c.RunFor(20 * time.Millisecond)
+	c.kill("c0", "c1", "c2", "d0", "r0")
+	putBack()
+	c.start("c0", "c1", "c2", "d0")
+	c.RunFor(10 * time.Second)
+	if why := c.controllers["c0"].Status().Recovering; !strings.Contains(why, "saved versions were lost: registrar r") {
+		t.Fatalf("the controllers say %q", why)
+	}
+	c.kill(firstControllers...)
+	putBack()
+	c.restore("c0", 3)
+	c.start(firstControllers...)
+	c.RunFor(10 * time.Second)
+	if got := c.controllers["c0"].Config().Settings.Tenants; len(got) == 0 || !got[0].Revoked {
+		t.Errorf("the tenants are %+v", got)
+	}
+}
