@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxFormer is how many removed members the leader keeps dialing.
-	maxFormer = 9
+	// maxFormer is how many removed members a roster remembers, and dialedFormer how many of those the leader keeps dialing.
+	maxFormer    = 256
+	dialedFormer = 9
 	// caughtUpWithin is how many committed entries a learner may lack when it is promoted.
 	caughtUpWithin = 16
 )
@@ -85,7 +86,7 @@ func (m *Member) change(c rosterChange) (waitsFor string) {
 	if err := m.CheckMajority(c.next.Voters()); err != nil {
 		return "a majority, since " + err.Error()
 	}
-	m.changing, c.next.Cluster = true, m.named
+	m.changing, c.next.Cluster, c.next.Epoch = true, m.named, m.identify(nil).Epoch
 	m.submit(&request{change: &c, done: func(any, error) { m.changing = false }})
 	return "the controllers to save a step"
 }

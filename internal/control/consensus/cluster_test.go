@@ -18,6 +18,7 @@ type cluster struct {
 	peers     []string
 	seats     []*seat
 	unguarded bool
+	named     bool                    // the first command is the cluster's name
 	wrap      func(node.Env) node.Env // if set, it stands between each member and its node
 
 	history    []string       // version i+1's content, as first applied anywhere
@@ -34,6 +35,7 @@ type seat struct {
 	disk     *MemoryDisk
 	versions *versions
 	saveTime time.Duration
+	epoch    uint64   // in its Identity
 	flags    []string // its Options.Peers
 }
 
@@ -119,6 +121,7 @@ func (c *cluster) launch(i int, newCluster bool) {
 	s.Member, err = New(env, Options{
 		Peers: s.flags, Index: slices.Index(s.flags, c.peers[i]),
 		Disk: slowDisk{s.disk, s}, Machine: s.versions, NewCluster: newCluster, unguarded: c.unguarded,
+		Identify:  func(log *State) Identity { return c.identify(s, log) },
 		Serve:     func(_ json.RawMessage, reply func(json.RawMessage)) { reply(fmt.Append(nil, i)) },
 		OnFailure: func(err error) { c.violate("member %d failed: %v", i, err) },
 		OnChange: func(st Status) {
@@ -135,6 +138,18 @@ func (c *cluster) launch(i int, newCluster bool) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
+}
+
+func (c *cluster) identify(s *seat, log *State) Identity {
+	id, v := Identity{Epoch: s.epoch}, s.versions
+	if c.named && log != nil {
+		v = &versions{c: new(cluster)}
+		_ = log.Replay(v) // which this test wrote
+	}
+	if c.named && len(v.list) > 0 {
+		id.Cluster = v.list[0]
+	}
+	return id
 }
 
 func (c *cluster) kill(members ...int) {

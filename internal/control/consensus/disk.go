@@ -68,6 +68,11 @@ func (s *State) upTo(index uint64) State {
 	return State{Snapshot: s.Snapshot, Entries: s.Entries[:index-s.start()]}
 }
 
+// reaches reports whether a position is the snapshot's, or that of one of the entries.
+func (s *State) reaches(p position) bool {
+	return p.Index >= s.start() && p.Index <= s.end().Index && new(s.upTo(p.Index)).end() == p
+}
+
 // Empty reports whether the state has never been part of a cluster.
 func (s *State) Empty() bool { return s.Snapshot == nil }
 

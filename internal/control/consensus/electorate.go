@@ -26,7 +26,7 @@ func (r *recovery) electorate(cluster string, ours survey) (e electorate) {
 	best, told := ours.best(), r.m.latest
 	e.rosters = best.rostersFrom(best.Commit)
 	if told.Index > best.Commit && !otherCluster(told.Cluster, cluster) {
-		i := slices.IndexFunc(e.rosters, func(own Roster) bool { return own.Index == told.Index && slices.Equal(own.Peers, told.Peers) })
+		i := slices.IndexFunc(e.rosters, told.same)
 		if i < 0 {
 			e.rosters, e.unshown = []Roster{told}, true
 		} else {
@@ -73,7 +73,9 @@ func (e electorate) complete() bool {
 
 // vouched reports whether survey.vouched holds for every roster. One isn't enough, since any of them may be the one in
 // force.
-func (e electorate) vouched(term uint64) bool {
+func (e electorate) vouched(all survey) bool {
+	// One that recovers from a log without the roster may have a rival's terms. It counts as silent, which is always safe here.
+	term := slices.DeleteFunc(slices.Clone(all), func(a *answer) bool { return a != nil && a.Lacks && a.Recovering }).term()
 	return !e.unshown && !slices.ContainsFunc(e.voters, func(s survey) bool { return !s.vouched(term) })
 }
 

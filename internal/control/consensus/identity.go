@@ -14,7 +14,7 @@ type Identity struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Becomes is the name that a log without one would be given, if that is settled.
 	Becomes string `json:"becomes,omitempty"`
-	// Epoch starts at the time of the founding, and rises with each restore.
+	// Epoch starts at the time of the founding, and rises with each restore, and with the first command after a majority's restart.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Restored is 0, or what the log's indexes jumped to, at the least, at its latest restore.
 	Restored uint64 `json:"restored,omitempty"`
@@ -136,7 +136,7 @@ func (r *recovery) strangerObstacle(cluster string, ours survey, e electorate) s
 	case stranger(self):
 		return fmt.Sprintf("this controller's folder is from another cluster (%s) than the others'. "+
 			"Empty it if theirs is the right one, and otherwise run 'larkspur restore' on it", self.Cluster)
-	case e.vouched(ours.term()):
+	case e.vouched(ours):
 	case e.mostlyEmpty() != nil, r.answers.count(func(a *answer) bool { return stranger(a) && !a.Recovering }) > 0:
 		return fmt.Sprintf("the folder of %s is from another cluster than %s. Restore a backup, or the folder that is right", r.names(stranger), cluster)
 	}

@@ -44,6 +44,7 @@ func TestALogIsBoundedInBytes(t *testing.T) {
 		}
 		members = append(members, m)
 	}
+	world.RunFor(dialWait)
 	for range 12 {
 		world.RunFor(time.Second)
 		for i, m := range members {

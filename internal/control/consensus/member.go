@@ -27,6 +27,9 @@ type Member struct {
 	appliedRoster Roster
 	conf          *pb.ConfState
 	changing      bool // it has proposed a change of the roster
+	// astray says why the member is about to recover again, and claim is the latest on its address (rival.go).
+	astray string
+	claim  claim
 
 	recovery *recovery     // nil once the member takes part
 	raft     *raft.RawNode // nil until then, and after a stop
@@ -35,11 +38,14 @@ type Member struct {
 	stored State // the term, vote, commit index and founding mark; the rest is in log
 	// applied is the last entry that has been applied, of any kind.
 	applied position
-	// machineAt is the index that the machine has reached. A member that is removed and added again goes over entries twice.
-	machineAt uint64
-	status    Status
-	named     string // the cluster, once the disk is known to be its
-	logBytes  int    // in the entries applied since the last snapshot
+	// loadedEnd is where the log ended when the member started, and loadedSince a time by which the disk had that.
+	loadedEnd   position
+	loadedSince time.Duration
+	// blank is the machine's initial state, for a member that recovers again and is given a log from the founding on.
+	blank    []byte
+	status   Status
+	named    string // the cluster, once the disk is known to be its
+	logBytes int    // in the entries applied since the last snapshot
 	// lossTerm is the latest term in which a majority is known to have been recovering, and commandTerm that of the
 	// latest command applied (lossterm.go).
 	lossTerm, commandTerm uint64
@@ -87,6 +93,7 @@ func New(env node.Env, opts Options) (*Member, error) {
 	}
 	m := &Member{env: env, opts: opts, status: Status{Leader: NoLeader, Recovering: "starting"}}
 	m.about, m.given = About{Addr: opts.Peers[opts.Index], Name: env.Self().Name}, givenRoster(opts.Peers)
+	m.blank = opts.Machine.Snapshot()
 	state, err := m.load()
 	if err != nil {
 		return nil, err
@@ -94,6 +101,7 @@ func New(env node.Env, opts Options) (*Member, error) {
 	if state.Restoring && state.Members() != len(opts.Peers) {
 		return nil, errors.New(miscounted(state.Members(), len(opts.Peers)))
 	}
+	m.loadedEnd, m.loadedSince = state.end(), env.Now()-opts.DiskIdle
 	m.latest = state.rostersFrom(state.Commit)[0]
 	m.addr, err = env.Listen(opts.Listen, m.accept)
 	if err != nil {
@@ -197,7 +205,7 @@ func (m *Member) fail(err error) {
 
 // join starts Raft on a state that is known to hold every promise that this member ever made.
 func (m *Member) join(s State) error {
-	m.log = raft.NewMemoryStorage()
+	m.log, m.commandTerm = raft.NewMemoryStorage(), 0
 	m.stored = State{Term: s.Term, Vote: s.Vote, Commit: s.Commit, Founding: s.Founding}
 	hard := &pb.HardState{Term: &s.Term, Vote: &s.Vote, Commit: &s.Commit}
 	err := errors.Join(m.log.ApplySnapshot(s.Snapshot), m.log.Append(s.Entries), m.log.SetHardState(hard), m.restore(s.Snapshot))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -48,6 +49,7 @@ type hello struct {
 	Members int    `json:"members"`
 	Dialed  string `json:"dialed,omitempty"`
 	Reads   int    `json:"reads,omitempty"`
+	Leads   bool   `json:"leads,omitempty"`
 	// Probe says that the dialer only wants the news.
 	Probe bool `json:"probe,omitempty"`
 }
@@ -104,7 +106,7 @@ func (h *mesh) conn(addr string) node.Conn {
 
 // sendRaft drops a message for a peer that has no working link. Raft sends again whatever it still needs to.
 func (h *mesh) sendRaft(msg *pb.Message) {
-	if c := h.conn(h.m.Roster().withID(msg.GetTo()).Addr); c != nil {
+	if c := h.conn(h.m.Roster().withID(msg.GetTo()).Addr); c != nil && h.m.astray == "" {
 		payload, err := proto.Marshal(msg)
 		if err != nil {
 			panic(err) // a Raft message has no field that can be invalid
@@ -126,6 +128,9 @@ func (h *mesh) sendNews() {
 		if l.conn != nil {
 			checked.SendJSON(l.conn, kindNews, h.m.news())
 		}
+	}
+	for _, addr := range slices.Sorted(maps.Keys(h.in)) {
+		checked.SendJSON(h.in[addr].conn, kindNews, h.m.news())
 	}
 }
 
@@ -177,6 +182,7 @@ func (l *link) check() {
 	l.conn = m.env.Dial(l.addr, node.Controller, l)
 	checked.SendJSON(l.conn, kindHello, hello{
 		news: m.news(), From: m.opts.Index, To: slices.Index(m.opts.Peers, l.addr), Members: len(m.opts.Peers), Dialed: l.addr, Reads: m.opts.Reads,
+		Leads: m.status.Leading,
 	})
 }
 
@@ -205,6 +211,11 @@ func (l *link) frame(kind byte, body []byte) error {
 	if err != nil {
 		return err
 	}
+	if kind == kindNews { // which comes ahead of the welcome, so that no Raft message is sent in ignorance of it
+		n, err := l.mesh.m.readNews(body)
+		l.about = n.About
+		return err
+	}
 	first, r := !l.welcomed, l.mesh.m.recovery
 	l.welcomed, l.checks, l.failures = true, 0, 0
 	if kind == kindWelcome {
@@ -217,8 +228,6 @@ func (l *link) frame(kind byte, body []byte) error {
 		if err == nil {
 			l.onReply(e)
 		}
-	case kind == kindNews:
-		l.about, err = l.mesh.m.readNews(body)
 	case r != nil && first:
 		r.newRound()
 	case r != nil && kind == kindAnswer:
@@ -251,6 +260,8 @@ type inbound struct {
 	// cluster is the peer's, as it dialed. One of another cluster is told whose this member is, and is never obeyed.
 	cluster  string
 	stranger bool
+	// roster is the index of the latest that the peer has told of.
+	roster uint64
 }
 
 func (in *inbound) Opened(node.Conn) {}
@@ -273,7 +284,8 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 	case !in.greeted:
 		return in.greet(c, body)
 	case kind == kindNews:
-		_, err = m.readNews(body)
+		n, err := m.readNews(body)
+		in.roster = n.Roster.Index
 		return err
 	case !openToStrangers(kind) && (in.stranger || otherCluster(in.cluster, m.named)):
 		return fmt.Errorf("it belongs to another cluster, %s", in.cluster)
@@ -312,10 +324,14 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 // openToStrangers reports whether another cluster's member may send a kind of frame.
 func openToStrangers(kind byte) bool { return kind == kindPing || kind == kindAsk }
 
-// step passes on a Raft message, unless it is from or for an ID that has been removed.
+// step passes on a Raft message, unless it is from or for an ID that has been removed. A peer that hasn't heard of the latest
+// roster may have a rival's log, so only its responses count.
 func (in *inbound) step(msg *pb.Message) {
 	m := in.mesh.m
-	if m.Roster().at(in.addr).ID != msg.GetFrom() || msg.GetTo() != m.id {
+	if m.Roster().at(in.addr).ID != msg.GetFrom() || msg.GetTo() != m.id || m.astray != "" {
+		return
+	}
+	if in.roster < m.latest.Index && !raft.IsResponseMsg(msg.GetType()) {
 		return
 	}
 	if back := in.mesh.link(in.addr); back != nil && m.status.Leader == peerIndex(m.id) {
@@ -336,14 +352,15 @@ func (in *inbound) greet(c node.Conn, body []byte) error {
 		return nil
 	}
 	m.hear(h.Roster)
+	m.noteClaim(&h)
 	addr, err := m.dialerOf(&h)
 	if err != nil {
 		return err
 	}
-	in.addr, in.reads, in.greeted = addr, h.Reads, true
+	in.addr, in.reads, in.roster, in.greeted = addr, h.Reads, h.Roster.Index, true
 	in.cluster, in.stranger = h.Cluster, otherCluster(h.Cluster, m.named)
-	checked.Send(c, kindWelcome, m.saveTimeReport())
 	checked.SendJSON(c, kindNews, m.news())
+	checked.Send(c, kindWelcome, m.saveTimeReport())
 	if in.stranger {
 		return nil
 	}

@@ -48,14 +48,29 @@ func (m *Member) Referral() []string { return m.latest.Addrs() }
 // Removed reports whether the member knows that it isn't in the roster.
 func (m *Member) Removed() bool { return !m.Roster().has(m.about.Addr) }
 
-// hear takes a peer's roster. One from before the member's own commit index is in its log, or was given up by a restore.
+// hear takes a peer's roster, unless that is old news, another cluster's, or was given up by a restore.
 func (m *Member) hear(r Roster) {
-	commit := m.stored.Commit
-	if m.recovery != nil {
-		commit = m.recovery.disk.Commit
+	if r.Index <= m.latest.Index || otherCluster(r.Cluster, m.cluster()) || r.Index <= m.restoredAt() {
+		return
 	}
-	if r.Index > commit && !otherCluster(r.Cluster, m.cluster()) {
-		m.learn(r)
+	if m.mayHaveForked(r) {
+		m.stray("the controllers have been changed, and this one's log lacks that")
+	}
+	m.learn(r)
+	if m.recovery != nil {
+		m.recovery.newRound() // the answers so far don't say whose logs lack it
+	}
+}
+
+// restoredAt returns the index at which the member's log was last restored, or a lower one.
+func (m *Member) restoredAt() uint64 {
+	switch r := m.recovery; {
+	case r == nil:
+		return m.identify(nil).Restored
+	case r.disk.Founding:
+		return r.disk.start()
+	default:
+		return r.identity.Restored
 	}
 }
 
@@ -75,16 +90,23 @@ func (m *Member) followRoster() {
 	switch {
 	case m.raft == nil:
 	case r.at(m.about.Addr).ID != m.id:
-		m.mesh.keep(nil) // an answer on an old link could be to the last recovery's question
-		m.recovery = newRecovery(m, m.state())
-		m.raft = nil
-		m.pulse.Set(node.Never)
-		m.setStatus(Status{Term: m.stored.Term, Leader: NoLeader, Recovering: notListed(m.about.Addr, r)})
+		m.recoverAgain(notListed(m.about.Addr, r))
+	case m.astray != "":
+		m.recoverAgain(m.astray)
 	case m.status.Leading:
-		m.mesh.keep(slices.Concat(r.Addrs(), r.Former))
+		m.mesh.keep(slices.Concat(r.Addrs(), r.Former[max(0, len(r.Former)-dialedFormer):]))
 	default:
 		m.mesh.keep(r.Addrs())
 	}
+}
+
+// recoverAgain leaves Raft, as if the member had restarted.
+func (m *Member) recoverAgain(why string) {
+	m.mesh.keep(nil) // an answer on an old link could be to the last recovery's question
+	m.recovery = newRecovery(m, m.state())
+	m.raft, m.astray = nil, ""
+	m.pulse.Set(node.Never)
+	m.setStatus(Status{Term: m.stored.Term, Leader: NoLeader, Recovering: why})
 }
 
 // probeTimeout is how long a controller that is to be added may take to answer.
@@ -133,11 +155,11 @@ func (p *probe) Frame(_ node.Conn, kind byte, body []byte) {
 	p.end(err)
 }
 
-func (m *Member) readNews(body []byte) (About, error) {
+func (m *Member) readNews(body []byte) (news, error) {
 	var n news
 	err := json.Unmarshal(body, &n)
 	if err == nil {
 		m.hear(n.Roster)
 	}
-	return n.About, err
+	return n, err
 }

@@ -183,10 +183,7 @@ func (m *Member) apply(e *pb.Entry) error {
 		m.learn(roster)
 	default:
 		m.commandTerm = e.GetTerm()
-		if e.GetIndex() > m.machineAt {
-			m.machineAt = e.GetIndex()
-			result = m.opts.Machine.Apply(e.GetData())
-		}
+		result = m.opts.Machine.Apply(e.GetData())
 	}
 	if len(m.proposals) > 0 && m.proposals[0].id == e.GetIndex() {
 		r := m.proposals[0]
@@ -198,11 +195,13 @@ func (m *Member) apply(e *pb.Entry) error {
 
 // restore sets the machine, the roster and the applied position from a snapshot.
 func (m *Member) restore(s *pb.Snapshot) error {
+	roster, data, err := splitSnapshot(s)
+	if len(data) == 0 && m.applied.Index > 0 {
+		data = m.blank
+	}
 	m.applied = position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}
 	m.logBytes = 0
-	roster, data, err := splitSnapshot(s)
 	if err == nil && len(data) > 0 {
-		m.machineAt = m.applied.Index
 		err = m.opts.Machine.Restore(data)
 	}
 	if err != nil {

@@ -18,8 +18,6 @@ const (
 	unlistedAskEvery = 5 * time.Second
 	// ballotWait outlasts every election that was open when the member started, with room for clocks that run apart.
 	ballotWait = ballotLife + ballotLife/4
-	// loneWait outlasts the longest pause between two dials of any peer that can reach the member.
-	loneWait = 2 * linkCheck
 )
 
 // recovery is the start of every member's life. Its disk may be empty or old, so it may have forgotten votes that it
@@ -57,6 +55,8 @@ type recovery struct {
 	restart restartCheck
 	// inRestore says that a restore has this member among its own.
 	inRestore bool
+	// outsiders has the addresses at which another cluster has answered.
+	outsiders map[string]bool
 }
 
 // restartCheck is what Options.CheckRestart returned for a cluster's log with that end.
@@ -80,7 +80,7 @@ type ask struct {
 }
 
 func newRecovery(m *Member, disk State) *recovery {
-	r := &recovery{m: m, answers: make(survey, len(m.opts.Peers)), started: m.env.Now()}
+	r := &recovery{m: m, answers: make(survey, len(m.opts.Peers)), started: m.env.Now(), outsiders: map[string]bool{}}
 	r.disk, r.identity = disk, m.identify(&disk)
 	r.addrs = slices.Clone(m.opts.Peers)
 	m.mesh.keep(r.addrs)
@@ -138,16 +138,15 @@ func (m *Member) answer(q ask) answer {
 	} else {
 		s, id = m.state(), m.identify(nil)
 	}
+	lacks := s.lacks(m.latest)
 	a := answer{
-		Round: q.Round, Settled: q.Settled, Term: s.Term, Recovering: m.recovery != nil, Leading: m.status.Leading,
+		Round: q.Round, Settled: q.Settled, Term: s.Term, Lacks: lacks,
+		Recovering: m.recovery != nil || m.astray != "", Leading: m.status.Leading && !lacks,
 		Empty: s.Empty(), Damaged: s.Damaged, Unverified: s.Unverified, Founding: s.Founding, LossTerm: m.lossTerm,
 		Restoring: s.Restoring, Rostered: m.latest.saved(), End: s.end(), Identity: id,
+		Idle: m.env.Now() - m.loadedSince, IdleEnd: m.loadedEnd,
 	}
-	if m.recovery != nil {
-		a.Idle = m.env.Now() - m.recovery.started + m.opts.DiskIdle
-	}
-	trusted := !s.Unverified && !s.Restoring
-	if q.Compare || trusted && s.end().after(q.Have) {
+	if q.Compare || a.mayBeCopied() && s.end().after(q.Have) {
 		a.Log = &s
 	}
 	return a
@@ -161,6 +160,7 @@ func (r *recovery) onAnswer(peer int, a answer) {
 		return
 	}
 	if r.isOutsider(peer, &a) {
+		r.outsiders[r.addrs[peer]] = true
 		return
 	}
 	old := r.answers[peer]
@@ -196,9 +196,9 @@ func (r *recovery) obstacle(s survey, e electorate) string {
 		return notListed(r.m.about.Addr, committed)
 	case !committed.saved() && !best.Empty() && len(best.Snapshot.GetMetadata().GetConfState().GetVoters()) != len(committed.Peers):
 		return miscounted(best.Members(), len(committed.Peers))
-	case s.count(func(a *answer) bool { return !a.Unverified && !a.Restoring && a.End.after(best.end()) }) > 0:
+	case s.count(func(a *answer) bool { return a.mayBeCopied() && a.End.after(best.end()) }) > 0:
 		return "copying the log"
-	case r.check == nil && e.vouched(s.term()), r.m.opts.unguarded && !best.Empty():
+	case r.check == nil && e.vouched(s), r.m.opts.unguarded && !best.Empty():
 		return ""
 	case !e.complete():
 		return "waiting to hear from " + r.silent(e)
@@ -214,23 +214,6 @@ func (r *recovery) obstacle(s survey, e electorate) string {
 		return "every controller's disk is empty: restore a backup, or start one of them as a new cluster"
 	case !best.Empty() && !best.Founding && mostlyEmpty != nil:
 		return fmt.Sprintf("%d of %d disks are empty or damaged, so saved versions may be gone: restore a backup", mostlyEmpty.count(isEmpty), len(mostlyEmpty))
-	}
-	return ""
-}
-
-// loneObstacle is like obstacle, for a member that the best log makes the only voter. It is then its own majority, so no other voter
-// can show that its disk is from before it got company. It would lead beside the real leader, and rent on an old budget. So it
-// hears from all that its flags name, and leaves any others the time to dial it.
-func (r *recovery) loneObstacle(s survey, e electorate) string {
-	best := s.best()
-	if !e.alone() || !e.has(r.m.about.Addr) || best.Empty() || best.Founding {
-		return ""
-	}
-	if silent := r.namesAmong(r.flagged(), isSilent); silent != "" {
-		return "waiting to hear from " + silent + ". If this is still the only controller, list no other in its --controllers"
-	}
-	if r.m.env.Now()-r.started < loneWait {
-		return "waiting for any other controller to connect"
 	}
 	return ""
 }
@@ -302,7 +285,8 @@ func (r *recovery) tryToJoin() error {
 	}
 	cluster, ours := r.survey()
 	e := r.electorate(cluster, ours)
-	why = cmp.Or(why, r.strangerObstacle(cluster, ours, e), r.obstacle(ours, e), r.loneObstacle(ours, e), r.restartObstacle(cluster, ours, e))
+	why = cmp.Or(why, r.strangerObstacle(cluster, ours, e), r.obstacle(ours, e), r.claimObstacle(cluster, ours),
+		r.doubtObstacle(ours, e), r.restartObstacle(cluster, ours, e))
 	if why != "" {
 		m.setStatus(Status{Term: r.disk.Term, Leader: NoLeader, Recovering: why})
 		return nil
@@ -328,9 +312,8 @@ func (r *recovery) join(cluster string, ours survey, e electorate) error {
 		m.named = cluster
 	}
 	for _, a := range ours {
-		sameLog := a != nil && a.End == s.end()
-		if sameLog && a.Idle > 0 && m.opts.OnIdleLog != nil {
-			m.opts.OnIdleLog(&s, a.Idle)
+		if a != nil && a.Idle > 0 && s.reaches(a.IdleEnd) && m.opts.OnIdleLog != nil {
+			m.opts.OnIdleLog(new(s.upTo(a.IdleEnd.Index)), a.Idle)
 		}
 	}
 	if err := m.save(s); err != nil {

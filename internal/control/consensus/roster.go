@@ -18,6 +18,8 @@ type Roster struct {
 	Index   uint64 `json:"index"`
 	Cluster string `json:"cluster,omitempty"`
 	Peers   []Peer `json:"peers"`
+	// Epoch is the Identity.Epoch of the log when the roster was proposed.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// LastID is the highest that any member has had. None is used twice, so a removed member's votes never pass for another's.
 	LastID uint64 `json:"last_id"`
 	// Former has the addresses of the members that were removed last.
@@ -43,6 +45,10 @@ func givenRoster(addrs []string) Roster {
 }
 
 func (r Roster) saved() bool { return r.Index > 0 }
+
+func (r Roster) same(other Roster) bool {
+	return r.Index == other.Index && slices.Equal(r.Peers, other.Peers)
+}
 
 // find returns the first member that matches, or the zero Peer.
 func (r Roster) find(match func(Peer) bool) Peer {

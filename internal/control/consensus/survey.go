@@ -18,13 +18,18 @@ type answer struct {
 	LossTerm  uint64 `json:"doubt"`
 	Restoring bool   `json:"restoring,omitempty"`
 	Rostered  bool   `json:"rostered,omitempty"` // it knows of a saved roster
+	// Lacks says that its log lacks the latest committed roster that it has heard of. The asker has told it its own.
+	Lacks bool `json:"lacks,omitempty"`
 	// End is where its log ends, whether or not Log is sent.
 	End position `json:"end"`
-	// Idle is how long a recovering member's log has been as it is, at the least.
-	Idle time.Duration `json:"idle,omitempty"`
+	// Idle is how long its disk has had the log up to IdleEnd, at the least.
+	Idle    time.Duration `json:"idle,omitempty"`
+	IdleEnd position      `json:"idle_end"`
 	Identity
 	Log *State `json:"log,omitempty"` // only if the asker has a use for it
 }
+
+func (a *answer) mayBeCopied() bool { return !a.Unverified && !a.Restoring && !a.Lacks }
 
 // survey is the answers to one round of a recovering member's questions, by member. The asker's own is among them, and a
 // silent member's is nil.
@@ -68,8 +73,7 @@ func (s survey) best() (best State) {
 		if a == nil || a.Log == nil {
 			continue
 		}
-		trusted := !a.Unverified && !a.Restoring
-		if trusted && a.Log.end().after(best.end()) {
+		if a.mayBeCopied() && a.Log.end().after(best.end()) {
 			best = *a.Log
 		}
 	}

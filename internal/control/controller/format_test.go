@@ -63,7 +63,7 @@ func (r *rig) startOnFormat4(snapshot []byte) {
 		r.must(r.disks[i].Save(consensus.Found(3, 1000, inFormat4(snapshot))))
 	}
 	r.startControllers()
-	r.await("the recovery", time.Second, func() bool {
+	r.await("the recovery", 3*time.Second, func() bool {
 		return !slices.ContainsFunc(r.controllers[:], func(c *Controller) bool { return c.Status().Recovering != "" })
 	})
 }

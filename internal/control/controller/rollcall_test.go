@@ -167,8 +167,9 @@ func rentOnOldDisks(t *testing.T, cutOff bool) {
 	}
 	r.restartDispatchers(r.dispatchers[len(r.dispatchers)*sets.OneIf(cutOff):])
 	r.startControllers()
-	_, _ = r.try(edits.Edit{DemandQPS: new(0.0)}, false) // the halt may come first
-	r.await("the halt", 2*time.Minute, r.halted)         // the rig fails at a rent over the budget
+	r.expect(r.RunUntil(20*time.Second, func() bool { return r.leading() >= 0 }), "nobody leads")
+	r.leader().Change(edits.Edit{DemandQPS: new(0.0)}, false, func(edits.Outcome, error) {}) // the halt may come first
+	r.await("the halt", 2*time.Minute, r.halted)                                             // the rig fails at a rent over the budget
 }
 
 func TestAFullRestartRentsOnceItHasCountedTheCloudAndSaysHowLongThatTakes(t *testing.T) {

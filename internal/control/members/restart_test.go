@@ -113,9 +113,9 @@ func TestAnOrdinaryRestartNeedsEitherTheRegistrarsOrTheDispatchers(t *testing.T)
 		stopped, restarted, silent []string
 		within                     time.Duration
 	}{
-		"all is well":                 {within: 200 * time.Millisecond},
-		"no dispatcher":               {stopped: []string{"d0", "d1", "d2"}, silent: []string{"r0"}, within: 200 * time.Millisecond},
-		"no registrar":                {stopped: []string{"d0"}, silent: firstRegistrars, within: 200 * time.Millisecond},
+		"all is well":                 {within: 2200 * time.Millisecond},
+		"no dispatcher":               {stopped: []string{"d0", "d1", "d2"}, silent: []string{"r0"}, within: 2200 * time.Millisecond},
+		"no registrar":                {stopped: []string{"d0"}, silent: firstRegistrars, within: 2200 * time.Millisecond},
 		"a power cut":                 {restarted: []string{"r0", "r1", "d0", "d1", "d2"}, silent: []string{"r2"}, within: 2500 * time.Millisecond},
 		"nothing but the controllers": {stopped: []string{"r0", "r1", "r2", "d0", "d1", "d2"}, within: 2500 * time.Millisecond},
 	} {
