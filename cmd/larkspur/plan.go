@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/chart"
 	"larkspur/internal/control/plan/explain"
+	"larkspur/internal/serve/registrar"
 	"larkspur/lab/play"
 	"larkspur/lab/scenario"
 )
@@ -32,6 +33,7 @@ func (c *planCommand) Run() error {
 	}
 	quorums := explain.Quorums{Registrars: play.Registrars, Controllers: opts.Scenario.Controllers}
 	summary := explain.New(opts.Scenario.Name, opts.Scenario.Request(opts.Policy), first, quorums)
+	summary.RegistrarBytes, summary.RegistrarNeeds = registrar.LimitFor(summary.MostIDs()), registrar.Needs(summary.MostIDs())
 	page := summary.Page()
 	// The plan is shown first, because the others that it is set beside take longer to rate.
 	if err := c.print(summary, nil, func(t table) { showPage(t, page) }); err != nil || (c.JSON && c.HTML == "") {

@@ -70,7 +70,7 @@ func (s *Settings) modelFaults(m *Model) (faults []error) {
 
 func (s *Settings) versionFault(m *Model, v *ModelVersion) error {
 	p := s.PoolSettings(m, v.Tag)
-	if len(p.Catalog.Types) == len(p.Retiring) {
+	if len(p.Catalog.Types) == len(p.Retiring) && len(p.Workload.Classes) > 0 { // a controller that joins may have no first settings
 		return errors.New("the catalog has no type for it")
 	}
 	if err := p.Check(); err != nil || len(p.Retiring) == 0 {

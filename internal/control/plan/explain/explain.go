@@ -11,7 +11,6 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/chart"
 	"larkspur/internal/control/plan"
-	"larkspur/internal/serve/registrar"
 )
 
 // format is fmt.Sprintf with commas in long numbers.
@@ -46,7 +45,8 @@ type Summary struct {
 	// DispatcherCores is the cores planned for each dispatcher, and DispatchersQPS what all of them are rated for.
 	DispatcherCores int     `json:"cores_per_dispatcher"`
 	DispatchersQPS  float64 `json:"dispatchers_rated_qps"`
-	// RegistrarBytes is the memory limit that each registrar needs.
+	// RegistrarBytes is the memory limit that each registrar needs for MostIDs, and RegistrarNeeds says so in words. New sets neither.
+	RegistrarNeeds string         `json:"-"`
 	RegistrarBytes int64          `json:"registrar_memory_bytes"`
 	Method         string         `json:"method"`
 	Insurance      *Insurance     `json:"insurance,omitempty"`
@@ -77,7 +77,6 @@ func New(name string, r plan.Request, p plan.Plan, q Quorums) *Summary {
 	}
 	s.Protocol, s.DispatcherCores = r.Protocol, r.Relay().Cores(r.Catalog, r.Workload)
 	s.DispatchersQPS = r.Relay().Rating(p.Layout, r.Catalog, r.Workload)
-	s.RegistrarBytes = registrar.LimitFor(s.mostIDs())
 	s.TrafficUSD = p.Traffic.USD()
 	s.MeanSize = r.Workload.MeanSize()
 	s.DelayMS, s.JitterMS = r.Workload.Delay.Milliseconds()
@@ -98,8 +97,8 @@ func New(name string, r plan.Request, p plan.Plan, q Quorums) *Summary {
 	return s
 }
 
-// mostIDs returns the IDs a second that the registrars need room for.
-func (s *Summary) mostIDs() float64 {
+// MostIDs returns the IDs a second that the registrars need room for.
+func (s *Summary) MostIDs() float64 {
 	if s.request.Grows {
 		return max(s.RatedQPS, s.BudgetLimitQPS)
 	}
@@ -208,7 +207,9 @@ func (s *Summary) reasons() []string {
 	} else if !plan.IsBaseline(s.Policy) && s.RatedQPS < plan.MinShare*s.LimitQPS {
 		text = append(text, "That is under 80% of the limit: the pool is small for its largest queries, or its deadlines leave little room to queue.")
 	}
-	text = append(text, format("To remember %.0f IDs a second takes %s. Give more where callers may flood, since a refused query's ID is kept too.", s.mostIDs(), registrar.Needs(s.mostIDs())))
+	if s.RegistrarNeeds != "" {
+		text = append(text, format("To remember %.0f IDs a second takes %s. Give more where callers may flood, since a refused query's ID is kept too.", s.MostIDs(), s.RegistrarNeeds))
+	}
 	if s.Short {
 		text = append(text, format("The budget and quotas don't reach the demand of %.0f queries a second.", s.DemandQPS))
 	}
