@@ -11,7 +11,8 @@ import (
 // maxUSD bounds a budget, well inside what catalog.Money holds.
 const maxUSD = 1e9
 
-func (s *Service) change(c Change, resent bool, done func(reply)) {
+func (s *Service) change(q request, done func(reply)) {
+	c := q.Change
 	token := c.issue()
 	if c.DryRun {
 		token = ""
@@ -21,7 +22,15 @@ func (s *Service) change(c Change, resent bool, done func(reply)) {
 		done(s.failure(fmt.Errorf("%w: %w", edits.ErrInvalid, err)))
 		return
 	}
-	edit.ID, edit.Resent = c.id(), resent
+	edit.ID, edit.Resent = c.id(), q.Resent
+	release, err := s.ticketsNow().take(q.Ticket)
+	if err != nil {
+		done(s.failure(err))
+		return
+	}
+	if edit.Members == nil { // which is vetted first. Any other is queued at once, and a list of versions waits for the queue
+		release()
+	}
 	before := Pool{Limits: brief(s.Config().Version).Limits, Pool: map[string]int{}}
 	for _, t := range s.types(nil) {
 		if t.Machines > 0 {
@@ -29,6 +38,7 @@ func (s *Service) change(c Change, resent bool, done func(reply)) {
 		}
 	}
 	s.Change(edit, c.DryRun, func(o edits.Outcome, err error) {
+		release()
 		if err != nil {
 			done(s.failure(err))
 			return

@@ -113,7 +113,8 @@ type exchange struct {
 	path       string
 	body       []byte // nil for a read
 	reply      any
-	maybeSaved error // why an earlier try may have saved the change
+	ticket     string // for this try of a change
+	maybeSaved error  // why an earlier try may have saved the change
 }
 
 // do tries the controllers in turn, until a leader answers or none can be expected to. A change that may or may not have been saved
@@ -128,6 +129,11 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 		var answered, silent bool
 		for _, addr := range c.addrs() {
 			self, err := c.probe(ctx, addr)
+			if err == nil && body != nil {
+				var t ticket
+				err = c.sendUntilDeposed(ctx, addr, self.Term, exchange{path: ticketPath, reply: &t})
+				x.ticket = t.Ticket
+			}
 			sent := err == nil
 			if sent {
 				err = c.sendUntilDeposed(ctx, addr, self.Term, x)
@@ -136,6 +142,8 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 			switch {
 			case err == nil:
 				return nil
+			case refused && refusal.Code == http.StatusUnauthorized:
+				return x.failed(refusal)
 			case !sent || refused && refusal.Code == http.StatusServiceUnavailable: // nothing was saved
 			case refused && refusal.Code != http.StatusGatewayTimeout:
 				return x.failed(refusal)
@@ -232,6 +240,7 @@ func (c *Client) send(ctx context.Context, addr string, x exchange) error {
 	}
 	if x.body != nil {
 		request.Header.Set(digestHeader, digest(x.body))
+		request.Header.Set(ticketHeader, x.ticket)
 	}
 	if x.maybeSaved != nil {
 		request.Header.Set(resentHeader, "true")

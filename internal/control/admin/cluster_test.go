@@ -18,6 +18,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/controller"
 	"larkspur/internal/control/provider"
@@ -163,7 +164,7 @@ func (c *cluster) awaitMachines(n int) {
 func (c *cluster) Start(m cloud.Machine) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.machines[m.Name] = config.Machine{Name: m.Name, Type: m.Type.Name, State: config.Serving}
+	c.machines[m.Name] = config.Machine{Name: m.Name, Type: m.Type.Name, State: config.Serving, Model: wire.Model{Name: "ranker", Version: "1"}}
 }
 
 func (c *cluster) Warn(string, time.Duration) {}

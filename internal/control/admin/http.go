@@ -104,6 +104,7 @@ func (s *Server) routes(loopback bool) http.Handler {
 	mux.Handle("GET "+slowestPath, read(http.HandlerFunc(s.slowest), node.Operator))
 	mux.Handle("GET "+backupPath, s.guard(http.HandlerFunc(s.get), node.Operator))
 	mux.Handle("GET "+exportPath, s.guard(http.HandlerFunc(s.get), node.Operator))
+	mux.Handle("GET "+ticketPath, s.guard(http.HandlerFunc(s.get), node.Operator))
 	mux.Handle("POST "+changesPath, s.guard(http.HandlerFunc(s.change), node.Operator))
 	return mux
 }
@@ -163,7 +164,7 @@ func (s *Server) change(w http.ResponseWriter, r *http.Request) {
 	} else if _, err := change.Edit(); err != nil { // here, so that a bad catalog takes none of a controller's time
 		write(w, reply{Error: errorf(http.StatusBadRequest, "%v: %v", edits.ErrInvalid, err)})
 	} else {
-		s.pass(w, request{Path: changesPath, Change: change, Resent: r.Header.Get(resentHeader) != ""})
+		s.pass(w, request{Path: changesPath, Change: change, Resent: r.Header.Get(resentHeader) != "", Ticket: r.Header.Get(ticketHeader)})
 	}
 }
 

@@ -24,6 +24,7 @@ type Service struct {
 	meter   *telemetry.Meter
 	noCloud bool
 	disk    *watchedDisk
+	tickets *tickets
 	swept   time.Duration // when the meter last dropped what the cluster no longer has
 }
 
@@ -35,6 +36,7 @@ type request struct {
 	Workers telemetry.WorkerFilter `json:"workers,omitzero"`
 	Slowest telemetry.SlowFilter   `json:"slowest,omitzero"`
 	Resent  bool                   `json:"resent,omitempty"` // see resentHeader
+	Ticket  string                 `json:"ticket,omitempty"`
 }
 
 type reply struct {
@@ -92,6 +94,10 @@ func listedIn(s *store.Settings) telemetry.Listed {
 
 // pass has the leader answer a request.
 func (s *Service) pass(q request, done func(reply)) {
+	if q.Path == changesPath && q.Ticket == "" {
+		s.passWithTicket(q, done)
+		return
+	}
 	s.Member().CallLeader(value(q).Value, func(body json.RawMessage, err error) {
 		var r reply
 		if err == nil {
@@ -130,13 +136,15 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 		case s.Config().Version.Number == 0:
 			done(reply{Error: errorf(http.StatusServiceUnavailable, "the first version isn't saved yet")})
 		case q.Path == changesPath:
-			s.change(q.Change, q.Resent, done)
+			s.change(q, done)
+		case q.Path == ticketPath:
+			done(value(s.ticketsNow().issue(s.Member().Slack())))
 		case q.Path == basePath:
 			done(value(bases{s.Config().Version.Number, s.EditAges()}))
 		case q.Path == statusPath:
 			done(value(s.status(q.History)))
 		case q.Path == versionsPath:
-			afterEdits(func() any { return s.versions() }) // so that it settles whether a change that got no answer was saved
+			s.ticketsNow().settle(func() { afterEdits(func() any { return s.versions() }) }) // so that it settles whether a change that got no answer was saved
 		case q.Path == machinesPath:
 			done(value(s.machines()))
 		case q.Path == membersPath:
@@ -172,7 +180,7 @@ func (s *Service) failure(err error) reply {
 		code = http.StatusConflict
 	case errors.Is(err, edits.ErrInvalid):
 		code = http.StatusBadRequest
-	case errors.Is(err, controller.ErrBusy):
+	case errors.Is(err, controller.ErrBusy), errors.Is(err, errVoidTicket):
 		code = http.StatusServiceUnavailable
 	case errors.Is(err, consensus.ErrInDoubt), errors.Is(err, consensus.ErrNoAnswer):
 		code = http.StatusGatewayTimeout

@@ -14,8 +14,8 @@ import (
 
 // An edit can be delayed or retried, and so arrive after one that was sent later. To keep it from undoing that one, an
 // edit names its base: the latest version at the time that it was sent. Each version remembers when an operator last
-// set each setting, and an edit is refused if one of its settings was set after its base. The versions that the leader
-// saves by itself, several a second, conflict with nothing.
+// set each setting, and an edit is refused if one of its settings, or one that doesn't commute with them (commute.go), was set after
+// its base. The versions that the leader saves by itself, several a second, conflict with nothing.
 
 // ErrConflict is wrapped by the error of an edit whose base is out of date. Nothing was saved.
 var ErrConflict = errors.New("nothing was saved, so as not to undo a later change")
@@ -43,6 +43,8 @@ func (e *Edit) settings(s *store.Settings) (names []string) {
 	of := suffix(m)
 	if m == nil && e.Rollout != nil && !s.Models[0].Open() {
 		of = store.ForModel + e.Rollout.Model
+	} else if s.SharesMachines && e.For() == "" { // it is for the whole pool
+		of = ""
 	}
 	add(e.Apply != nil, store.FileSetting)
 	add(e.Budget != nil, store.BudgetSetting)
@@ -91,17 +93,6 @@ func (e *Edit) pricesInstanceTypes(s *store.Settings) bool {
 	return slices.ContainsFunc(s.Catalog.Types, func(t catalog.Type) bool {
 		return len(t.InstanceTypes) > 0 && slices.ContainsFunc(priced, func(name string) bool { return store.PlainType(name) == store.PlainType(t.Name) })
 	})
-}
-
-// changesCatalogInUse reports whether an edit moves a model to another version, which may have a catalog of its own.
-func (e *Edit) changesCatalogInUse() (model string, changes bool) {
-	switch {
-	case e.Rollout != nil:
-		return e.Rollout.Model, true
-	case e.Rollback != nil:
-		return e.Rollback.Model, true
-	}
-	return "", false
 }
 
 // suffix returns what follows the name of a setting of the model, which may be nil.
@@ -165,15 +156,17 @@ func anySetSince(s *store.State, names []string, base uint64) error {
 	if s.Restored > base {
 		return conflict{store.AnySetting, s.Restored, base}
 	}
+	var related error // which is named only if none of the settings themselves has been set
 	for _, set := range sets.Sorted(s.SetIn) {
-		if s.SetIn[set] <= base {
-			continue
-		}
-		if slices.ContainsFunc(names, func(name string) bool { return store.Replaces(name, set) || store.Replaces(set, name) }) {
+		switch {
+		case s.SetIn[set] <= base:
+		case slices.Contains(names, set):
 			return conflict{set, s.SetIn[set], base}
+		case related == nil && slices.ContainsFunc(names, func(name string) bool { return conflicts(name, set) }):
+			related = conflict{set, s.SetIn[set], base}
 		}
 	}
-	return nil
+	return related
 }
 
 // checkBase refuses an edit that could undo what an operator has set since its base.
@@ -191,12 +184,6 @@ func checkBase(s *store.State, e *Edit) error {
 			}
 		}
 	}
-	// A catalog names no price for a type that it drops, and another version's catalog could bring that back.
-	if model, changes := e.changesCatalogInUse(); changes {
-		if set := store.CatalogSetting + suffix(s.Settings.Model(model)); s.SetIn[set] > max(*e.Base, s.Restored) {
-			return conflict{set, s.SetIn[set], *e.Base}
-		}
-	}
 	return setSince(s, e, *e.Base)
 }
 
@@ -206,8 +193,9 @@ func SavedAs(s *store.State, e *Edit) (store.Version, bool) {
 	if !e.Resent || !saved || setSince(s, e, number) != nil {
 		return store.Version{}, false
 	}
-	if i := slices.IndexFunc(s.History, func(v store.Version) bool { return v.Number == number }); i >= 0 {
-		return s.History[i], true
+	listed := slices.Concat(s.Edits, s.History)
+	if i := slices.IndexFunc(listed, func(v store.Version) bool { return v.Number == number }); i >= 0 {
+		return listed[i], true
 	}
-	return s.Version, true
+	return store.Version{Number: number}, true
 }

@@ -36,9 +36,10 @@ func TestOneSeedIsEnoughAfterARestoreIntoEmptyFolders(t *testing.T) {
 		c.restore("c0", 3)
 		restored := []string{"c0", "c3", "c4"}
 		for i, name := range restored {
-			opts, err := c.controllerOptions(name), error(nil)
+			opts := c.controllerOptions(name)
 			opts.Consensus.Peers, opts.Consensus.Index, opts.Consensus.NewCluster = restored, i, false
 			c.nodes[name] = c.Start(peer(name))
+			var err error
 			c.controllers[name], err = controller.New(c.nodes[name], opts)
 			c.must(err)
 		}

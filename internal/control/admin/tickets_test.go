@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/control/store"
+	"larkspur/lab/virtual"
+)
+
+// onFirstChange has its function carry the first change that a client sends.
+type onFirstChange struct {
+	http.RoundTripper
+	carry func(http.RoundTripper, *http.Request) (*http.Response, error)
+	once  sync.Once
+}
+
+func (o *onFirstChange) RoundTrip(r *http.Request) (*http.Response, error) {
+	carry := http.RoundTripper.RoundTrip
+	if r.URL.Path == changesPath {
+		o.once.Do(func() { carry = o.carry })
+	}
+	return carry(o.RoundTripper, r)
+}
+
+func (c *cluster) clientWhoseFirstChange(carry func(http.RoundTripper, *http.Request) (*http.Response, error)) *Client {
+	client := c.client()
+	client.http.Transport = &onFirstChange{RoundTripper: client.http.Transport, carry: carry}
+	return client
+}
+
+func TestAChangeThatTheVersionsLackIsNeverSaved(t *testing.T) {
+	c := startCluster(t)
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var deliver func() *http.Response
+	_, err := c.clientWhoseFirstChange(func(next http.RoundTripper, r *http.Request) (*http.Response, error) {
+		deliver = func() *http.Response { return must(next.RoundTrip(r.WithContext(t.Context()))) }
+		giveUp()
+		return nil, io.EOF
+	}).SetBudget(ctx, 9)
+	if err == nil || !strings.Contains(err.Error(), "may or may not be saved") {
+		t.Fatalf("the change ended with %v", err)
+	}
+	must(c.client().Versions(t.Context()))
+	must(0, deliver().Body.Close())
+	if budget := must(c.client().Status(t.Context())).BudgetUSD; budget != 4 {
+		t.Errorf("the budget became $%v after the versions had shown that it wouldn't", budget)
+	}
+}
+
+func TestACommandWhoseTicketIsVoidedSendsItsChangeAgain(t *testing.T) {
+	c := startCluster(t)
+	r, err := c.clientWhoseFirstChange(func(next http.RoundTripper, r *http.Request) (*http.Response, error) {
+		must(c.client().Versions(t.Context()))
+		return next.RoundTrip(r)
+	}).SetBudget(t.Context(), 3)
+	if err != nil || !r.Saved {
+		t.Errorf("it ended with %+v, %v", r, err)
+	}
+}
+
+func TestListingTheVersionsVoidsNoYoungTicket(t *testing.T) {
+	world := virtual.NewWorld(1)
+	all := &tickets{env: world.Start(node.Peer{Role: node.Controller, Name: "c"})}
+	prompt, late, settled := all.issue(0), all.issue(0), false
+	all.settle(func() { settled = true })
+	world.RunFor(ticketGrace / 2)
+	release, err := all.take(prompt.Ticket)
+	world.RunFor(time.Minute)
+	if err != nil || settled {
+		t.Fatalf("the prompt ticket gave %v, and the list went ahead of its change: %v", err, settled)
+	}
+	release()
+	world.RunFor(time.Second)
+	if _, err := all.take(late.Ticket); !settled || !errors.Is(err, errVoidTicket) {
+		t.Errorf("the late ticket gave %v, and the list was given: %v", err, settled)
+	}
+}
+
+func TestARolloutThatHasToBeSentAgainSavesItsOwnBake(t *testing.T) {
+	c := startCluster(t)
+	canary := func(bake time.Duration) Change {
+		return Change{Rollout: &Rollout{Model: "ranker", Version: "2", Canary: new(0.05), BakeSeconds: new(bake.Seconds())}}
+	}
+	must(c.client().Change(t.Context(), canary(time.Hour)))
+	dropping := c.clientWhoseFirstChange(func(http.RoundTripper, *http.Request) (*http.Response, error) { return nil, io.EOF })
+	must(dropping.Change(t.Context(), canary(2*time.Hour)))
+	if got := must(store.Open(must(c.client().Backup(t.Context())).State)).Settings.Models[0].Rollout; got.Bake != 2*time.Hour {
+		t.Errorf("the saved rollout is %+v", got)
+	}
+}
