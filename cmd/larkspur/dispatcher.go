@@ -115,7 +115,7 @@ func (c *dispatcherCmd) obstacle(d *dispatch.Dispatcher, g *gateway.Gateway) str
 	case !d.Ready():
 		return "it reaches no majority of voting registrars"
 	case d.Ejected():
-		return "it is slower than the other dispatchers"
+		return "it is slower than the other dispatchers, or cut off from them"
 	}
 	return unless(!hasGateway, "no dispatcher that it reaches has a machine")
 }

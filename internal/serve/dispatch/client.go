@@ -59,6 +59,7 @@ type client struct {
 	open      int           // queries without a reply
 	replies   []*query      // held until replyBy, to share one write
 	replyBy   time.Duration
+	urgency   urgency
 	closed    bool
 	hungUp    bool // the connection has ended at its end too, so nothing more can reach it
 

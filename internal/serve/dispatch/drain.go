@@ -41,20 +41,26 @@ func (d *Dispatcher) reviewWaiting(now time.Duration) {
 	}
 }
 
-// waiting returns the queries that still need a machine. Those that are wholly in batches will get their scores,
-// unless the machine is silent.
-func (d *Dispatcher) waiting() (queries []*query) {
-	inBatches := map[*query]int{}
+// inBatches counts each query's products in the open batches of some machines.
+func (d *Dispatcher) inBatches(of func(*worker) bool) map[*query]int {
+	products := map[*query]int{}
 	for _, w := range d.workers {
-		if len(w.batches) == 0 || d.env.Now() >= w.silentAt() {
+		if len(w.batches) == 0 || !of(w) {
 			continue
 		}
-		for _, c := range w.batches {
-			for _, p := range c.parts {
-				inBatches[owner(p)] += p.Count
+		for _, b := range w.batches {
+			for _, p := range b.parts {
+				products[owner(p)] += p.Count
 			}
 		}
 	}
+	return products
+}
+
+// waiting returns the queries that still need a machine. Those that are wholly in batches will get their scores,
+// unless the machine is silent.
+func (d *Dispatcher) waiting() (queries []*query) {
+	inBatches := d.inBatches(func(w *worker) bool { return d.env.Now() < w.silentAt() })
 	for _, q := range d.queries.all {
 		openHere := !q.Ended && !q.passedOn && !q.suspectedElsewhere()
 		heldForID := q.awaitsID && q.reserving

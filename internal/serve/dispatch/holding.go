@@ -86,14 +86,6 @@ func (w *worker) servingAs(v *version) *holding {
 
 func (w *worker) servesTrack(t *track) bool { return slices.ContainsFunc(t.versions, w.serves) }
 
-// hasOnlyCopy reports whether a shared machine holds a version that no other machine of the cell serves. The cell may have time to
-// spare, but it can't spare that machine.
-func (w *worker) hasOnlyCopy() bool {
-	return w.config.Shared && slices.ContainsFunc(w.held, func(h *holding) bool {
-		return h.version == nil || len(h.version.machines) == 0 || h.isLast()
-	})
-}
-
 // pool returns the key of the machine's layout.
 func (w *worker) pool() string { return config.PoolOf(w.config.Model, w.config.Shared) }
 

@@ -67,9 +67,11 @@ func (h *host) takePings(subsets bool) float64 {
 	return float64(count.long) / float64(max(count.all, 1))
 }
 
-// Ejected reports whether the dispatcher has left all its machines to the others, and its host is still unwell.
+// Ejected reports whether callers would do better elsewhere: the dispatcher has left all its machines to the others and its host is
+// still unwell, or it is cut off from others that lack a model.
 func (d *Dispatcher) Ejected() bool {
-	return d.host.Ejected() && d.host.worse && d.readiness.serving == 0
+	unwell := d.host.Ejected() && d.host.worse && d.readiness.serving == 0
+	return unwell || d.readiness.shunned
 }
 
 // reviewHost decides whether the dispatcher ejects itself, or comes back. cellsUsual is the share of long trips that is

@@ -144,15 +144,23 @@ func (d *Dispatcher) reviewCongestion() {
 	}
 }
 
-// applyConcurrencyLimit keeps the limit's share of the machines at work, the strongest first, and parks the rest.
+// applyConcurrencyLimit keeps the limit's share of each crew at work, the strongest first, and parks the rest. A crew with few machines
+// at work isn't what congests the hosts, so it parks none of those unless it is flooded itself.
 func (d *Dispatcher) applyConcurrencyLimit() {
-	cell := slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool { return w.machine == nil || w.left })
-	slices.SortStableFunc(cell, func(a, b *worker) int { return cmp.Compare(b.profiled(), a.profiled()) })
-	working := int(math.Round(d.congestion.Share() * float64(len(cell))))
-	for i, w := range cell {
-		if parked := i >= working; parked != w.parked {
-			w.parked = parked
-			w.reconsider()
+	crews := d.crews()
+	for _, c := range crews {
+		attached := slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool { return w.machine == nil || w.left })
+		slices.SortStableFunc(attached, func(a, b *worker) int { return cmp.Compare(b.profiled(), a.profiled()) })
+		working, capacity := int(math.Round(d.congestion.Share()*float64(len(attached)))), 0.0
+		for _, w := range attached {
+			capacity += w.capacity()
+		}
+		for i, w := range attached {
+			needed := len(crews) > 1 && i < minWorking && c.load < capacity
+			if parked := i >= working && !needed; parked != w.parked {
+				w.parked = parked
+				w.reconsider()
+			}
 		}
 	}
 }

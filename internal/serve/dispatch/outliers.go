@@ -26,27 +26,40 @@ const (
 	maxSpoiled, maxUnspared = 0.005, 0.15
 )
 
-// reviewOutliers ejects the worst outliers, as far as the cell's load allows, and lets the others work. It returns the
-// share of long trips that is usual in this cell.
+// reviewOutliers reviews each crew, and returns the share of long trips that is usual in this cell.
 func (d *Dispatcher) reviewOutliers() (usual float64) {
-	var outliers []*worker
 	var shares []float64
-	s := &d.readiness
-	whole, spare, saved := s.capacity, s.capacity-s.load/maxLoad, 0.0 // products a second
+	anyOutlier := false
 	for _, w := range d.workers {
+		anyOutlier = anyOutlier || w.ejectedOutlier || w.countsAsOutlier()
+		if w.ejectedOutlier || w.serving {
+			shares = append(shares, w.path.long.Share())
+		}
+	}
+	if anyOutlier {
+		for _, c := range d.crews() {
+			d.ejectOutliers(c)
+		}
+	}
+	slices.Sort(shares)
+	return outlier.Usual(shares)
+}
+
+// ejectOutliers ejects a crew's worst outliers, as far as its load allows, and lets the others work.
+func (d *Dispatcher) ejectOutliers(c *crew) {
+	var outliers []*worker
+	whole, spare, saved := c.capacity, c.capacity-c.load/maxLoad, 0.0 // products a second
+	for _, w := range c.workers {
 		// An outlier that has fallen silent counts too, as a starved one often does. Otherwise the other outliers on its
 		// host would be let back meanwhile.
 		if w.ejectedOutlier || w.countsAsOutlier() {
 			whole, spare = whole+w.capacity()-w.weight, spare+w.capacity()-w.weight
 			outliers, saved = append(outliers, w), saved+w.capacity()*w.path.long.Share()
 		}
-		if w.ejectedOutlier || w.serving {
-			shares = append(shares, w.path.long.Share())
-		}
 	}
 	// A small cell, or one on slow paths, carries less than its profiles say. So it ejects nothing while it refuses more
 	// products than the outliers make late.
-	if s.refused*s.capacity > saved {
+	if c.refused*c.capacity > saved {
 		spare = 0
 	}
 	slices.SortStableFunc(outliers, func(a, b *worker) int { return cmp.Compare(b.path.long.Share(), a.path.long.Share()) })
@@ -68,8 +81,6 @@ func (d *Dispatcher) reviewOutliers() (usual float64) {
 			w.reconsider()
 		}
 	}
-	slices.Sort(shares)
-	return outlier.Usual(shares)
 }
 
 func (w *worker) countsAsOutlier() bool {

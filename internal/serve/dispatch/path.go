@@ -145,7 +145,7 @@ func (c *client) margin(deadline time.Duration) time.Duration {
 // time which batches lose.
 //
 // Each machine loses its own path's time, so the machines' paths are averaged, by capacity. The clients' paths give their
-// median, so that one far client can't set the figure.
+// median by urgency, so that one far client can't set the figure.
 func (d *Dispatcher) measuredDelay() catalog.Delay {
 	const assumedAllowance = 1500 * time.Microsecond // on each side
 	var machines, clients []weighted
@@ -160,7 +160,7 @@ func (d *Dispatcher) measuredDelay() catalog.Delay {
 		toWorkers, capacity = toWorkers+m.weight*float64(min(m.delay, longest)), capacity+m.weight
 	}
 	for _, c := range d.clients {
-		clients = append(clients, weighted{c.hop + max(c.hop, c.margin(d.shortest)-assumedAllowance), float64(c.open)})
+		clients = append(clients, c.urgency.take(c.hop+max(c.hop, c.margin(d.shortest)-assumedAllowance)))
 	}
 	if toClients := median(clients); capacity > 0 && toClients > 0 {
 		return catalog.Delay{Path: time.Duration(toWorkers/capacity) + toClients, Jitter: d.jitter.Quantile(0.99)}

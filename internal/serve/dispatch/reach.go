@@ -16,8 +16,10 @@ import (
 // its lowest bits the Go clients that would follow machines to it.
 const (
 	wantsMachines = 1 << 30
-	followerBits  = 10
-	maxFollowers  = 1<<followerBits - 1
+	// wantsModel is in the bid of a dispatcher that most others reach, and that has no way to some model's machines.
+	wantsModel   = 1 << 29
+	followerBits = 10
+	maxFollowers = 1<<followerBits - 1
 	// bidAfter is how long that must last, which is longer than a restart or a handover takes.
 	bidAfter = time.Second
 	// An idle dispatcher that is cut off from most others gives its machines up to a bid after yieldAfter, or after
@@ -48,6 +50,7 @@ type reach struct {
 	wanting, idle              time.Duration // for how long it has had a bid, and has been idle in the face of one
 	leaderless                 bool          // and it misses a peer
 	waryUntil                  time.Duration // it takes no machine that has a dispatcher
+	shunned                    bool          // it is cut off, and the others lack a model that it may have, so its gateway isn't ready
 	yielded                    bool          // it has given its machines up to a bid, and is still cut off
 }
 
@@ -75,6 +78,7 @@ func (d *Dispatcher) reviewReach(now time.Duration) {
 		s.uselessSince = now
 	}
 	s.useless, s.reviewed, s.reweigh = why, now, true
+	s.shunned = bid >= wantsMachines+wantsModel && d.cutOff(now) // once balancers have left it, it yields
 	s.leaderless = d.uplink.Leaderless() >= leaderlessAfter && d.peersHeard(now) < d.peers()
 	if s.leaderless {
 		s.waryUntil = now + askFor // when an outage ends, the others may be a little later, and still have scouts out
@@ -121,8 +125,9 @@ func (d *Dispatcher) bid(now, span time.Duration, clients int) int {
 	if s.serving == 0 {
 		short = d.snapshot.RatedQPS > 0 && !d.relayServes(nil)
 	}
+	lacksModel := d.lacksModel()
 	s.wanting += reviewEvery
-	if !short || s.leaving || d.peersHeard(now) >= d.peers() {
+	if (!short && !lacksModel) || s.leaving || d.peersHeard(now) >= d.peers() {
 		s.wanting = 0
 	}
 	if s.wanting < bidAfter {
@@ -130,10 +135,20 @@ func (d *Dispatcher) bid(now, span time.Duration, clients int) int {
 	}
 	d.relayReady(now) // so that the others hear from it, if they can
 	// Machines that serve Go clients are worth moving only to where there are none, and from where they won't be bid for again.
-	if s.serving > 0 || (s.turnedAway < 1 && d.cutOff(now)) {
+	bid := wantsMachines + min(int(s.turnedAway)<<followerBits, wantsModel/2)
+	if lacksModel && !d.cutOff(now) {
+		bid += wantsModel
+	} else if s.serving > 0 || (s.turnedAway < 1 && d.cutOff(now)) {
 		clients = 0
 	}
-	return wantsMachines + min(int(s.turnedAway)<<followerBits, wantsMachines/2) + min(clients, maxFollowers)
+	return bid + min(clients, maxFollowers)
+}
+
+// lacksModel reports whether some version that has shoppers has no machine, here or in the relay's reach.
+func (d *Dispatcher) lacksModel() bool {
+	return d.listing.split && slices.ContainsFunc(d.listing.tracks, func(t *track) bool {
+		return t.Weight > 0 && d.policy.machinesOf(t) == 0 && !d.relayServes(t)
+	})
 }
 
 // yields reports whether the dispatcher should now give its machines up to the highest bid.
@@ -143,7 +158,7 @@ func (d *Dispatcher) yields(now time.Duration, bid, clients int) bool {
 		s.idle = 0
 		return false
 	}
-	cutOff, refused := d.cutOff(now), float64((bid-wantsMachines)>>followerBits)
+	cutOff, refused := d.cutOff(now), float64((bid-wantsMachines)&^wantsModel>>followerBits)
 	s.yielded = s.yielded && cutOff
 	queries, load := s.queries, s.load // that would lose the machines
 	if bid&maxFollowers >= min(clients, maxFollowers) && queries > 0 {

@@ -269,8 +269,10 @@ func (q *query) countOffered(now time.Duration, missed bool) {
 		}
 	case q.track != nil:
 		q.track.model.offered.add(q.limit, q.Listed(), missed)
+		q.client.urgency.note(d.shortest, q.limit)
 	default:
 		d.tally.offered.add(q.limit, q.Listed(), missed)
+		q.client.urgency.note(d.shortest, q.limit)
 	}
 }
 

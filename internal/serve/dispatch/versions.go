@@ -397,7 +397,8 @@ func (vs *versions) adapt(tell func(match.Adaptive)) {
 }
 
 // moveStranded saves the queries of a version that has lost its last machine. Each starts again, whole, in another
-// cell or on another version, once none of it is in a batch. Versions with nothing left are forgotten.
+// cell or on another version, once none of it is in a batch. Another cell needn't wait for a silent machine's.
+// Versions with nothing left are forgotten.
 func (vs *versions) moveStranded(now time.Duration) {
 	for _, v := range vs.awake {
 		if v.queued && len(v.machines) == 0 {
@@ -440,6 +441,7 @@ func (s *strand) Drop(p match.Part) { s.stranded = append(s.stranded, p) }
 
 func (vs *versions) restart(now time.Duration, v *version) {
 	parts, products := v.stranded, map[*query]int{}
+	silent := vs.d.inBatches(func(w *worker) bool { return now >= w.silentAt() })
 	v.stranded = nil
 	for _, p := range parts {
 		products[owner(p)] += p.Count
@@ -454,7 +456,7 @@ func (vs *versions) restart(now time.Duration, v *version) {
 			giveUp(now, p, unmatched)
 		case len(v.machines) > 0:
 			vs.Retry(now, p)
-		case products[q] == q.held && q.mayChangeCell() && q.elsewhere(now):
+		case products[q]+silent[q] == q.held && q.mayChangeCell() && q.elsewhere(now):
 			q.passOn(q.rows())
 			q.release(p.Count)
 		case other != nil && products[q] == q.held:

@@ -240,8 +240,7 @@ func (w *worker) reconsider() {
 		w.unpark()
 	}
 	state, served := w.state(now, retired), w.serving
-	setAside := w.parked || w.ejectedOutlier
-	sidelined := retired || (setAside && !w.hasOnlyCopy())
+	sidelined := retired || w.isSidelined()
 	able := state == config.Serving && len(w.held) > 0
 	w.serve(able && !sidelined && !w.tooSlow())
 	if served && d.readiness.serving == 0 {
