@@ -139,16 +139,28 @@ func (s *served) choice(routes *config.Routes, model, version string) route.Choi
 	return c
 }
 
-// sendTensors sends a query whose rows are still to be packed.
-func (c *core) sendTensors(q *outgoing, model, version string, done func(Result, error)) {
-	own := q.own
+// choice returns what a query may be scored by.
+func (c *core) choice(model, version string) route.Choice {
 	if now := c.env.Now(); now >= c.served.until {
 		if models := slices.Concat(slices.Collect(maps.Values(c.router.Models()))...); len(models) > 0 {
 			c.served = served{models: models, until: now + wire.PingEvery}
 		}
 	}
-	routes := c.router.Routes()
-	choice := c.served.choice(routes, model, version)
+	return c.served.choice(c.router.Routes(), model, version)
+}
+
+// sendRanking sends a ranking query to a version that takes it.
+func (c *core) sendRanking(q *route.Query, id, model, version string, done func(Result, error)) {
+	if routes := c.router.Routes(); routes != nil && routes.Split() {
+		choice := c.choice(model, version)
+		q.ModelVersion = choice.RankingTarget(&q.Rows)
+	}
+	c.send(q, id, done)
+}
+
+// sendTensors sends a query whose rows are still to be packed.
+func (c *core) sendTensors(q *outgoing, model, version string, done func(Result, error)) {
+	own, routes, choice := q.own, c.router.Routes(), c.choice(model, version)
 	lacksModel := routes != nil && choice.Listed == nil && !slices.ContainsFunc(routes.Models, func(m config.Model) bool { return m.Unnamed })
 	packed, err := choice.Pack(own)
 	if errors.Is(err, route.ErrNotServing) && lacksModel {

@@ -240,6 +240,11 @@ func (s *Signature) Check(inputs []Tensor, outputs []string) error {
 	return nil
 }
 
+// Ranks reports whether the model takes ranking queries with that many features.
+func (s *Signature) Ranks(features int) bool {
+	return s.Ranker && (s.Ranking.Width == 0 || s.Ranking.Width == features)
+}
+
 // TakesAsSent reports whether a request that has the form of a ranking query is also one of the model's own. The signature may be nil.
 func (s *Signature) TakesAsSent(inputs []Tensor, outputs []string) bool {
 	if s == nil || (s.Ranking.Renames && slices.Contains(outputs, Scores)) {

@@ -22,7 +22,7 @@ func (q *query) content(rows *wire.Rows) retry.Content {
 		c.Salt = rows.Shopper
 	}
 	if q.track != nil {
-		c.Salt ^= q.track.target
+		c.Salt ^= q.track.model.target // and not its version's, since a copy may go to any of them
 	}
 	return c
 }

@@ -116,7 +116,8 @@ func (j *Job) fail(f *failure) {
 	if f != nil {
 		id := cmp.Or(f.id, j.request.id)
 		f.id = strings.ToValidUTF8(strings.Clone(id[:min(len(id), wire.MaxIDBytes+1)]), "")
+		model := strings.ToValidUTF8(strings.Clone(j.request.model[:min(len(j.request.model), wire.MaxModelBytes)]), "")
 		j.request.meter.release()
-		j.Query, j.request = route.Query{}, request{caller: j.request.caller, open: j.request.open, failure: f}
+		j.Query, j.request = route.Query{}, request{caller: j.request.caller, open: j.request.open, model: model, failure: f}
 	}
 }

@@ -2,12 +2,18 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	"larkspur/internal/base/memory"
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/serve/oip"
 )
 
 // failureBytes is the most that a failure takes while it waits to be sent.
 const failureBytes = 1 << 10
+
+// finalResponse is on each answer of Triton's streams, and its clients may wait for it.
+var finalResponse = oip.Parameter{Name: "triton_final_response", Value: "true", Kind: tensor.KindBool}
 
 // streamCall is one ModelStreamInfer call. It answers each query that has an ID as soon as it can, so answers may come out of order.
 //
@@ -20,14 +26,18 @@ type streamCall struct {
 
 	deadlines streamDeadlines
 
-	stopped bool  // no more queries are taken
-	status  error // that it ends with, once its answers have left
+	endsOnError bool  // its caller wants a query's failure as the call's status too
+	stopped     bool  // no more queries are taken
+	status      error // that it ends with, once its answers have left
 }
 
 func newStreamCall(c grpcCall) *streamCall {
 	c.streaming = true
 	s := &streamCall{inferCall: inferCall{grpcCall: c}}
 	c.conn.front.streams[s] = struct{}{}
+	for _, f := range c.exchange.Fields() {
+		s.endsOnError = s.endsOnError || (f.Name == "triton_grpc_error" && f.Value == "true")
+	}
 	s.pace()
 	return s
 }
@@ -117,6 +127,9 @@ func (s *streamCall) stop(status error) {
 // write answers a job, and returns what dequeue does.
 func (s *streamCall) write(j *Job) (due *Job) {
 	response, f := s.conn.front.g.outcome(j, s.exchange.Answered())
+	if f != nil || j.result.Model.Real {
+		response.Parameters = append(slices.Clip(response.Parameters), finalResponse)
+	}
 	large := f == nil && j.large()
 	if !large {
 		due = s.dequeue(j)
@@ -135,9 +148,9 @@ func (s *streamCall) write(j *Job) (due *Job) {
 			s.refusals++
 			s.resize(failureBytes)
 		}
-		response.Model, response.ID = Model, f.id
+		response.Model, response.ID = cmp.Or(j.request.model, Model), f.id
 		s.send(response.AppendStreamed(s.newMessage(), false, f.Error()), (*streamed)(j))
-		if j.denied {
+		if j.denied || s.endsOnError {
 			s.wind(f.because(f.cause), f.status())
 		}
 	}

@@ -60,10 +60,10 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	served := s.candidates(r.Version)
 	ranks := len(served) == 0 || slices.ContainsFunc(served, takesRanking)
 	simulated := len(served) > 0 && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
+	choice := route.Choice{Model: s.model(), Version: r.Version, Listed: s.listed, Served: served}
 	var err error
 	meantAsOwn := func() bool { return r.Model != Model || !isRanking(r) || s.goesAsSent(r, served) }
 	if !simulated && (!ranks || meantAsOwn()) {
-		choice := route.Choice{Model: s.model(), Version: r.Version, Listed: s.listed, Served: served}
 		q, err = choice.Pack(&route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline})
 		ranks = ranks && err != nil && resemblesRanking(r)
 	}
@@ -73,7 +73,7 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 		if err != nil && mayBeOwn {
 			err = route.ErrNotServing
 		}
-		q.ModelVersion = wire.Target(s.model(), r.Version)
+		q.ModelVersion = choice.RankingTarget(&q.Rows)
 	}
 	switch {
 	case errors.Is(err, route.ErrNotServing):

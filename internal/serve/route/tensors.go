@@ -59,9 +59,45 @@ func (c *Choice) Pack(t *Tensors) (Query, error) {
 		q.ModelVersion = wire.Target(c.Model, cmp.Or(c.Version, fitting))
 		return q, err
 	}
-	own, order := c.Listed.VersionFor(t.shopper(Identify(t.ID).Key)), slices.Clone(c.Listed.Versions)
-	if own == nil {
+	shopper := t.shopper(Identify(t.ID).Key)
+	if c.Listed.VersionFor(shopper) == nil {
 		return q, cmp.Or(err, ErrNotServing)
+	}
+	target, err := c.prefer(shopper, func(served []wire.Model) (err error) {
+		q, _, err = PackTensors(t, served)
+		return err
+	})
+	q.ModelVersion = target
+	return q, err
+}
+
+var errOtherInputs = errors.New("the version takes other inputs")
+
+// RankingTarget returns the ModelVersion of a ranking query, by the same rule as Pack. If no version takes it, its own says why.
+func (c *Choice) RankingTarget(rows *wire.Rows) uint64 {
+	refusal := func(served []wire.Model) error {
+		for i := range served {
+			s := tensor.SignatureOf(&served[i])
+			if s != nil && !s.Ranks(int(rows.Format.Features)) {
+				return errOtherInputs
+			}
+		}
+		return nil
+	}
+	hasChoice := len(c.Served) > 1 && c.Listed != nil && !c.Listed.Open()
+	if hasChoice && c.Version == "" && refusal(c.Served) != nil {
+		if target, err := c.prefer(rows.Shopper, refusal); err == nil {
+			return target
+		}
+	}
+	return wire.Target(c.Model, c.Version)
+}
+
+// prefer returns the wire.Preferred of the first version whose machines try accepts: the shopper's own, and then the heaviest.
+func (c *Choice) prefer(shopper uint64, try func(served []wire.Model) error) (uint64, error) {
+	own, order := c.Listed.VersionFor(shopper), slices.Clone(c.Listed.Versions)
+	if own == nil {
+		return 0, ErrNotServing
 	}
 	rank := func(v config.ModelVersion) int {
 		if v == *own {
@@ -78,15 +114,14 @@ func (c *Choice) Pack(t *Tensors) (Query, error) {
 		case len(served) == 0:
 			unknown = ErrNotServing // it may take the tensors
 		default:
-			q, _, err = PackTensors(t, served)
+			err := try(served)
 			if err == nil {
-				q.ModelVersion = wire.Preferred(c.Listed.Name, v.Version)
-				return q, nil
+				return wire.Preferred(c.Listed.Name, v.Version), nil
 			}
 			refusal = cmp.Or(refusal, err)
 		}
 	}
-	return q, cmp.Or(unknown, refusal)
+	return 0, cmp.Or(unknown, refusal)
 }
 
 // PackTensors is Ranking.Pack for a model's own tensors, which the rows point at. served holds the versions that may score the query. If they don't

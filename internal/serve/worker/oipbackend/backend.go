@@ -33,7 +33,9 @@ type backend struct {
 	env    node.Env
 	broken func(cause error)
 	// ended, if it is set, hears how each job has ended, before broken hears of it.
-	ended    func(j *worker.Job, took time.Duration, err error)
+	ended func(j *worker.Job, took time.Duration, err error)
+	// disturbs, if it is set, reports whether a routine call would now hold up other versions' queries.
+	disturbs func() bool
 	cause    error         // why it has ended
 	scoredAt time.Duration // when the server last gave scores
 	suspect  int           // the products of the largest batch that has failed since one as large succeeded

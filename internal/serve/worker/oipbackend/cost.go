@@ -15,6 +15,8 @@ const (
 	timings = 3
 	// Its large batch is the largest that takes under about timedFor, since other versions' queries wait for it.
 	timedFor = 20 * time.Millisecond
+	// One whose smallest takes longer gets no routine calls until inUseFor after the machine's latest query.
+	inUseFor = time.Minute
 
 	// Its cost then follows about its last costBatches batches. One counts for at most costOutlier times what was expected of
 	// it, so that a stall of the host changes little.
@@ -97,6 +99,9 @@ func (c *costMeter) add(products int, took time.Duration) {
 	seen := min(took.Seconds()/profiled, costOutlier*c.cost)
 	c.cost += (seen - c.cost) * profiled / c.usual / costBatches
 }
+
+// quickest returns how long the version's smallest batch takes.
+func (c *costMeter) quickest() time.Duration { return time.Duration(c.cost * float64(c.curve.Time(1))) }
 
 // hasNews reports whether the cost is worth another report.
 func (c *costMeter) hasNews(now time.Duration) bool {

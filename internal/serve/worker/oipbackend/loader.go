@@ -26,6 +26,8 @@ const (
 // loader is the worker.Loader of one stay in the pool. Each version has a backend of its own, just as a machine with one model has,
 // so each answer is checked against the version that its job names. The backends share the machine's slots.
 type loader struct {
+	inUseUntil time.Duration // see inUseFor
+
 	machine  *Shared
 	env      node.Env
 	stay     context.Context
@@ -137,6 +139,7 @@ func (l *loader) loadEnded(r *replica, result loadResult, done func(wire.Model, 
 	b.ended = func(j *worker.Job, took time.Duration, err error) { l.jobEnded(r, j, took, err) }
 	b.broken = func(cause error) { l.broke(r, cause) }
 	r.cost = result.cost
+	b.disturbs = func() bool { return l.env.Now() < l.inUseUntil && r.cost.quickest() > timedFor } // the dispatcher takes the slot to be free
 	done(b.Model(), nil)
 	l.reportCost(r)
 }
@@ -227,6 +230,7 @@ func (l *loader) jobEnded(r *replica, j *worker.Job, took time.Duration, err err
 		return
 	}
 	r.scored++
+	l.inUseUntil = l.env.Now() + inUseFor
 	r.cost.add(j.Products, took)
 	if r.cost.hasNews(l.env.Now()) {
 		l.reportCost(r)

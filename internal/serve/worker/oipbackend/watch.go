@@ -34,11 +34,13 @@ func (b *backend) noteDoubt(changed bool) {
 // runs a trial batch. It then calls done, and ends the backend if anything was wrong.
 func (b *backend) watch(known *lineage, done func()) {
 	trial, failed, began, busy := b.suspect, b.suspect > 0, b.env.Now(), b.busyFor()
-	if began-b.scoredAt >= idleAfter && busy == 0 {
+	routine := b.disturbs == nil || !b.disturbs()
+	if routine && began-b.scoredAt >= idleAfter && busy == 0 {
 		trial = max(trial, 1)
 	}
 	// Only a batch with part of a query checks the weights, and a drift would be taken for new ones at the next join.
-	weigh := (known.changedAt == 0 || b.model.Divides()) && b.env.Now()-known.weighedAt >= idleAfter
+	weighingDue := routine && began-known.weighedAt >= idleAfter
+	weigh := weighingDue && (known.changedAt == 0 || b.model.Divides())
 	row := known.glances
 	var err, reweighed error
 	b.env.Go(func() {
