@@ -328,7 +328,7 @@ func (c *Client) send(ctx context.Context, q Query, done func(Result, error)) (i
 		if packed.own != nil {
 			c.core.sendTensors(packed, model, version, ended)
 		} else {
-			c.core.send(&packed.Query, id, ended)
+			c.core.sendRanking(&packed.Query, id, model, version, ended)
 		}
 		packed.release()
 	})

@@ -184,6 +184,9 @@ func (s *Signature) HasRows(input string) bool {
 	return s.MayHaveRows(s.Inputs, input) && Listed(s.RowInputs, input)
 }
 
+// Divides reports whether any query with the model's own tensors may be merged and split.
+func (s *Signature) Divides() bool { return len(s.RowInputs) > 0 }
+
 // Divisible reports whether a query with these inputs, which asks for these outputs, may be merged and split. The use of
 // each tensor must be declared. An output for the whole query may depend on all of its rows, as a mean does, so it forbids both.
 func (s *Signature) Divisible(inputs []Tensor, outputs []string) bool {

@@ -98,7 +98,7 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	*frame = wire.Batch{StartBy: parts[0].Query.Deadline, Parts: frame.Parts[:0]}
 	size := 0
 	for _, p := range parts {
-		frame.Parts = w.appendRows(frame.Parts, p)
+		frame.Parts = appendRows(frame.Parts, p)
 		rows := &frame.Parts[len(frame.Parts)-1]
 		prefetch.Slice(rows.IDs)
 		b.products, size = b.products+p.Count, size+rows.PayloadBytes()
@@ -260,7 +260,7 @@ func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 		}
 		if !superseded(p) {
 			if model.Real {
-				w.noteSpecimen(now, p)
+				noteSpecimen(now, p)
 			}
 			q.unscored -= q.countScored(p)
 			if q.unscored == 0 {

@@ -26,13 +26,13 @@ type specimen struct {
 	at      time.Duration
 }
 
-// noteSpecimen offers a part that the machine has just scored to its version.
-func (w *worker) noteSpecimen(now time.Duration, p match.Part) {
+// noteSpecimen offers a part that has just been scored to its version.
+func noteSpecimen(now time.Duration, p match.Part) {
 	s := &owner(p).version.specimen
 	if s.rows.Count > 0 && now-s.at < specimenEvery && 2*p.Count > s.rows.Count {
 		return
 	}
-	if rows := w.appendRows(nil, p)[0]; rows.PayloadBytes() <= maxSpecimenBytes {
+	if rows := appendRows(nil, p)[0]; rows.PayloadBytes() <= maxSpecimenBytes {
 		rows.MoveTo(make([]byte, rows.PayloadBytes()))
 		*s = specimen{rows, isWholeList(p), now}
 	}

@@ -92,7 +92,7 @@ func (w *worker) offerCopy(now time.Duration, scoredBy *holding, p match.Part) {
 }
 
 func (w *worker) sendCopy(now time.Duration, h *holding, p match.Part) {
-	rows := w.appendRows(nil, p)
+	rows := appendRows(nil, p)
 	if h.model != owner(p).version.model && rows[0].Format.IsColumnar() { // a namesake may need it whole
 		rows[0] = tensor.Undivided(rows[0])
 	}

@@ -37,11 +37,14 @@ func (v *version) wholeTest() func(*match.Query) bool {
 }
 
 func (v *version) takesWhole(q *query) bool {
-	if !v.model.Real || !q.ranking {
-		return v.model.Real && q.undivided
+	if !v.model.Real || q.undivided {
+		return v.model.Real
 	}
 	s := tensor.SignatureOf(&v.model)
-	return q.undivided || (s != nil && s.Ranking.Whole)
+	if q.ranking {
+		return s != nil && s.Ranking.Whole
+	}
+	return s != nil && !s.Divides()
 }
 
 // superseded reports whether a part is a slice of a query that has since been sent whole.
@@ -51,12 +54,11 @@ func superseded(p match.Part) bool {
 }
 
 // appendRows appends a part as a worker gets it.
-func (w *worker) appendRows(list []wire.Rows, p match.Part) []wire.Rows {
+func appendRows(list []wire.Rows, p match.Part) []wire.Rows {
 	list = append(list, wire.Rows{})
 	q, rows := owner(p), &list[len(list)-1]
 	q.slice(rows, p.From, p.Count)
-	goesWhole := q.format.IsColumnar() && q.undivided && p.Count == q.Size
-	if goesWhole && w.config.Model.Real {
+	if q.format.IsColumnar() && p.Count == q.Size && q.version.takesWhole(q) {
 		*rows = tensor.Undivided(*rows) // its count is now only a measure of its work
 	}
 	return list

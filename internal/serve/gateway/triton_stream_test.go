@@ -15,14 +15,14 @@ func TestAStreamsErrorIsAsTritonsClientsExpectIt(t *testing.T) {
 	service := dialGRPC(t, tiny.Start(t, tiny.Options{}).Dispatchers[0], insecure.NewCredentials())
 	stream, _ := service.ModelStreamInfer(metadata.AppendToOutgoingContext(t.Context(), "triton_grpc_error", "true"))
 	query := message("a")
-	query.ModelName = "ads"
+	query.ModelName, query.Inputs = "two-tower", nil
 	_ = stream.Send(query)
 	_ = stream.CloseSend()
 	r, err := stream.Recv()
-	if got := r.GetInferResponse(); got.GetModelName() != "ads" || !got.GetParameters()["triton_final_response"].GetBoolParam() {
+	if got := r.GetInferResponse(); got.GetModelName() != "two-tower" || !got.GetParameters()["triton_final_response"].GetBoolParam() {
 		t.Errorf("the answer is %v, %v", r, err)
 	}
-	if _, err := stream.Recv(); status.Code(err) != codes.NotFound {
+	if _, err := stream.Recv(); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("the stream ended with %v", err)
 	}
 }

@@ -156,13 +156,16 @@ func (t *Tensors) fit(served []wire.Model) (part tensor.Part, version string, er
 		part, err = t.read(&served[0])
 		return part, "", err
 	}
-	allTake := true
+	allTake, marked := true, false
 	for _, m := range slices.SortedFunc(slices.Values(served), func(a, b wire.Model) int { return cmp.Compare(a.Version, b.Version) }) {
 		switch p, refusal := t.read(&m); {
 		case refusal != nil:
 			allTake, err = false, cmp.Or(err, fmt.Errorf("version %q: %w", m.Version, refusal))
 		case version == "":
-			part, version = p, m.Version
+			part, version, marked = p, m.Version, tensor.SignatureOf(&m).Divides()
+		case !tensor.SignatureOf(&m).Divides(): // a dispatcher sends it every query whole, however that is marked
+		case !marked:
+			part, marked = p, true
 		case p.Rows != part.Rows || !slices.Equal(p.ByRow, part.ByRow):
 			clear(part.ByRow) // every version can take it whole
 		}

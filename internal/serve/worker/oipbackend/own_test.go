@@ -4,11 +4,15 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"larkspur/client"
 	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/lab/tiny"
 )
@@ -118,5 +122,32 @@ func TestScoredProductsIsNeverTheLengthOfAHistory(t *testing.T) {
 		if _, count, found := strings.Cut(string(body), `"scored_products":`); found != counts || (found && !strings.HasPrefix(count, "20}")) {
 			t.Errorf("with a history of %d, the answer is %.200s", history, body)
 		}
+	}
+}
+
+func TestAMachineThatTakesQueriesWholeGetsThemSoBesideOneThatDividesThem(t *testing.T) {
+	t.Parallel()
+	var sliced [2]atomic.Bool
+	var urls []string
+	for i, settings := range []string{"?per_row=*", ""} {
+		s := scaled(1).refusing(func(in []oip.Tensor) bool {
+			sliced[i].CompareAndSwap(false, firsts(in)[0] >= 7000 && in[0].Rows() < 900)
+			return false
+		})
+		s.version = strconv.Itoa(i)
+		urls = append(urls, serve(t, s).url+settings)
+	}
+	f, versions := newFront(t, urls...).await(features(1, 1)), map[string]bool{}
+	ask := func() {
+		r, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{features(7000, 900)}})
+		f.expect("the answer", scoresOf(firsts([]oip.Tensor{features(7000, 900)})), r.Outputs, err)
+		versions[r.ModelVersion] = true
+	}
+	tiny.Eventually(t, "both answer", func() bool { ask(); return len(versions) == 2 })
+	time.Sleep(3 * wire.PingEvery) // so that the client packs for both
+	sliced[0].Store(false)
+	tiny.Eventually(t, "the first still gets slices", func() bool { ask(); return sliced[0].Load() })
+	if sliced[1].Load() {
+		t.Error("the second got a slice")
 	}
 }
