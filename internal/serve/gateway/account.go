@@ -71,6 +71,8 @@ type account struct {
 	sender *sender
 }
 
+func (a account) host() *sender { return cmp.Or(a.sender.host, a.sender) }
+
 // freeDivisor: once three quarters of a limit are taken, a sender may hold only this part of what is still free. So those that
 // hold little find room, however many hold much. A host's connections share the next eighth of the limit in the same way.
 const freeDivisor = 8
@@ -86,7 +88,7 @@ func (a account) fits(r resource, more, total, limit int64) bool {
 		total, limit = t.holdings[r].Load(), unrationed(limit)
 	}
 	light := func(s *sender, limit int64) bool { return s.holdings[r].Load()+more <= (limit-total)/freeDivisor }
-	return total < unrationed(limit) || light(cmp.Or(a.sender.host, a.sender), limit) || light(a.sender, limit*7/8)
+	return total < unrationed(limit) || light(a.host(), limit) || light(a.sender, limit*7/8)
 }
 
 // unrationed is the part of a limit that anyone may take.

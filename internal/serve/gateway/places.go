@@ -39,8 +39,7 @@ func (l *listener) add(c *conn) bool {
 		if leaver == nil {
 			return false
 		}
-		l.drop(leaver)
-		go leaver.hangUp((*httploop.Conn).End)
+		l.evict(leaver)
 	}
 	c.known.Store(l.tls == nil)
 	c.firstUsed = int64(time.Since(epoch))
@@ -115,8 +114,8 @@ func (c *conn) vouch() {
 	c.served.SetHost(^c.host)
 }
 
-// bind counts the connection as a tenant's. While connections are short, one that there is no share for gets no query in, and is
-// the first to make way for a new one.
+// bind counts the connection as a tenant's. While connections are short, one that there is no share for takes an idle one's.
+// Failing that it gets no query in, and is the first to make way for a new one.
 func (c *conn) bind(t *tenant) *failure {
 	l := c.listener
 	if c.tenant.Load() != nil {
@@ -124,7 +123,7 @@ func (c *conn) bind(t *tenant) *failure {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.hasShare(account{t, c.sender}) {
+	if !l.hasShare(account{t, c.sender}) && !c.replacesIdle(t) {
 		if c.used.Swap(0) != 0 {
 			l.idle = nil
 		}
@@ -138,6 +137,44 @@ func (c *conn) bind(t *tenant) *failure {
 		account{t, c.sender}.add(l.resource, 1)
 	}
 	return nil
+}
+
+// replacesIdle ends the idlest bound connection whose share this one may take, if there is any. The lock is held.
+func (c *conn) replacesIdle(t *tenant) bool {
+	const lookWork = 20 * time.Nanosecond
+	l, newcomer := c.listener, account{t, c.sender}
+	if _, listed := l.conns[c]; !listed {
+		return false
+	}
+	c.overhead.covered -= time.Duration(len(l.conns)) * lookWork
+	var leaver *conn
+	since := int64(time.Since(epoch) - minIdle)
+	for other := range l.conns {
+		owner, used := other.tenant.Load(), other.used.Load()
+		isIdler := used < since && other.open.Load() == 0
+		if isIdler && owner != nil && l.yields(account{owner, other.sender}, newcomer) {
+			leaver, since = other, used
+		}
+	}
+	if leaver != nil {
+		l.evict(leaver)
+	}
+	return leaver != nil
+}
+
+// yields reports whether a holder gives up an idle connection for a newcomer. Nobody can gather a large share that way.
+func (l *listener) yields(holder, newcomer account) bool {
+	held := func(h *holdings) int64 { return h[l.resource].Load() }
+	limit := int64(l.limit)
+	if t := holder.tenant; t.Name != newcomer.tenant.Name {
+		return !t.fits(&t.holdings[l.resource], limit-1, limit) && held(&t.holdings) > held(&newcomer.tenant.holdings)
+	}
+	return held(&newcomer.host().holdings) <= max(held(&holder.host().holdings), limit/newcomerDivisor)
+}
+
+func (l *listener) evict(c *conn) {
+	l.drop(c)
+	go c.hangUp((*httploop.Conn).End)
 }
 
 // hasShare needs the lock. On loopback all connections come from one host, so only tenants have shares.

@@ -263,3 +263,17 @@ func (g *Gateway) Served() int64 {
 	}
 	return n
 }
+
+func TestIdleConnectionsKeepNoNewCallerOut(t *testing.T) {
+	for _, tenants := range [][2]int{{-1, -1}, {1, 1}, {1, 0}} {
+		g, _, _ := withTenants()
+		owners, l := append([]*tenant{&g.tenants.groups[0]}, g.tenants.all...), newCrowd(1024)
+		for host := range uint32(2100) {
+			c := l.connect(host)
+			if c == nil || c.bind(owners[1+tenants[host/2000]]) != nil {
+				t.Fatalf("tenants %v: host %d is refused", tenants, host)
+			}
+			c.used.Add(-int64(2 * minIdle))
+		}
+	}
+}

@@ -61,6 +61,7 @@ func TestOneTenantCannotTakeAllTheMemoryOrConnections(t *testing.T) {
 		"connections": func(owner *tenant) bool {
 			socket, _ := net.Pipe()
 			c := &conn{socket: socket, listener: l}
+			c.open.Add(1) // an idle one would make way
 			return l.add(c) && c.bind(owner) == nil
 		},
 	} {

@@ -74,6 +74,7 @@ func (c *inferCall) decode(j *Job, body []byte) *failure {
 	if err != nil {
 		return invalid.because(err.Error())
 	}
+	j.request.model = request.Model
 	if shed && len(request.ID) <= wire.MaxIDBytes {
 		return g.shed(j, request.ID, request.SentAt)
 	}
