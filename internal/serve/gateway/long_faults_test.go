@@ -259,3 +259,41 @@ func TestKnownIssueAnIDOutlastsItsAnswerInAPausedGatewayBeyondTheMemory(t *testi
 	known.Issue(t, "a host that has stopped can't be told from a dead one")
 	beyondTheMemory(t, pauseWithAnAnswerOnItsWay)
 }
+
+// callFromAfar makes 25 calls of 2 KiB a second, over a round trip of 450 ms.
+func callFromAfar(s *staged, span time.Duration) {
+	s.library.Socket.Delay = 225 * time.Millisecond
+	for i := range span / (40 * time.Millisecond) {
+		s.library.Call(fmt.Sprint(int(i)), 2<<10)
+		s.RunFor(40 * time.Millisecond)
+	}
+	s.library.Call("last", 2<<10)
+	s.RunFor(3 * time.Second)
+	if got := s.library.Answers["last"]; got != responded {
+		s.t.Errorf("its last call ended %q", got)
+	}
+}
+
+func TestKnownIssueAFarCallerIsServedSoonAfterAMajorityHasLostItsMemory(t *testing.T) {
+	known.Issue(t, "its only proof is the slow one, which needs the whole memory")
+	s := stage(t)
+	s.At(s.Now()+time.Minute, func() { s.startRegistrars() })
+	callFromAfar(s, 10*time.Minute)
+}
+
+func TestKnownIssueACallerThatKeepsItsStreamsFullIsServedForGood(t *testing.T) {
+	known.Issue(t, "nothing shows how long its calls have queued in its library")
+	s := stage(t)
+	limits := connLimits
+	limits.Streams = 1
+	s.server = httploop.New(tcp.Loop{Node: s.node}, limits)
+	library := tcp.NewLibrary(s.connect)
+	const calls = 2 * int(registrar.LongestMemory/time.Second)
+	for i := range calls {
+		library.Call(fmt.Sprint(i), 10)
+		s.RunFor(time.Second / 2)
+	}
+	if got := library.Answers[fmt.Sprint(calls-1)]; got != responded {
+		t.Errorf("its last call ended %q", got)
+	}
+}

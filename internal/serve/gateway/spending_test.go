@@ -127,6 +127,8 @@ func TestABodyIsDecodedWithoutWaitingForAnotherTenantsQueueOrForAFarLargerBody(t
 				t.Errorf("behind bodies of %d bytes that take a second each, it has waited for %v", bulkBytes, waited)
 			}
 			time.Sleep(time.Hour)
+			g.decoders.mu.Lock()
+			defer g.decoders.mu.Unlock()
 			if g.decoders.free != 1 || g.decoders.open != 0 {
 				t.Errorf("%d places are free, and %d turns are open", g.decoders.free, g.decoders.open)
 			}

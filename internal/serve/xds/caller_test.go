@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"larkspur/internal/base/config"
+	"larkspur/lab/known"
 )
 
 func TestACallerWithoutTheKeyLearnsNothingOfZonesModelsOrWeights(t *testing.T) {
@@ -88,5 +89,14 @@ func TestManyPausesHaveACallerBuildOnlyAFewBalancers(t *testing.T) {
 	}
 	if s.generation > 3 {
 		t.Errorf("it has built %d", s.generation)
+	}
+}
+
+func TestKnownIssueACallerWithoutTheKeyLearnsOfNoOtherGateway(t *testing.T) {
+	known.Issue(t, "a bootstrap file from an earlier release has no key, and its callers must still fail over")
+	s := subscribe(t, serverOf(viewOf("a", "a")), "", endpointsType, subsetPrefix)
+	s.caller.Trusted = false
+	if told := sharesOf(t, s)[subsetPrefix]; len(told) > 1 {
+		t.Errorf("it is told of %v", told)
 	}
 }
