@@ -125,6 +125,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 		if written, ok := consensus.LastWritten(c.Dir); ok {
 			opts.DiskIdle = time.Since(written)
 		}
+		opts.Credentials = loop.Credentials()
 		service, err := admin.NewService(loop, opts)
 		if err != nil {
 			return running{}, err

@@ -92,10 +92,14 @@ func parseIdentity(files pemFiles, role node.Role) (*identity, error) {
 
 // verify checks a certificate, which its intermediate authorities follow, and returns its chain up to a root.
 func (id *identity) verify(shown []*x509.Certificate, want node.Role) ([]*x509.Certificate, error) {
+	return id.verifyAt(time.Now(), shown, want)
+}
+
+func (id *identity) verifyAt(at time.Time, shown []*x509.Certificate, want node.Role) ([]*x509.Certificate, error) {
 	if len(shown) == 0 {
 		return nil, errors.New("no certificate was shown")
 	}
-	options := x509.VerifyOptions{Roots: id.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	options := x509.VerifyOptions{CurrentTime: at, Roots: id.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
 	for _, intermediate := range shown[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}

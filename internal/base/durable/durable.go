@@ -66,6 +66,7 @@ func Content(file []byte, format int) ([]byte, error) {
 // File writes one such file. Its first write must be Replace.
 type File struct {
 	path   string
+	format int
 	dir    *os.File // locked, because Replace swaps the file for another
 	f      *os.File // open for writing from the first Replace on
 	header header
@@ -83,7 +84,7 @@ func Open(dir, name string, format int) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{path: filepath.Join(dir, name), header: header{format: format}}
+	f := &File{path: filepath.Join(dir, name), format: format}
 	f.dir, err = lock(dir)
 	if err != nil {
 		return nil, err
@@ -128,26 +129,57 @@ func (f *File) KeepOld(format int, file []byte) { f.oldFormat, f.old = format, f
 
 // Replace makes the file hold just this content. After a crash it holds that, or what it held before.
 func (f *File) Replace(content []byte) error {
-	if f.old != nil {
-		if err := WriteFile(fmt.Sprint(f.path, ".format", f.oldFormat), f.old); err != nil {
-			return fmt.Errorf("keeping the file of format %d: %w", f.oldFormat, err)
-		}
-		f.old = nil
-	}
-	next, err := os.OpenFile(f.path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	next, err := f.draft(".new", content)
 	if err != nil {
 		return err
 	}
-	h := header{format: f.header.format}.plus(content)
-	err = writeAt(next, append(h.encode(), content...), 0)
+	return f.Adopt(next, nil)
+}
+
+// Draft is a synced file that can take the place of a File's.
+type Draft struct {
+	f      *os.File
+	header header
+}
+
+// Draft does the slow part of a Replace ahead of time. It may run beside the other methods, but a File has one draft at a time.
+func (f *File) Draft(content []byte) (*Draft, error) { return f.draft(".draft", content) }
+
+func (f *File) draft(suffix string, content []byte) (*Draft, error) {
+	file, err := os.OpenFile(f.path+suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	d := &Draft{file, header{format: f.format}.plus(content)}
+	if err := writeAt(file, append(d.header.encode(), content...), 0); err != nil {
+		return nil, errors.Join(err, d.Discard())
+	}
+	return d, nil
+}
+
+// Discard removes a draft.
+func (d *Draft) Discard() error { return errors.Join(d.f.Close(), os.Remove(d.f.Name())) }
+
+// Adopt is Replace, for a draft's content followed by some more.
+func (f *File) Adopt(d *Draft, more []byte) (err error) {
+	if f.old != nil {
+		if err := WriteFile(fmt.Sprint(f.path, ".format", f.oldFormat), f.old); err != nil {
+			return fmt.Errorf("keeping the file of format %d: %w", f.oldFormat, errors.Join(err, d.Discard()))
+		}
+		f.old = nil
+	}
+	next := File{f: d.f, header: d.header}
+	if len(more) > 0 {
+		err = next.Append(more)
+	}
 	if err == nil {
-		err = os.Rename(next.Name(), f.path)
+		err = os.Rename(d.f.Name(), f.path)
 	}
 	if err != nil {
-		return errors.Join(err, next.Close(), os.Remove(next.Name()))
+		return errors.Join(err, d.Discard())
 	}
-	f.header = h
-	return errors.Join(f.swap(next), f.dir.Sync())
+	f.header = next.header
+	return errors.Join(f.swap(d.f), f.dir.Sync())
 }
 
 // Append adds to the content. After a crash or an error, all of it is there or none.

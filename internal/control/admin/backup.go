@@ -11,15 +11,14 @@ import (
 	"time"
 
 	"larkspur/internal/base/durable"
-	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/store"
 )
 
 const (
 	backupFormat = 2
-	// maxBackup bounds a backup's file, in bytes. Its state has to fit in one frame between controllers.
-	maxBackup = 2 * node.MaxFrame
+	// maxBackup bounds a backup's file, in bytes.
+	maxBackup = 1 << 30
 )
 
 // Backup is everything that the controllers have saved. It holds no credentials that let anyone connect.

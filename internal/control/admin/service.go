@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -44,13 +45,31 @@ type reply struct {
 	Error *Error          `json:"error,omitempty"`
 }
 
+// valueStart begins a reply that has a value. That may be a backup of any size, so it is passed on without being parsed.
+const valueStart = `{"value":`
+
+func (r reply) encode() json.RawMessage {
+	if r.Error != nil {
+		return value(r).Value
+	}
+	return slices.Concat([]byte(valueStart), r.Value, []byte("}"))
+}
+
+func decodeReply(body json.RawMessage) (r reply, err error) {
+	if rest, hasValue := bytes.CutPrefix(body, []byte(valueStart)); hasValue {
+		return reply{Value: bytes.TrimSuffix(rest, []byte("}"))}, nil
+	}
+	err = json.Unmarshal(body, &r)
+	return r, err
+}
+
 // NewService starts a controller. It sets the options' OnSummary and Consensus.Serve.
 func NewService(env node.Env, opts controller.Options) (*Service, error) {
 	s := &Service{env: env, noCloud: opts.Provider == nil}
 	s.meter = telemetry.NewMeter(s.limits)
 	opts.OnSummary = s.observe
 	opts.Consensus.Serve = func(body json.RawMessage, done func(json.RawMessage)) {
-		s.serve(body, func(r reply) { done(value(r).Value) })
+		s.serve(body, func(r reply) { done(r.encode()) })
 	}
 	s.disk = &watchedDisk{Disk: opts.Consensus.Disk, slack: func() time.Duration {
 		if s.Controller == nil { // it is still starting
@@ -101,7 +120,7 @@ func (s *Service) pass(q request, done func(reply)) {
 	s.Member().CallLeader(value(q).Value, func(body json.RawMessage, err error) {
 		var r reply
 		if err == nil {
-			err = json.Unmarshal(body, &r)
+			r, err = decodeReply(body)
 		}
 		if err != nil {
 			r = s.failure(err)
@@ -156,12 +175,29 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 		case q.Path == exportPath:
 			s.export(done)
 		case q.Path == backupPath:
-			afterEdits(func() any { // and so after a roll call, which may find that this state is an old one
-				return newBackup(len(s.Member().Roster().Voters()), s.Config().Version.Number, s.Snapshot())
-			})
+			s.backup(done)
 		default:
 			done(reply{Error: errorf(http.StatusNotFound, "the leader doesn't know %s", q.Path)})
 		}
+	})
+}
+
+// backup answers after the edits that have arrived, and so after a roll call, which may find that this state is an old one.
+func (s *Service) backup(done func(reply)) {
+	var r reply
+	finish := func(err error) {
+		if err != nil {
+			r = s.failure(err)
+		}
+		done(r)
+	}
+	s.AfterEdits(func(err error) {
+		if err != nil {
+			finish(err)
+			return
+		}
+		members, version := len(s.Member().Roster().Voters()), s.Config().Version.Number
+		s.Member().WithSnapshot(func(state []byte) { r = value(newBackup(members, version, state)) }, finish)
 	})
 }
 

@@ -1,21 +1,28 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"slices"
-
-	"larkspur/internal/base/node/checked"
 )
 
 // ErrNoAnswer means that a request was passed to the leader, which may or may not have acted on it.
 var ErrNoAnswer = errors.New("the leader didn't answer: the change may or may not be saved")
 
-// envelope carries a request for the leader, or its reply.
+// envelope carries a request for the leader, or its reply. On the wire, the body follows the ID's eight bytes.
 type envelope struct {
 	// ID pairs a reply with its request. It is unique on one link.
-	ID   uint64          `json:"id"`
-	Body json.RawMessage `json:"body"`
+	ID   uint64
+	Body json.RawMessage
+}
+
+func (e envelope) encode() []byte { return append(binary.BigEndian.AppendUint64(nil, e.ID), e.Body...) }
+
+func decodeEnvelope(data []byte) (e envelope, err error) {
+	n, err := binary.Decode(data, binary.BigEndian, &e.ID)
+	e.Body = slices.Clone(data[n:])
+	return e, err
 }
 
 // CallLeader passes a JSON request to Options.Serve on the member that this one takes for the leader, which may be
@@ -49,7 +56,7 @@ type call struct {
 func (l *link) call(request json.RawMessage, done func(json.RawMessage, error)) {
 	l.lastCall++
 	l.calls = append(l.calls, call{l.lastCall, done})
-	checked.SendJSON(l.conn, kindCall, envelope{l.lastCall, request})
+	send(l.conn, kindCall, envelope{l.lastCall, request}.encode())
 }
 
 func (l *link) onReply(e envelope) {

@@ -19,6 +19,9 @@ type Disk interface {
 	// Save makes a change durable, all of it or none. A change with a snapshot replaces everything that is stored.
 	// Otherwise its entries replace those at the same and later indexes.
 	Save(change State) error
+	// Prepare does the slow part of saving a snapshot, ahead of the Save that has it. It runs on another goroutine, beside the other
+	// methods but never beside itself, and changes nothing that Load returns.
+	Prepare(*pb.Snapshot) error
 	// SetAside empties a damaged disk, and says where what it held is kept.
 	SetAside() (string, error)
 }
@@ -99,6 +102,9 @@ func (d *MemoryDisk) Save(change State) error {
 	d.state = change
 	return nil
 }
+
+// Prepare implements Disk.
+func (*MemoryDisk) Prepare(*pb.Snapshot) error { return nil }
 
 // SetAside implements Disk.
 func (d *MemoryDisk) SetAside() (string, error) {

@@ -35,6 +35,7 @@ func (m *Member) onPulse() {
 		// The check of the quorum gets the whole slack. The followers' first slow save may be under way, so the leader's own counts.
 		slack = max(slack, min(savesPerWait*m.slowSave.at(now), maxSlack))
 		m.pulse.Set(now + heartbeat + slack/(quorumCheck/heartbeat))
+		m.showedLife = now
 		m.raft.Tick()
 		if m.raft.BasicStatus().RaftState != raft.StateLeader {
 			m.electSoon() // its followers may only be in a slow save, and would then wait for it
@@ -61,6 +62,11 @@ func (m *Member) jitter() time.Duration {
 func (m *Member) electAfter(wait time.Duration) {
 	m.timeout = m.env.Now() + wait
 	m.pulse.Set(m.timeout + m.jitter())
+}
+
+func (m *Member) heardLeader() {
+	m.heard, m.suspectsDisks = m.env.Now(), true
+	m.electAfter(electionTimeout)
 }
 
 // electSoon skips the wait when there is no sign of a leader. The pre-vote keeps that from deposing a healthy one.
@@ -97,8 +103,7 @@ func (m *Member) step(msg *pb.Message) {
 		}
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
 		if msg.GetTerm() >= m.stored.Term {
-			m.heard, m.suspectsDisks = now, true
-			m.electAfter(electionTimeout)
+			m.heardLeader()
 		}
 	default:
 	}

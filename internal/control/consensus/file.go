@@ -8,7 +8,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"larkspur/internal/base/durable"
 	"larkspur/internal/control/consensus/format1"
@@ -23,7 +26,16 @@ const (
 
 // FileDisk is a Disk in a folder. Every Save is synced. The first one after OpenDisk must have a snapshot, as a
 // recovering member's has. That is also what migrates a file of format 1, which is kept as raft.db.format1.
-type FileDisk struct{ file *durable.File }
+type FileDisk struct {
+	file     *durable.File
+	prepared atomic.Pointer[prepared]
+}
+
+// prepared is a draft of the file that holds just a snapshot.
+type prepared struct {
+	snapshot *pb.Snapshot
+	draft    *durable.Draft
+}
 
 // OpenDisk locks a folder for its log, and creates the folder if need be.
 func OpenDisk(dir string) (*FileDisk, error) {
@@ -31,7 +43,7 @@ func OpenDisk(dir string) (*FileDisk, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &FileDisk{file}, nil
+	return &FileDisk{file: file}, nil
 }
 
 // LastWritten returns when a folder's log was last written, if it holds one, whole or not.
@@ -44,7 +56,7 @@ func LastWritten(dir string) (at time.Time, ok bool) {
 }
 
 // Close releases the folder.
-func (d *FileDisk) Close() error { return d.file.Close() }
+func (d *FileDisk) Close() error { return errors.Join(d.discardPrepared(), d.file.Close()) }
 
 // Load implements Disk.
 func (d *FileDisk) Load() (s State, err error) {
@@ -116,15 +128,44 @@ func readChanges(content []byte) (State, error) {
 
 // Save implements Disk.
 func (d *FileDisk) Save(change State) error {
+	p := d.prepared.Load()
+	isPrepared := p != nil && p.snapshot == change.Snapshot
+	if isPrepared {
+		change.Snapshot = nil
+	}
 	line, err := json.Marshal(change)
 	if err != nil {
 		return err
 	}
 	line = append(line, '\n')
+	if isPrepared {
+		d.prepared.Store(nil)
+		return d.file.Adopt(p.draft, line)
+	}
 	if change.Snapshot != nil {
 		return d.file.Replace(line)
 	}
 	return d.file.Append(line)
+}
+
+// Prepare implements Disk.
+func (d *FileDisk) Prepare(snapshot *pb.Snapshot) error {
+	line, err := State{Snapshot: snapshot}.MarshalJSON()
+	if err := errors.Join(err, d.discardPrepared()); err != nil {
+		return err
+	}
+	draft, err := d.file.Draft(append(line, '\n'))
+	if err == nil {
+		d.prepared.Store(&prepared{snapshot, draft})
+	}
+	return err
+}
+
+func (d *FileDisk) discardPrepared() error {
+	if p := d.prepared.Swap(nil); p != nil {
+		return p.draft.Discard()
+	}
+	return nil
 }
 
 // SetAside implements Disk.

@@ -42,16 +42,19 @@ type Member struct {
 	loadedEnd   position
 	loadedSince time.Duration
 	// blank is the machine's initial state, for a member that recovers again and is given a log from the founding on.
-	blank    []byte
-	status   Status
-	named    string // the cluster, once the disk is known to be its
-	logBytes int    // in the entries applied since the last snapshot
+	blank         []byte
+	status        Status
+	named         string // the cluster, once the disk is known to be its
+	logBytes      int    // in the entries applied since the last snapshot
+	snapshotBytes int
+	compacting    bool // a snapshot is being made on another goroutine
 	// lossTerm is the latest term in which a majority is known to have been recovering, and commandTerm that of the
 	// latest command applied (lossterm.go).
 	lossTerm, commandTerm uint64
 
-	heard   time.Duration // when the leader was last heard
-	timeout time.Duration // when a follower campaigns, before any slack for slow disks (slack.go) is added
+	showedLife time.Duration // when a leader last wrote to all its followers
+	heard      time.Duration // when the leader was last heard
+	timeout    time.Duration // when a follower campaigns, before any slack for slow disks (slack.go) is added
 	// savedAt is when its latest save ended. It heard nothing during that, so with slow disks its wait for a leader runs
 	// from then.
 	savedAt  time.Duration

@@ -19,14 +19,15 @@ import (
 // has a checksum, and one that fails it ends the connection.
 const (
 	kindHello   byte = iota + 1 // hello as JSON
-	kindWelcome                 // answer, a saveTimeReport: to a hello, and to each ping
+	kindWelcome                 // answer, a saveTimeReport: to a hello, and to each ping or piece
 	kindPing                    // a saveTimeReport
 	kindRaft                    // a Raft message as protobuf
 	kindAsk                     // ask as JSON
-	kindAnswer                  // answer: answer as JSON
-	kindCall                    // envelope as JSON
-	kindReply                   // answer: envelope as JSON
+	kindAnswer                  // answer: an encoded answer
+	kindCall                    // an envelope
+	kindReply                   // answer: an envelope
 	kindNews                    // news as JSON, when it changes. It also answers a hello
+	kindPiece                   // see pieces.go
 )
 
 const (
@@ -111,7 +112,7 @@ func (h *mesh) sendRaft(msg *pb.Message) {
 		if err != nil {
 			panic(err) // a Raft message has no field that can be invalid
 		}
-		checked.Send(c, kindRaft, payload)
+		send(c, kindRaft, payload)
 	}
 }
 
@@ -152,6 +153,7 @@ type link struct {
 	timer node.Timer
 	// conn is nil between dials.
 	conn node.Conn
+	assembler
 	// welcomed says that the peer has answered on this connection. Until then it is sent no Raft message, question or call.
 	welcomed bool
 	asking   bool     // a question of the recovery awaits its answer
@@ -191,6 +193,7 @@ func (l *link) hangUp() {
 		l.conn.Close()
 	}
 	l.conn, l.welcomed, l.asking, l.checks = nil, false, false, 0
+	l.partial = nil
 	l.failCalls()
 }
 
@@ -207,7 +210,7 @@ func (l *link) Frame(c node.Conn, kind byte, body []byte) {
 // frame takes an answer. The first one on a connection starts a recovery's round again, since the peer may have
 // restarted.
 func (l *link) frame(kind byte, body []byte) error {
-	body, err := checked.Read(kind, body)
+	body, err := l.take(kind, body)
 	if err != nil {
 		return err
 	}
@@ -224,7 +227,7 @@ func (l *link) frame(kind byte, body []byte) error {
 	switch {
 	case kind == kindReply:
 		var e envelope
-		err = json.Unmarshal(body, &e)
+		e, err = decodeEnvelope(body)
 		if err == nil {
 			l.onReply(e)
 		}
@@ -233,7 +236,7 @@ func (l *link) frame(kind byte, body []byte) error {
 	case r != nil && kind == kindAnswer:
 		var a answer
 		l.asking = false
-		err = json.Unmarshal(body, &a)
+		a, err = decodeAnswer(body)
 		if err == nil {
 			r.onAnswer(r.include(l.addr), a)
 		}
@@ -255,6 +258,7 @@ type inbound struct {
 	conn  node.Conn
 	addr  string // the peer's
 	reads int    // as in Options
+	assembler
 	// greeted says that its hello has been accepted.
 	greeted bool
 	// cluster is the peer's, as it dialed. One of another cluster is told whose this member is, and is never obeyed.
@@ -277,7 +281,7 @@ func (in *inbound) Frame(c node.Conn, kind byte, body []byte) {
 
 func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 	m := in.mesh.m
-	body, err := checked.Read(kind, body)
+	body, err := in.take(kind, body)
 	switch {
 	case err != nil:
 		return err
@@ -294,6 +298,11 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 			back.readSaveTime(body)
 		}
 		checked.Send(c, kindWelcome, m.saveTimeReport())
+	case kind == kindPiece: // the peer's pings and heartbeats wait behind the rest
+		checked.Send(c, kindWelcome, m.saveTimeReport())
+		if m.raft != nil && in.addr == m.leaderAddr() {
+			m.heardLeader()
+		}
 	case kind == kindRaft:
 		msg := new(pb.Message)
 		if err := proto.Unmarshal(body, msg); err != nil {
@@ -308,13 +317,17 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 		if a.InRestore && m.recovery != nil {
 			m.recovery.inRestore = true
 		}
-		checked.SendJSON(c, kindAnswer, m.answer(a))
-	case kind == kindCall && m.opts.Serve != nil:
-		var e envelope
-		if err := json.Unmarshal(body, &e); err != nil {
+		answer, err := new(m.answer(a)).encode()
+		if err != nil {
 			return err
 		}
-		m.opts.Serve(e.Body, func(reply json.RawMessage) { checked.SendJSON(c, kindReply, envelope{e.ID, reply}) })
+		send(c, kindAnswer, answer)
+	case kind == kindCall && m.opts.Serve != nil:
+		e, err := decodeEnvelope(body)
+		if err != nil {
+			return err
+		}
+		m.opts.Serve(e.Body, func(reply json.RawMessage) { send(c, kindReply, envelope{e.ID, reply}.encode()) })
 	default:
 		return fmt.Errorf("unknown frame kind %d", kind)
 	}

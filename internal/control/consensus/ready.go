@@ -10,13 +10,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A member replaces its applied entries with a snapshot when there are snapshotEvery of them, or they hold maxLogBytes. A
-// recovering member is sent a whole log in one frame.
-const (
-	snapshotEvery = 256
-	maxLogBytes   = 4 << 20
-)
-
 // advance does all the work that Raft has ready.
 func (m *Member) advance() {
 	for {
@@ -200,7 +193,7 @@ func (m *Member) restore(s *pb.Snapshot) error {
 		data = m.blank
 	}
 	m.applied = position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}
-	m.logBytes = 0
+	m.logBytes, m.snapshotBytes = 0, len(data)
 	if err == nil && len(data) > 0 {
 		err = m.opts.Machine.Restore(data)
 	}
@@ -210,16 +203,4 @@ func (m *Member) restore(s *pb.Snapshot) error {
 	m.conf, m.appliedRoster = s.GetMetadata().GetConfState(), roster
 	m.learn(roster)
 	return nil
-}
-
-// compact replaces the applied entries with a snapshot, if they have grown past a limit.
-func (m *Member) compact() error {
-	if first, _ := m.log.FirstIndex(); m.applied.Index < first+snapshotEvery && m.logBytes < maxLogBytes {
-		return nil
-	}
-	m.logBytes = 0
-	if _, err := m.log.CreateSnapshot(m.applied.Index, m.conf, joinSnapshot(m.appliedRoster, m.opts.Machine.Snapshot())); err != nil {
-		return err
-	}
-	return errors.Join(m.log.Compact(m.applied.Index), m.save(m.state()))
 }

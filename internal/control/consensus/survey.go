@@ -1,6 +1,14 @@
 package consensus
 
-import "time"
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
 
 // answer is what a member tells a recovering one.
 type answer struct {
@@ -26,7 +34,30 @@ type answer struct {
 	Idle    time.Duration `json:"idle,omitempty"`
 	IdleEnd position      `json:"idle_end"`
 	Identity
-	Log *State `json:"log,omitempty"` // only if the asker has a use for it
+	Log *State `json:"-"` // only if the asker has a use for it
+}
+
+// encode returns an answer as a line of JSON, which any log follows as protobuf. That is little more than a copy, however large it is.
+func (a *answer) encode() ([]byte, error) {
+	line, err := json.Marshal(a)
+	if s := a.Log; s != nil && err == nil {
+		log := &pb.Message{Term: &s.Term, Vote: &s.Vote, Commit: &s.Commit, Snapshot: s.Snapshot, Entries: s.Entries}
+		return proto.MarshalOptions{}.MarshalAppend(append(line, '\n'), log)
+	}
+	return line, err
+}
+
+func decodeAnswer(data []byte) (a answer, err error) {
+	line, rest, hasLog := bytes.Cut(data, []byte{'\n'})
+	log := new(pb.Message)
+	if err := errors.Join(json.Unmarshal(line, &a), proto.Unmarshal(rest, log)); err != nil || !hasLog {
+		return a, err
+	}
+	a.Log = &State{
+		Term: log.GetTerm(), Vote: log.GetVote(), Commit: log.GetCommit(), Founding: a.Founding, Restoring: a.Restoring,
+		Snapshot: log.GetSnapshot(), Entries: log.GetEntries(),
+	}
+	return a, nil
 }
 
 func (a *answer) mayBeCopied() bool { return !a.Unverified && !a.Restoring && !a.Lacks }

@@ -65,7 +65,7 @@ func (m *Member) load() (State, error) {
 	if !usable || m.opts.Audit == nil || s.bytesUpTo(s.Commit) < maxLogBytes {
 		return s, err
 	}
-	return m.shorten(&s, s.Commit) // an earlier release's log may be too long to send
+	return m.shorten(&s, s.Commit) // an earlier release's log may be far longer than its state
 }
 
 // shorten returns a log with a snapshot in place of the entries up to an index.

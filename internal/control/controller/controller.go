@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/auth"
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
@@ -13,6 +14,7 @@ import (
 	"larkspur/internal/control/oldformat"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/store"
+	"larkspur/internal/serve/uplink"
 )
 
 // Options configure a Controller. Callbacks may be nil.
@@ -33,6 +35,8 @@ type Options struct {
 	NoInitial error
 	// Secret is random, and goes into a new cluster's name and key. A simulation leaves it empty.
 	Secret string
+	// Credentials seal the versions (seal.go). A simulation, whose nodes prove nothing, leaves them nil.
+	Credentials *auth.Credentials
 	// DiskIdle is how long ago the disk was last written, if that is known.
 	DiskIdle time.Duration
 	// Clock gives the time of day, which floors and the history of the load go by. The default is time.Now.
@@ -58,6 +62,7 @@ type Controller struct {
 	leader   *leader
 	halting  bool // it has proposed to halt
 
+	describer     uplink.Describer // of the versions that it seals
 	takeoverWatch *takeoverWatch
 	editedAt      map[uint64]time.Duration // when it applied each version in state.SetIn
 	waitsAsOf     time.Duration            // when it learned state.Waits

@@ -76,7 +76,7 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 		k.conn.Reserve(uplink.KindAck, 0, 0)
 		l.hear(k.join.Name, &s)
 	case kind == uplink.KindRelayed && k.sent > 0 && checked.ReadJSON(kind, body, &relayed) == nil:
-		if c := k.controller; c.vet(relayed.Dispatcher, &relayed.Used) && c.vet(relayed.Dispatcher, &relayed.Passed) && !l.resigned {
+		if c := k.controller; c.vetClaim(relayed.Dispatcher, relayed.Used) && c.vetClaim(relayed.Dispatcher, relayed.Passed) && !l.resigned {
 			l.hearRelayed(&relayed)
 		}
 	default:
@@ -93,7 +93,7 @@ func (k *link) readJoin(body []byte) bool {
 // greet checks the version that a joining dispatcher has used, and passes the join on to the leader, if there is one.
 func (c *Controller) greet(k *link) {
 	switch {
-	case !c.inOffice(), !c.vet(k.join.Name, &k.join.Used) || !c.vet(k.join.Name, &k.join.Passed):
+	case !c.inOffice(), !c.vetClaim(k.join.Name, k.join.Used) || !c.vetClaim(k.join.Name, k.join.Passed):
 		k.turnAway()
 	case c.rollCall != nil:
 		c.rollCall.hear(k)
@@ -169,7 +169,7 @@ func (l *leader) publish() {
 			continue
 		}
 		if p := &l.published; p.snapshot == nil || p.snapshot.Version != l.state.Version.Number {
-			*p = published{snapshot: l.state.Published(), previous: p.snapshot}
+			*p = published{snapshot: l.sealed(l.state.Published()), previous: p.snapshot}
 		}
 		checked.Send(k.conn, uplink.KindSnapshot, l.published.since(k.sent))
 		k.sent = l.state.Version.Number

@@ -16,6 +16,7 @@ func (l *leader) divideBudget(d *store.Draft, c *fleet.Census, pools []*poolRoun
 	stakes := make([]*budget.Stake, len(pools))
 	awaited := map[*store.Model]catalog.Money{} // the price of the first machines that an immediate rollback waits for
 	for i, p := range pools {
+		l.member.ShowLife()
 		stakes[i] = l.stakeOf(d, c, p)
 		if p.rollsBackAtOnce() && stakes[i].Kept == 0 {
 			awaited[p.model] += stakes[i].Floor

@@ -60,9 +60,10 @@ func Bounded(c catalog.Catalog, budget catalog.Money, most int) catalog.Catalog 
 // DearFirst returns the indexes of the types, from the highest price for a product served to the lowest.
 func DearFirst(c *catalog.Catalog, w *catalog.Workload) []int {
 	order, value := make([]int, len(c.Types)), make([]float64, len(c.Types))
+	limit := Limiter(c, w)
 	for i, t := range c.Types {
 		order[i] = i
-		value[i] = Limit(c, w, Pool{t.Name: 1}) / float64(max(1, t.Price))
+		value[i] = limit(Pool{t.Name: 1}) / float64(max(1, t.Price))
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(value[a], value[b]) })
 	return order

@@ -2,15 +2,57 @@ package plan
 
 import (
 	"math"
+	"sync"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan/ilp"
 )
 
 // Limit returns the most queries a second that any policy could serve on a pool.
-func Limit(c *catalog.Catalog, w *catalog.Workload, pool Pool) float64 {
+func Limit(c *catalog.Catalog, w *catalog.Workload, pool Pool) float64 { return Limiter(c, w)(pool) }
+
+// Limiter returns Limit for one catalog and workload. A leader asks for each type of each model between two heartbeats, so the
+// types that a pool lacks are left out of the problem, and a pool of one type needs no solver.
+func Limiter(c *catalog.Catalog, w *catalog.Workload) func(Pool) float64 {
 	r := Request{Catalog: c, Workload: w}
-	return r.ideal().estimate(pool.counts(c))
+	streams := sync.OnceValue(r.idealStreams)
+	return func(pool Pool) float64 {
+		var types []int
+		var n counts
+		for t := range c.Types {
+			if count := pool[c.Types[t].Name]; count > 0 {
+				types, n = append(types, t), append(n, count)
+			}
+		}
+		switch len(types) {
+		case 0:
+			return 0
+		case 1:
+			return limitOfOneType(streams(), types[0], n[0])
+		}
+		var narrowed []stream
+		for _, s := range streams() {
+			rates := make([]float64, len(types))
+			for i, t := range types {
+				rates[i] = s.rates[t]
+			}
+			narrowed = append(narrowed, stream{s.products, rates})
+		}
+		return shareAmong(narrowed).estimate(n)
+	}
+}
+
+func limitOfOneType(streams []stream, typeIndex, machines int) float64 {
+	seconds := 0.0 // of a machine's, for the mean query
+	for _, s := range streams {
+		if s.products > 0 {
+			seconds += s.products / max(0, s.rates[typeIndex])
+		}
+	}
+	if seconds == 0 {
+		return 0
+	}
+	return float64(machines) / seconds
 }
 
 // BudgetLimit returns the Limit of the best pool that a budget rents, with fractions of machines allowed.

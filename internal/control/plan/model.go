@@ -90,13 +90,15 @@ func shareAmong(streams []stream) model {
 }
 
 // ideal is the limit: every batch has its type's best size, and may take the whole deadline.
-func (r *Request) ideal() model {
+func (r *Request) ideal() model { return shareAmong(r.idealStreams()) }
+
+func (r *Request) idealStreams() []stream {
 	if r.Catalog.Whole() {
 		return r.wholeFlow(0, func(t int, deadline time.Duration) (should, may time.Duration) {
 			return match.Scale(deadline, r.speed(t)), match.Scale(deadline, r.speed(t))
 		})
 	}
-	return r.flow(func(t int, deadline time.Duration) float64 {
+	return r.streams(func(t int, deadline time.Duration) float64 {
 		return r.speed(t) * r.Catalog.Types[t].Limit(match.Scale(deadline, r.speed(t)))
 	})
 }
@@ -110,7 +112,7 @@ func (r *Request) practical(share float64) model {
 		return min(match.Scale(room, share), max(room/2, room-match.Scale(r.Workload.Delay.Jitter, r.speed(i)))), room
 	}
 	if r.Catalog.Whole() {
-		return r.wholeFlow(r.Reserve, longest)
+		return shareAmong(r.wholeFlow(r.Reserve, longest))
 	}
 	batch := func(i int, deadline time.Duration) time.Duration {
 		length, room := longest(i, deadline)

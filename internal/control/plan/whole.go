@@ -61,8 +61,8 @@ func (r *Request) wholeStreams(longest func(t int, deadline time.Duration) (shou
 	return streams
 }
 
-// wholeFlow is the model for queries that go whole. See wholeStreams.
-func (r *Request) wholeFlow(reserve float64, longest func(t int, deadline time.Duration) (should, may time.Duration)) model {
+// wholeFlow returns the streams of queries that go whole. See wholeStreams.
+func (r *Request) wholeFlow(reserve float64, longest func(t int, deadline time.Duration) (should, may time.Duration)) []stream {
 	streams := r.wholeStreams(longest, func(i int, profile float64) float64 {
 		t := &r.Catalog.Types[i]
 		return r.speed(i) * float64(t.Slots) * t.SustainedShare() * profile / (1 + reserve)
@@ -70,5 +70,5 @@ func (r *Request) wholeFlow(reserve float64, longest func(t int, deadline time.D
 	if streams == nil {
 		streams = []stream{{products: 1, rates: make([]float64, len(r.Catalog.Types))}}
 	}
-	return shareAmong(streams)
+	return streams
 }

@@ -184,8 +184,9 @@ func (r *Reconciler) Limits(s *Settings) []float64 {
 	l := typeLimits{new(s.Catalog), new(*s.PlannedWorkload()), r.limits.qps}
 	if !reflect.DeepEqual(l.catalog, r.limits.catalog) || !reflect.DeepEqual(l.workload, r.limits.workload) {
 		l.qps = nil
+		limit := plan.Limiter(l.catalog, l.workload)
 		for _, t := range s.Catalog.Types {
-			l.qps = append(l.qps, plan.Limit(l.catalog, l.workload, plan.Pool{t.Name: 1}))
+			l.qps = append(l.qps, limit(plan.Pool{t.Name: 1}))
 		}
 	}
 	r.limits = l

@@ -11,14 +11,14 @@ import (
 // stopgap returns moves that only rent: enough to meet the demand at an efficiency, from the types that boot in time
 // if they can. It takes the cheapest first, or the largest if that would exceed the ration of launches.
 func stopgap(s *Situation, efficiency float64) *Moves {
-	order := s.DearFirst()
-	m := stopgapFrom(s, efficiency, order)
+	order, limitOf := s.DearFirst(), plan.Limiter(&s.Settings.Catalog, &s.Settings.Workload)
+	m := stopgapFrom(s, efficiency, order, limitOf)
 	if !s.exceeds(s.Count(func(i int, k Stock) int { return k.Held() + m.Rent[i] })) {
 		return m
 	}
-	size := func(i int) float64 { return s.Limit(plan.Pool{s.Settings.Catalog.Types[i].Name: 1}) }
+	size := func(i int) float64 { return limitOf(plan.Pool{s.Settings.Catalog.Types[i].Name: 1}) }
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(size(a), size(b)) })
-	return stopgapFrom(s, efficiency, order)
+	return stopgapFrom(s, efficiency, order, limitOf)
 }
 
 // within cuts a stopgap down to the target of the previous moves, if the next choice will need no more. Otherwise a machine
@@ -33,23 +33,27 @@ func (m *Moves) within(previous *Moves) *Moves {
 }
 
 // stopgapFrom takes the types from the last of an order to its first.
-func stopgapFrom(s *Situation, efficiency float64, order []int) *Moves {
+func stopgapFrom(s *Situation, efficiency float64, order []int, limitOf func(plan.Pool) float64) *Moves {
 	m := newMoves(s, plan.Plan{})
 	if efficiency == 0 || s.Settings.DemandQPS == 0 || len(s.Settings.Pool) > 0 {
 		return m
 	}
 	limit := func() float64 {
-		return s.Limit(s.Count(func(i int, k Stock) int { return k.Held() + k.Own + m.Rent[i] }))
+		return limitOf(s.Count(func(i int, k Stock) int { return k.Held() + k.Own + m.Rent[i] }))
 	}
 	needed, free := s.Settings.DemandQPS/efficiency, s.Free
+	lack := needed - limit()
 	for _, slow := range []bool{false, true} {
 		for _, i := range slices.Backward(order) {
 			t, k := &s.Settings.Catalog.Types[i], s.Stock[i]
-			lack, each := needed-limit(), s.Limit(plan.Pool{t.Name: 1})
+			each := limitOf(plan.Pool{t.Name: 1})
 			helps := lack > minSwapGain*needed && each > 0
 			if helps && k.Slow == slow && !k.SoldOut {
 				m.Rent[i] = int(min(math.Ceil(lack/each), float64(k.Room(t, free))))
 				free -= t.Price * money(m.Rent[i])
+				if m.Rent[i] > 0 {
+					lack = needed - limit()
+				}
 			}
 		}
 	}
