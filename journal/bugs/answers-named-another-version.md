@@ -12,15 +12,17 @@
 It also says what the name rests on, which each result carries as a `wire.Naming`. An answer says `(unknown)`, which no rollout can use, once a fixed request's answer has changed, or if nobody named the version and the model has a second one.
 The machine keeps serving, since a model that reads a feature store looks changed too, and keeping those out once emptied a pool.
 
-**Cost.** Under `--model-version` or `--runs`, with a server that names no version and wasn't made to load it, every batch is followed by one call of up to 16 rows. For a model that is all fixed time, that halves a machine's speed. Other set-ups pay nothing, or one call in 3 s.
+**Cost.** Where a server names no version and wasn't made to load it, checks of one row take up to 2% of a machine's time. On a busy machine, or under a tight deadline, new weights keep the old name until the next check.
 
 | option | why not |
 | --- | --- |
 | leave `model_version` out | Callers read that field, and the released manual says that it is there |
 | never name the default of `1` | The released manual promises it, and with one version it confuses nothing |
-| check after every batch under that default too | It would halve the speed of a newcomer's first cluster, for a name that nobody gave |
+| check after every batch | Tried, under `--model-version`. An independent tester's model of 35 ms, due in 60 ms, went from 45 of 45 answered to none |
+| give the fixed request varied IDs | Tried. A server that crashes on unknown IDs never joined |
+| check a random model's whole answer | Tried. One output with the call's time left nothing checked |
 
-**Tests.** `TestTheVersionThatFillsACommandIsTheOneThatAnswersName`, `TestWeightsThatAreReloadedInPlaceNeverAnswerAsTheOperatorsVersion`, `TestAVersionThatNobodyNamedLosesItsNumberWithItsWeights`, `TestAVersionThatIsOnlyAssumedIsNotClaimedOnceTheModelHasAnother`.
+**Tests.** `TestTheVersionThatFillsACommandIsTheOneThatAnswersName`, `TestWeightsThatAreReloadedInPlaceNeverAnswerAsTheOperatorsVersion`, `TestAVersionThatNobodyNamedLosesItsNumberWithItsWeights`, `TestChecksOfTheNameMakeNoAnswerLateAndTakeLittleOfAMachine`, `TestTheCheckOfANameMakesUpNoIDAndIgnoresAnUnsteadyOutput`, `TestAVersionThatIsOnlyAssumedIsNotClaimedOnceTheModelHasAnother`.
 
 **The guide's first example** had a server that always declared `per_row=*`, so a newcomer who put another model into it could get wrong scores. That now takes `--per-row`.
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestNoVersionIsGivenAURLAtWhichAnotherAnswers`.
 
-**Left.** A process that takes another's socket over before it prints its URL can answer new connections until it has printed.
+**Left.** A process that takes another's socket over before it prints its URL can answer new connections until it has printed. A command that prints the URL of a server which another worker started is believed, since a sound command may also print only once it is ready: `TestKnownIssueACommandThatPrintsAnotherServersURLIsNotTakenForIt`.

@@ -253,12 +253,20 @@ func (s *Signature) TakesAsSent(inputs []Tensor, outputs []string) bool {
 	if s == nil || (s.Ranking.Renames && slices.Contains(outputs, Scores)) {
 		return false
 	}
-	products := Find(inputs, "products")
-	shopperInEachRow := len(s.Inputs) > 0 && products != nil && products.Len() == 1
 	if len(s.Inputs) > 0 && len(inputs) > len(s.Inputs) { // the usual ranking query, which needs no text for an error
 		return false
 	}
-	return (s.Ranking.AsSent || !s.Ranker || shopperInEachRow) && s.Check(inputs, outputs) == nil
+	return (s.Ranking.AsSent || !s.Ranker || s.isOwnSingleRow(inputs)) && s.Check(inputs, outputs) == nil
+}
+
+// isOwnSingleRow reports whether a request with one product, and so a shopper in each row, is meant as the model's own. It isn't if it
+// has exactly a ranking query's shapes, unless it would lose an output as one, and the model's answer has its scores by that name too.
+func (s *Signature) isOwnSingleRow(inputs []Tensor) bool {
+	products := Find(inputs, "products")
+	if len(s.Inputs) == 0 || products == nil || products.Len() != 1 {
+		return false
+	}
+	return len(products.Shape) > 1 || (len(s.Outputs) > 1 && Lookup(s.Outputs, Scores) != nil)
 }
 
 // Query checks a query's tensors, each of which has passed its own Check, and finds those that have a row for each

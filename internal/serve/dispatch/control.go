@@ -26,6 +26,10 @@ type specimen struct {
 	at      time.Duration
 }
 
+func (s *specimen) isFresh(now time.Duration) bool {
+	return s.rows.Count > 0 && now-s.at <= specimenLasts
+}
+
 // noteSpecimen offers a part that has just been scored to its version.
 func noteSpecimen(now time.Duration, p match.Part) {
 	s := &owner(p).version.specimen
@@ -48,7 +52,7 @@ func (q *query) awaitsControl(now time.Duration, witnesses []witness) bool {
 			return true
 		}
 		s := &x.h.version.specimen
-		if s.rows.Count == 0 || now-s.at > specimenLasts {
+		if !s.isFresh(now) {
 			continue
 		}
 		if now+x.w.predict(x.h, s.rows.Count) >= q.Deadline {

@@ -28,6 +28,11 @@ func (vs *versions) servesNamed(m wire.Model) bool {
 	return slices.ContainsFunc(vs.served, func(served wire.Model) bool { return sameName(served, m) })
 }
 
+// hasScoredLately reports whether a version or a namesake has rows for a control.
+func (vs *versions) hasScoredLately(now time.Duration, m wire.Model) bool {
+	return slices.ContainsFunc(vs.list, func(v *version) bool { return sameName(v.model, m) && v.specimen.isFresh(now) })
+}
+
 // sendToAnother sends a part that has failed alone to one of the cell's machines that hasn't failed it. It reports whether there is such
 // a machine, and whether the part has gone.
 func (q *query) sendToAnother(now time.Duration, p match.Part) (found, sent bool) {

@@ -39,7 +39,8 @@ func (q *query) tryAccused(now time.Duration, p match.Part) bool {
 	if q.awaitsControl(now, credible) {
 		return false
 	}
-	if len(s.witnesses) < mostWitnesses {
+	// Where no machine has scored anything, none is known to be better than the witnesses, so the search ends in time for their verdict.
+	if len(s.witnesses) < mostWitnesses && (q.hasTimeForAnother(now) || q.d.policy.hasScoredLately(now, q.version.model)) {
 		if found, sent := q.sendToAnother(now, p); found {
 			return sent
 		}
@@ -50,8 +51,8 @@ func (q *query) tryAccused(now time.Duration, p match.Part) bool {
 			return false
 		}
 	}
-	// Nobody is left to ask, so even the word of a machine that has been overruled must do.
-	failedControl := func(x witness) bool { return x.h.lastFailedControl > x.batch }
+	// Nobody else can be asked, so even the word of a machine that has been overruled must do.
+	failedControl := func(x witness) bool { return x.h.lastFailedControl > x.h.lastScored }
 	switch {
 	case slices.ContainsFunc(s.witnesses, witness.hasScoredSince):
 	case q.awaitsControl(now, s.witnesses):
@@ -61,6 +62,12 @@ func (q *query) tryAccused(now time.Duration, p match.Part) bool {
 		q.end(now, modelFailed)
 	}
 	return q.convict(now, p)
+}
+
+// hasTimeForAnother reports whether one more try would leave ample time for a verdict.
+func (q *query) hasTimeForAnother(now time.Duration) bool {
+	w := q.version.machines[0]
+	return now+spareRounds*(w.predict(w.servingAs(q.version), q.Size)+w.machine.Link.Transit()) < q.Deadline
 }
 
 // convict ends the query as invalid, unless it has ended, and returns true.

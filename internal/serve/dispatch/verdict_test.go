@@ -68,7 +68,7 @@ func TestAPoolThatFallsSickAsAWholeBlamesNoQuery(t *testing.T) {
 		c := newCourt(t, 1, 1+machines%2, machines, func(int, uint64) wire.BatchEnd { return end })
 		c.offer(20, 2*time.Second, 20)
 		end = wire.Rejected
-		c.offer(20, 2*time.Second, 20)
+		c.offer(20, 70*time.Second, 20)
 		for i, s := range c.sent {
 			if s.result.Outcome == wire.Invalid {
 				t.Fatalf("%d machines: query %d is invalid", machines, i)
@@ -78,6 +78,16 @@ func TestAPoolThatFallsSickAsAWholeBlamesNoQuery(t *testing.T) {
 		if share := c.offer(20, time.Second, 20); share < 1 {
 			t.Errorf("%d machines: once they are cured, %.3f are in time", machines, share)
 		}
+	}
+}
+
+func TestABadQueryIsInvalidInTimeThoughNothingHasBeenScored(t *testing.T) {
+	t.Parallel()
+	r := newJudges(t, 5, 11*ms, func(int, uint64) bool { return true })
+	i := r.send(0, "bad", 20, 55*ms, "")
+	r.world.RunFor(time.Second)
+	if got := r.sent[i].result; got.Outcome != wire.Invalid {
+		t.Errorf("it ended as %v: %s", got.Outcome, got.Body)
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"larkspur/internal/serve/oip"
 )
 
-// A request may have the form of a ranking query, and fit the model's own inputs too. It is then the model's own, unless the model is
-// shown not to take that form. That a probe saw no use made of the IDs shows nothing, since the model may know only real ones.
+// A request may have the form of a ranking query, and fit the model's own inputs too. If the model declares those, the request is its own
+// unless it is shown not to take that form. For one that declares none, see learnUndeclared.
 
 // learnRankingForm finds out whether the model takes that form, which has the shopper only once. one is the model's inputs for the
 // trial's one product, and takesTrial says whether it has scored those with that many rows.
@@ -41,14 +41,49 @@ func (c *Codec) learnRankingForm(one tensor.Part, trial wire.Rows, rows int, tak
 			c.ranker = new(*r)
 			c.ranker.oneShopper = true
 		}
-	case c.options.Features == "": // or the operator has said what the model gets
-		// One that takes other inputs, and refuses the IDs, reads them. One that takes neither wants features alone.
-		with := func(first, second string) tensor.Part {
-			p := one.Pad(rows)
-			p.Inputs = append([]oip.Tensor{sameIDs(first, trial.Shopper, 1), sameIDs(second, trial.Product(0), rows)}, p.Inputs...)
-			return p
+	default:
+		c.learnUndeclared(one.Pad(rows), trial, infer)
+	}
+}
+
+// learnUndeclared is learnRankingForm for a model that declares no inputs, given its request with features alone. That the probe sees
+// no use made of the IDs shows nothing, since the model may know only real ones. So it gets them if it takes them, unless per_row has
+// declared a row's score to depend on its features alone. Its answer keeps its own form where a ranking query's would lose something.
+func (c *Codec) learnUndeclared(plain tensor.Part, trial wire.Rows, infer Infer) {
+	r, ranking := c.ranker, &c.signature.Ranking
+	outputs := func(ids ...oip.Tensor) []oip.Tensor {
+		p := plain
+		p.Inputs = append(ids, plain.Inputs...)
+		response, err := infer(request(p))
+		if err == nil {
+			_, err = r.takeScores(response, plain.Rows)
 		}
-		ranking.AsSent = scores(with("shopper", "products")) || !takesTrial || scores(with("unused_1", "unused_2"))
+		if err != nil {
+			c.unsure = true
+			return nil
+		}
+		return response.Outputs
+	}
+	with := func(first, second string) []oip.Tensor {
+		return outputs(sameIDs(first, trial.Shopper, 1), sameIDs(second, trial.Product(0), plain.Rows))
+	}
+	withIDs, without := with("shopper", "products"), outputs()
+	scores := tensor.Find(slices.Concat(withIDs, without), tensor.Scores)
+	ranking.Renames = len(c.signature.Outputs) == 0 && scores == nil
+	switch {
+	case withIDs == nil: // one that takes other inputs, and refuses the IDs, reads them
+		ranking.AsSent = with("unused_1", "unused_2") != nil
+	case len(withIDs) > 1, without == nil, !alike(without, withIDs) && alike(without, outputs()): // a random model differs from itself too
+		ranking.AsSent = true
+	case !ranking.Whole:
+	case scores != nil && len(scores.Shape) == 1: // both forms are the same
+		ranking.AsSent = true
+	default:
+		id := func(name string, as role) input {
+			return input{Spec: tensor.Spec{Name: name, Datatype: oip.Uint64, Shape: []int64{tensor.Any}}, role: as}
+		}
+		c.ranker = new(*r)
+		c.ranker.inputs, c.ranker.oneShopper = append([]input{id("shopper", shopper), id("products", products)}, r.inputs...), true
 	}
 }
 

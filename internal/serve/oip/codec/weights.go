@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 
@@ -22,44 +23,54 @@ type Weights struct {
 	fixed   bool // the model takes no other number of rows
 }
 
-// Fingerprint returns a probed model's answer to a fixed request, however little that shows, or nil if it gives none twice alike.
-func (c *Codec) Fingerprint(largest int, infer Infer) *Weights {
-	accepted, varied := c.fixedRequests(largest)
-	if w := c.steadyAnswer(varied, infer); w != nil {
-		return w
-	}
-	return c.steadyAnswer(accepted, infer)
-}
-
-// fixedRequests returns a request that the model accepts, and one like it whose rows differ.
-func (c *Codec) fixedRequests(largest int) (accepted, varied tensor.Part) {
-	accepted = c.accepted(c.ranking, c.signature.HasRows)
-	rows := min(probeRows, largest, cmp.Or(c.options.MaxRows, largest))
+// Fingerprint returns a probed model's answer to the request of its trial, however little that shows. It has only the outputs that
+// come twice alike, and is nil if none does. Features that are all 0 would hide most weights, so it has others. It makes up no ID.
+func (c *Codec) Fingerprint(infer Infer) *Weights {
+	p := c.accepted(c.ranking, c.signature.HasRows)
 	if !c.OwnSample() {
-		accepted, rows = c.ranking, cmp.Or(c.ranker.fixed, rows)
+		p = c.ranking.Pad(c.ranker.fixed)
+		p.Inputs = slices.Clone(p.Inputs)
+		t := tensor.Find(p.Inputs, c.featuresInput().Name)
+		if t != nil && bytes.Count(t.Raw, []byte{0}) == len(t.Raw) {
+			t.Raw = invent(tensor.Spec{Datatype: t.Datatype, Shape: t.Shape}, 1, rand.New(rand.NewPCG(3, 3))).Raw
+		}
 	}
-	return accepted, reorder(c.varied(accepted, (rows+1)&^1), cycle(rows, 0, rows))
-}
-
-// steadyAnswer returns a request with its answer, or nil unless the model gives that twice.
-func (c *Codec) steadyAnswer(p tensor.Part, infer Infer) *Weights {
-	response, err := infer(request(p))
+	first, err := infer(request(p))
 	if err != nil {
 		return nil
 	}
-	w := &Weights{p, response.Outputs, !c.OwnSample() && c.ranker.fixed > 0}
-	if same, _ := w.Hold(infer); !same {
+	second, err := infer(request(p))
+	if err != nil {
 		return nil
 	}
-	return w
+	steady := slices.DeleteFunc(first.Outputs, func(t oip.Tensor) bool { return lacks(second.Outputs, t) })
+	if len(steady) == 0 {
+		return nil
+	}
+	return &Weights{request: p, answer: steady}
+}
+
+// lacks reports whether outputs have none that is like t.
+func lacks(outputs []oip.Tensor, t oip.Tensor) bool {
+	other := tensor.Find(outputs, t.Name)
+	return other == nil || !alike([]oip.Tensor{t}, []oip.Tensor{*other})
 }
 
 // Weigh returns a probed model's weights, or nil if its answers show too little of them: if they are random, or all the same,
 // or if it makes nothing of some input's IDs. It then doesn't know them, and may have any embeddings for those that it does.
 func (c *Codec) Weigh(largest int, infer Infer) *Weights {
-	_, varied := c.fixedRequests(largest)
-	w := c.steadyAnswer(varied, infer)
-	if w == nil || !slices.ContainsFunc(w.answer, informative) {
+	accepted := c.accepted(c.ranking, c.signature.HasRows)
+	rows := min(probeRows, largest, cmp.Or(c.options.MaxRows, largest))
+	if !c.OwnSample() {
+		accepted, rows = c.ranking, cmp.Or(c.ranker.fixed, rows)
+	}
+	varied := reorder(c.varied(accepted, (rows+1)&^1), cycle(rows, 0, rows))
+	response, err := infer(request(varied))
+	if err != nil || !slices.ContainsFunc(response.Outputs, informative) {
+		return nil
+	}
+	w := &Weights{varied, response.Outputs, !c.OwnSample() && c.ranker.fixed > 0}
+	if same, _ := w.Hold(infer); !same {
 		return nil
 	}
 	for i := range varied.Inputs {
@@ -85,7 +96,7 @@ func informative(t oip.Tensor) bool {
 // Hold reports whether the model still gives that answer.
 func (w *Weights) Hold(infer Infer) (bool, error) {
 	response, err := infer(request(w.request))
-	return err == nil && alike(w.answer, response.Outputs), err
+	return err == nil && !slices.ContainsFunc(w.answer, func(t oip.Tensor) bool { return lacks(response.Outputs, t) }), err
 }
 
 // Row returns one row of the request and of its answer, or nil if they can't be cut. Past the last row they start again.

@@ -27,6 +27,7 @@ type backend struct {
 	profile *catalog.Type
 	trial   *Trial
 	slots   *slots
+	checks  nameChecks
 	calls   context.Context // ends with abandon
 	abandon context.CancelFunc
 
@@ -103,6 +104,9 @@ func (b *backend) Start(j *worker.Job) {
 			err = b.try(b.calls, &seat, min(j.Products, b.profile.Curve.Max()), 0)
 		default:
 			j.Scores, err, unwell = b.run(j, due, &seat)
+			if err == nil {
+				waited += b.nameBatch(j, due)
+			}
 		}
 	}, func() {
 		b.running = slices.DeleteFunc(b.running, func(other *worker.Job) bool { return other == j })
@@ -185,16 +189,6 @@ func (b *backend) runBatch(j *worker.Job, shared bool, due time.Time) ([]byte, e
 		return nil, errAbandoned
 	}
 	return scores, err
-}
-
-// nameBatch returns the naming of a job that has just been scored.
-func (b *backend) nameBatch(j *worker.Job) wire.Naming {
-	if !b.model.unnamed {
-		return wire.Named
-	}
-	ctx, cancel := context.WithTimeout(b.calls, batchDeadline(b.profile, 1))
-	defer cancel()
-	return b.model.nameBatch(ctx, j.MayBeShared())
 }
 
 // inSlot makes calls of the worker's own once a slot is free.

@@ -59,7 +59,6 @@ func classify(err error) (symptom, int) {
 func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, err, unwell error) {
 	scores, err = b.runBatch(j, j.MayBeShared(), due)
 	if err == nil {
-		j.Naming = b.nameBatch(j)
 		return scores, nil, nil
 	}
 	how, status := classify(err)

@@ -127,7 +127,7 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 	}
 	probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer)
 	if err == nil && !named {
-		probed.meetNamesake(ctx, largest, infer)
+		probed.meetNamesake(ctx, infer)
 		probed.unnamed = probed.unnamed && !named // those may have been the first calls
 	}
 	if err != nil || named || !probed.Divides() {
@@ -151,11 +151,7 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 // Score runs one batch of parts that have passed Check, and returns each row's outputs as the server gave them. It also
 // returns which version of the model that was, which is zero if no part had anything to score.
 func (m *Model) Score(ctx context.Context, parts []wire.Rows) (scores []byte, by wire.Model, err error) {
-	scores, by, err = m.score(ctx, parts, wire.Trace{}, true)
-	if err == nil {
-		m.nameBatch(ctx, true) // which a profile must count
-	}
-	return scores, by, err
+	return m.score(ctx, parts, wire.Trace{}, true)
 }
 
 // score is Score, with a trace to pass on to the server. shared says that other batches may hold other rows of its queries.

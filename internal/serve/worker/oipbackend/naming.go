@@ -14,9 +14,9 @@ type Basis int
 
 // The bases.
 const (
-	OperatorsWord Basis = iota // the operator says which weights the server has, which is checked after every batch
+	OperatorsWord Basis = iota // the operator says which weights the server has
 	LoadedByName               // the server was started, or told, to load that version
-	Assumption                 // nobody says, which is checked every few seconds
+	Assumption                 // nobody says
 )
 
 // namesake is the weights that a version's name was first given to, as far as their answer to a fixed request shows them.
@@ -27,19 +27,23 @@ type namesake struct {
 }
 
 // meetNamesake notes the weights of a server that names no version, or at a later stay, checks them.
-func (m *Model) meetNamesake(ctx context.Context, largest int, infer codec.Infer) {
+func (m *Model) meetNamesake(ctx context.Context, infer codec.Infer) {
 	m.unnamed = m.names.Basis != LoadedByName
 	if m.unnamed && m.namesake.first.Load() == nil {
-		m.namesake.first.Store(m.Fingerprint(largest, infer))
+		m.namesake.first.Store(m.Fingerprint(infer))
 	} else {
 		m.checkName(ctx)
 	}
 }
 
+func (m *Model) hasNameToLose() bool {
+	return m.unnamed && m.namesake.first.Load() != nil && !m.namesake.replaced.Load()
+}
+
 // checkName asks the server for the fixed request, if its answer could take the name away, and returns what is known then.
 func (m *Model) checkName(ctx context.Context) wire.Naming {
-	if first := m.namesake.first.Load(); m.unnamed && first != nil && !m.namesake.replaced.Load() {
-		same, err := first.Hold(func(r *oip.Request) (*oip.Response, error) { return m.persist(ctx, r) })
+	if m.hasNameToLose() {
+		same, err := m.namesake.first.Load().Hold(func(r *oip.Request) (*oip.Response, error) { return m.persist(ctx, r) })
 		if err != nil {
 			return wire.Doubted
 		}
@@ -57,12 +61,4 @@ func (m *Model) naming() wire.Naming {
 		return wire.Assumed
 	}
 	return wire.Named
-}
-
-// nameBatch returns the naming of a batch that has just been scored. One with part of a query has had its weights checked already.
-func (m *Model) nameBatch(ctx context.Context, shared bool) wire.Naming {
-	if weighed := shared && m.Divides(); weighed || m.naming() != wire.Named {
-		return m.naming()
-	}
-	return m.checkName(ctx)
 }

@@ -1,10 +1,15 @@
 package oipbackend_test
 
 import (
+	"io"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"larkspur/client"
 	"larkspur/internal/serve/oip"
+	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -52,4 +57,49 @@ func TestAVersionThatNobodyNamedLosesItsNumberWithItsWeights(t *testing.T) {
 		version, _ := f.namedWeight()
 		return version == "(unknown)"
 	})
+}
+
+func TestTheCheckOfANameMakesUpNoIDAndIgnoresAnUnsteadyOutput(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	timed := func(weight float32) script {
+		s := unnamed(weight)
+		s.inputs, s.outputs = append(s.inputs, declare("products", oip.Uint64, -1)), append(s.outputs, declare("call", oip.Int64, 1))
+		s.model = func(in []oip.Tensor) []oip.Tensor {
+			if ids, _ := client.Values[uint64](in, "products"); slices.Min(ids) != 1500 {
+				t.Errorf("the model got the products %v", ids)
+			}
+			return append(unnamed(weight).model(in), client.NewTensor("call", []int64{calls.Add(1)}, 1))
+		}
+		return s
+	}
+	m, err := oipbackend.Connect(t.Context(), serve(t, timed(1)).url, oipbackend.Names{})
+	if err == nil {
+		defer m.Close()
+		m, err = m.Probe(t.Context(), 100, &oipbackend.Trial{Product: 1500, Features: []float64{0, 0}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	direct := func(weight float32) func(*oip.Request) (*oip.Response, error) {
+		return func(r *oip.Request) (*oip.Response, error) {
+			return &oip.Response{Outputs: timed(weight).model(r.Inputs)}, nil
+		}
+	}
+	first := m.Fingerprint(direct(1))
+	same, _ := first.Hold(direct(1))
+	other, _ := first.Hold(direct(2))
+	if !same || other {
+		t.Errorf("the same weights hold: %v; others hold: %v", same, other)
+	}
+}
+
+func TestKnownIssueACommandThatPrintsAnotherServersURLIsNotTakenForIt(t *testing.T) {
+	known.Issue(t, "a server that is ready as soon as its URL is printed may be the command's own")
+	command := []string{"sh", "-c", `echo "$0"; exec sleep 600`, serve(t, unnamed(1)).url}
+	m, err := oipbackend.StartServer(t.Context(), command, oipbackend.Names{Version: "2", Basis: oipbackend.LoadedByName}, io.Discard, func(error) {})
+	if err == nil {
+		m.Close()
+		t.Error("the first version's server is taken for the second's")
+	}
 }

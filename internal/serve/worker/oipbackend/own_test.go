@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
@@ -149,5 +150,40 @@ func TestAMachineThatTakesQueriesWholeGetsThemSoBesideOneThatDividesThem(t *test
 	tiny.Eventually(t, "the first still gets slices", func() bool { ask(); return sliced[0].Load() })
 	if sliced[1].Load() {
 		t.Error("the second got a slice")
+	}
+}
+
+// predicting is a ranker that declares nothing, calls its output "predict", and adds 10 for the one product that it knows.
+var predicting = script{name: "ranker", version: "1", model: func(in []oip.Tensor) []oip.Tensor {
+	values := firsts(in)
+	if products := tensor.Find(in, "products"); products != nil && products.Bits(0, 8) == 1001 {
+		values[0] += 10
+	}
+	return []oip.Tensor{client.NewTensor("predict", values, len(values), 1)}
+}}
+
+func expectBoost(t *testing.T, settings string) {
+	f := newFront(t, serve(t, predicting).url+settings)
+	f.awaitGateway()
+	request := rankingForm(1, 2)
+	request[1] = client.NewTensor("products", []uint64{1001, 1002}, 2)
+	got, err := f.post("ranker", request...)
+	f.expect("the answer", scoresOf([]float32{11, 2}), got, err)
+}
+
+func TestARankingQueryGetsScoresAndItsIDsReachAModelThatDeclaresNothing(t *testing.T) {
+	t.Parallel()
+	expectBoost(t, "")
+}
+
+func TestKnownIssueUnderPerRowAModelThatDeclaresNothingGetsTheIDs(t *testing.T) {
+	known.Issue(t, "the probe sees no use of them, and shoppers could share no call if each had to go along")
+	expectBoost(t, "?per_row=*")
+}
+
+func TestRankingQueriesShareCallsToAModelThatDeclaresNothing(t *testing.T) {
+	t.Parallel()
+	if s := signatureOf(t, predicting); s.Ranking.Whole || s.TakesAsSent(rankingForm(1, 2), nil) {
+		t.Errorf("the signature is %s", s.Encode())
 	}
 }

@@ -38,7 +38,7 @@ func (f *front) awaitGateway() {
 	tiny.Eventually(f, "the gateway answers", func() bool { _, err := f.post("ranker", rankingForm(1, 2)...); return err == nil })
 }
 
-func TestAModelNamedRankerAnswersAsItsMetadataSaysUnlessTheRequestIsItsOwn(t *testing.T) {
+func TestAModelNamedRankerAnswersAsItsMetadataSaysAtEverySize(t *testing.T) {
 	for output, broadcasts := range map[string]bool{"output0": true, "scores": false} {
 		t.Run(output, func(t *testing.T) {
 			t.Parallel()
@@ -53,13 +53,11 @@ func TestAModelNamedRankerAnswersAsItsMetadataSaysUnlessTheRequestIsItsOwn(t *te
 			if err := json.NewDecoder(response.Body).Decode(&m); err != nil || m.Outputs[0].Name != output {
 				t.Fatalf("the metadata is %+v, %v", m, err)
 			}
-			for products := 2; products <= 3; products++ {
+			for products := 1; products <= 3; products++ {
 				if got, err := f.post("ranker", rankingForm(1, products)...); err != nil || got[0].Name != output || len(got[0].Shape) != len(m.Outputs[0].Shape) {
 					t.Errorf("%d products got %v, %v", products, brief(got), err)
 				}
 			}
-			got, err := f.post("ranker", rankingForm(1, 1)...) // which has the shopper in every row
-			f.expect("one product", named(broadcasts).model(rankingForm(1, 1)), got, err)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
@@ -52,8 +53,8 @@ func (b *backend) watch(known *lineage, done func()) {
 		}
 		if err == nil && weigh && b.model.weights != nil {
 			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, row) })
-		} else if err == nil && weigh && b.model.naming() == wire.Assumed {
-			_ = b.inSlot(ctx, func(*seat) error { b.model.checkName(ctx); return nil }) // with no slot free, the next check will do
+		} else if err == nil && routine && b.model.hasNameToLose() && b.checks.overdue(time.Now(), b.profile) {
+			_ = b.inSlot(ctx, func(*seat) error { b.checkName(); return nil }) // with no slot free, the next check will do
 		}
 		// A busy server may be slow to say how it is, and still score.
 		if errors.Is(err, context.DeadlineExceeded) {
