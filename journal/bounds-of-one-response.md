@@ -1,0 +1,46 @@
+# Where no design keeps one response
+
+An independent review named six cases that [the long memory](half-an-hour-of-ids.md) leaves. Each was tried before it was accepted. A *loss* is a majority of registrars without its memory, and K is 30 minutes.
+
+## 1. An undated copy comes on a new connection after K
+
+It is byte for byte a new request. Answering new requests and refusing this one takes a memory of every ID ever answered, which grows without bound, at 96 bits each or a rate of false duplicates. Any finite memory only moves K.
+
+**Tried.** A table with little load keeps its keys for 90 minutes. Refusing undated IDs would close the case, and shut out every stock caller that the promises serve. Test: `TestKnownIssueAnUndatedCopyOutlastsTheRegistrarsMemory`.
+
+## 2. The same copy comes over 3 s after a loss
+
+If every node that knew the ID has lost it, two histories look the same to all that remain: one with a first answer, and one without. In the second, promise 2 wants an answer 10 s after the fault.
+
+**Tried, and kept.** Not every loss takes every copy of a key. Two blank registrars outvoted the third until they had copied it, which now takes minutes. So until then they win nothing without the survivor's grant (`TestAMajorityThatHasLostItsMemoryHeedsTheSurvivor`). What is left needs a survivor that missed the key, or can't be reached, or no survivor.
+
+**Not built.** Keys on disk, as hints that never move the horizon, would cover restarts that keep their disks. That narrows the case and doesn't close it: the fault model has empty and old disks, and a write that isn't synced before the vote can be lost. It would take 4 MB a second at the peak, and a volume for a role that has none. Test: `TestKnownIssueACopyBehindAnAnswerOutlastsALongOutageOfTheRegistrars`.
+
+## 3. An answer waits in a stopped host, past K or through a loss
+
+A kernel sends what it has been given without asking, and a stock client takes it. The copy is truly new by its date. To refuse it, the cluster must either remember the key, which is cases 1 and 2, or refuse all IDs until every silent gateway is heard again. A host that has lost power is never heard again, so that breaks promise 2 for good. A Go client's host that stops between its last check and its return is the same: there is always a last check.
+
+**Tried.** The survivor's rule helps here too. A short `TCP_USER_TIMEOUT` doesn't: each byte that a slow reader takes starts it again, a suspended kernel runs no timer, and the reset makes the library resend, which is case 2. Test: `TestKnownIssueAStoppedGatewaysAnswerOutlastsALostMajority`.
+
+## 4. A replaced registrar serves on behind a total partition
+
+Old A and B, with a dispatcher, see what they would if C and the controllers had died. They must serve, by promise 3. New A and C see what they would if B had died and A had restarted. They must serve, by promise 2. No message crosses.
+
+**Tried.** Everything short of a total partition among the registrars ends it: one call from the new run or from C to B, or an answer from C to the old run. Making acceptance a lease everywhere doesn't help, since old A and B renew each other's. Making new A wait for B would close it, and stop all IDs whenever one registrar restarts while another is down. A lone registrar dials its own address each second, which leaves an overlap of up to 3 s, or any length if its own host still resolves the name to it. Test: `TestKnownIssueAReplacedRegistrarServesOnBehindATotalPartition`.
+
+## 5. A false word that nodes have stopped, or two clusters
+
+Silence can't be told from death, so recovering from a dead majority needs someone's word. If it is false, this is case 4 with the operator in place of the name server. Where the two sides do share a registrar, it passes the later lineup on, or stays with its own cluster.
+
+## 6. A caller keeps our limits full for good
+
+Its queue is on its own host, where a request's age leaves no trace. If we serve it, the queue may hold a copy older than K, which is case 1 under our own back-pressure. So it gets `unavailable` after 5 minutes, or 65 with little load. A date on its requests ends that.
+
+## The cases that had never been played
+
+| case | now | test |
+| --- | --- | --- |
+| A wrong wall clock, wakings too short for a turn, a Go client's host that stops as it hands over | To the registrars each is a holder that falls silent and a copy that looks new. One response for K, and cases 1 to 3 beyond | `TestACopyThatPassesForNewIsADuplicateForAllOfKeep` |
+| Holds of over 20 minutes | One response, for any length that a date or a connection shows | `TestACopyWhoseAgeIsSeenNeverWinsPastTheMemoryOrAfterALoss`, `TestAnAnswerOnItsWayIsHeldForHoweverLongThatTakes` |
+| An untrue `members forget` | Case 5 | none |
+| [Two double predictions that were never traced](bugs/answers-on-their-way.md) | The record is gone. Both causes that were proposed are waits of seconds, far within K | `TestBusyRegistrarsCoverEveryWaitInARow` |

@@ -1,0 +1,38 @@
+# Registrars remember for half an hour, and a vote belongs to a run
+
+**Problem.** The manual covered a copy for 20 minutes, but [registrars forgot after 115 or 235 s](long-id-memory.md). Guesses at a request's age filled the gap, and independent testers broke them in a new way each time: one plain partition of two minutes gave 50 of 50 IDs two predictions. And a vote counted by its address, so a replaced process or a mistaken founding made a second majority.
+
+The design is an independent reviewer's. [Six cases remain](bounds-of-one-response.md).
+
+## The invariants
+
+1. A key is kept for K = 30 minutes after its last grant: 20 for a partition, 2 for back-off, 2 for an answer in a kernel, and 5 for an age that a connection shows.
+2. A vote must remember 5 s before its request can have been sent, or 55 s if that is over a minute ago. The proofs of age stay, for what lies past K or a loss.
+3. A registrar that lacks some memory counts only if it and the reserver both see no majority that has it. That applies to the last 115 s, and then to the rest.
+4. A key is 96 bits of SHA-256 over the ID and the tenant's name, which the server adds.
+5. A majority is distinct runs of the reserver's cluster that accept each other.
+6. A registrar serves one cluster, and becomes a voter only by a copy or by starting its memory again.
+7. Keys are admitted at a rate and burst that can't fill the table in K, shared by weights.
+
+Pins, spaces, salted keys and the notes of broken connections are gone.
+
+## Options
+
+| choice | taken | not taken, and why |
+| --- | --- | --- |
+| The table | The same one, with 18 bytes to an entry | A packed second table would take about 10 GB for 20, by calculation. But no registrar knows when a query ends, and a key that was given back looks expired |
+| Keys past K, with little load | Duplicates for everyone, for 90 minutes | Dropping them: a resend after 40 minutes had one response before, and would have had two. Keeping the old rule, by which they counted only after a fault, needed four frames and flags |
+| The depth of a copy in progress | A third level, *caught up*, between 115 s and K | With the two lengths alone, in a cluster younger than K a registrar would count once it had four minutes, beside peers that have twenty |
+| Acceptance | It lasts until another run claims the address, and is a lease of 1 s only then | A lease always: a partition among the registrars alone would stop all IDs |
+| A new run's horizon | Its start, unless a peer heard the old run after that, or no one came for 2 s | The moment of each peer's acceptance: a peer that wakes from a pause would reset two restarted registrars at once, and stop IDs for 8 s |
+| Where a flood is refused | At each registrar, by a bucket for each tenant | At the reservers, like the excess for CPU. Each would need its part of each tenant's share, which moves with the load |
+| A benchmark's room | `bench` says how long its load lasts, and the table is spread over that | Three registrars that share half of 128 GB have room for 260,000 a second for good, which is under the peak |
+
+## Costs
+
+COSTS
+
+## Wrong guesses
+
+- A registrar first sent its new list of accepted runs as soon as a move ended, ahead of the lineup that explained it. With one registrar dead, reservers then saw no majority of recorders for a few milliseconds. `TestNoReservationFailsWhileEveryMemberMoves` found it.
+- A dispatcher that wakes after a loss could serve undated requests 2 s sooner, if the 3 s that each is allowed weren't checked against a sleep. But a request that waited out an unseen sleep in its handshake gets no response today, and would. It says that it isn't ready instead.
