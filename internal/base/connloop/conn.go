@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"larkspur/internal/base/burst"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
 	"larkspur/internal/base/node/frame"
 	"larkspur/internal/base/node/handshake"
 	"larkspur/internal/base/payload"
+	"larkspur/internal/base/reach"
 )
 
 const (
@@ -47,6 +47,8 @@ type conn struct {
 	writing  int // bytes that the writer has taken
 }
 
+var names = reach.NewNames(context.Background(), net.DefaultResolver)
+
 // Dial implements node.Env.
 func (l *Loop) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 	ctx, cancel := context.WithCancel(l.ctx)
@@ -65,7 +67,7 @@ func (l *Loop) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 func (c *conn) serve(ctx context.Context, addr string, role node.Role) error {
 	connecting, cancel := context.WithTimeout(ctx, handshake.Timeout)
 	defer cancel()
-	socket, err := burst.Dialer().DialContext(connecting, "tcp", addr)
+	socket, err := reach.Dial(connecting, names, addr, role)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/handshake"
+	"larkspur/internal/base/reach"
 )
 
 // Listen implements node.Env. Off loopback it needs a certificate.
@@ -98,7 +99,7 @@ func (l *Loop) dial(creds *auth.Credentials, addr string, role node.Role, ticket
 		defer cancel()
 		var k *link
 		began := time.Now()
-		socket, err := dialAny(ctx, l.opts.Resolver, addr, role)
+		socket, err := reach.Dial(ctx, l.opts.Resolver, addr, role)
 		if err == nil {
 			k, err = l.shakeHands(ctx, socket, creds, role, ticket)
 		}

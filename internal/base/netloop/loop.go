@@ -19,6 +19,7 @@ import (
 	"larkspur/internal/base/node/frame"
 	"larkspur/internal/base/node/handshake"
 	"larkspur/internal/base/payload"
+	"larkspur/internal/base/reach"
 )
 
 // Defaults of Options.
@@ -60,7 +61,7 @@ type Options struct {
 	// Writes, if set, gets the loop's socket writes added to it after each turn. Many loops may share it.
 	Writes *atomic.Uint64
 	// Resolver looks host names up. The default is the system's.
-	Resolver Resolver
+	Resolver reach.Resolver
 }
 
 // Stats counts a loop's work since it started.
@@ -149,7 +150,7 @@ func New(opts Options) (*Loop, error) {
 	opts.MaxConns = cmp.Or(opts.MaxConns, memory.Bound(DefaultMaxConns))
 	opts.HandshakeTimeout = cmp.Or(opts.HandshakeTimeout, DefaultHandshakeTimeout)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
-	opts.Resolver = cmp.Or[Resolver](opts.Resolver, net.DefaultResolver)
+	opts.Resolver = cmp.Or[reach.Resolver](opts.Resolver, net.DefaultResolver)
 	l := &Loop{
 		opts:      opts,
 		start:     time.Now().Add(-time.Hour), // so that a zero time in a role's state lies long in the past
@@ -167,6 +168,7 @@ func New(opts Options) (*Loop, error) {
 	}
 	l.crew.init(l.poller.interrupt)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.opts.Resolver = reach.NewNames(l.ctx, opts.Resolver)
 	return l, nil
 }
 

@@ -1,4 +1,5 @@
-package netloop
+// Package reach connects to a peer by its host name, however many addresses that has and however slow the name server is.
+package reach
 
 import (
 	"cmp"
@@ -14,7 +15,7 @@ import (
 	"larkspur/internal/base/node"
 )
 
-// Resolver is the part of net.Resolver that a Loop uses.
+// Resolver is the part of net.Resolver that Dial uses.
 type Resolver interface {
 	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
@@ -23,9 +24,9 @@ type Resolver interface {
 // that is gone drops packets, so waiting for its failure would use up the caller's patience.
 const dialStagger = 50 * time.Millisecond
 
-// dialAny connects to one of a name's addresses. Their order is drawn anew each time, so a role that keeps dialling a name
+// Dial connects to one of a name's addresses. Their order is drawn anew each time, so a role that keeps dialling a name
 // meets every peer behind it, such as the one controller that leads.
-func dialAny(ctx context.Context, resolver Resolver, addr string, role node.Role) (net.Conn, error) {
+func Dial(ctx context.Context, resolver Resolver, addr string, role node.Role) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(addr)
 	if _, notLiteral := netip.ParseAddr(host); err != nil || host == "" || notLiteral == nil {
 		return burst.Dialer().DialContext(ctx, "tcp", addr)
