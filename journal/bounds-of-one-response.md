@@ -26,7 +26,7 @@ A kernel sends what it has been given without asking, and a stock client takes i
 
 Old A and B, with a dispatcher, see what they would if C and the controllers had died. They must serve, by promise 3. New A and C see what they would if B had died and A had restarted. They must serve, by promise 2. No message crosses.
 
-**Tried.** Everything short of a total partition among the registrars ends it: one call from the new run or from C to B, or an answer from C to the old run. Making acceptance a lease everywhere doesn't help, since old A and B renew each other's. Making new A wait for B would close it, and stop all IDs whenever one registrar restarts while another is down. A lone registrar dials its own address each second, which leaves an overlap of up to 3 s, or any length if its own host still resolves the name to it. Test: `TestKnownIssueAReplacedRegistrarServesOnBehindATotalPartition`.
+**Tried.** Everything short of a total partition among the registrars ends it: one call from the new run or from C to B, or an answer from C to the old run. Making acceptance a lease everywhere doesn't help, since old A and B renew each other's. Making new A wait for B would close it, and stop all IDs whenever one registrar restarts while another is down. If a whole majority is replaced, only its own fresh dials can tell it, one a second. That leaves an overlap of a few seconds, or any length while its hosts resolve the old names. Test: `TestKnownIssueAReplacedRegistrarServesOnBehindATotalPartition`.
 
 ## 5. A false word that nodes have stopped, or two clusters
 

@@ -30,9 +30,23 @@ Pins, spaces, salted keys and the notes of broken connections are gone.
 
 ## Costs
 
-COSTS
+These are single runs on four cores of a busy host, at 300,000 IDs a second.
+
+| | before | now |
+| --- | --- | --- |
+| `BenchmarkTable`, a full table: time for a key | 297 ns | 288 ns |
+| its bytes for a key, and in all | 28.6, and 1.0 GB (2.0 for stock callers) | 32.1, and 17.3 GB |
+| `BenchmarkRealSockets`, a restart after 150 s: keys to copy | 35 million | 45 to 68 million |
+| time until it votes | 33 s | 76 s |
+| a source's cores, and its memory | 0.21, 1.2 GB | 0.30, 2.1 GB |
+| reservations lost a second | 13 | 0 |
+
+The old build's restart shared its cores with `BenchmarkTable`. So did a first run of the new one, which took 151 s and lost 17,600 reservations a second. That benchmark asks for eight cores.
+
+So a copy takes about 750,000 keys a second here. By extrapolation a restart at the peak takes 12 minutes, and a rolling one 36. The design had calculated 5.5 and 17.
 
 ## Wrong guesses
 
 - A registrar first sent its new list of accepted runs as soon as a move ended, ahead of the lineup that explained it. With one registrar dead, reservers then saw no majority of recorders for a few milliseconds. `TestNoReservationFailsWhileEveryMemberMoves` found it.
 - A dispatcher that wakes after a loss could serve undated requests 2 s sooner, if the 3 s that each is allowed weren't checked against a sleep. But a request that waited out an unseen sleep in its handshake gets no response today, and would. It says that it isn't ready instead.
+- An independent tester then [broke it in six ways](bugs/first-long-memory-was-broken.md).

@@ -111,7 +111,7 @@ func (s *Server) wasHandedNothing(lineup config.Lineup) bool {
 	if b.addr == "" {
 		return !s.opts.Fresh && lineup.BreaksWith(b.lineup)
 	}
-	return lineup.BreaksWith(b.lineup) || !(slices.Contains(b.lineup.Voters(), b.addr) || s.recovery.tookOver())
+	return lineup.BreaksWith(b.lineup) || (!slices.Contains(b.lineup.Voters(), b.addr) && !s.recovery.tookOver())
 }
 
 // counts reports whether the registrar's grants count.

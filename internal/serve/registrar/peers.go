@@ -12,7 +12,8 @@ import (
 // two majorities that share no memory. So a vote belongs to a run, and a majority is distinct runs that accept each other (card.go).
 //
 // A registrar accepts one run for each other address: the one that it finds by dialling. The run that it accepted before is then
-// replaced, for good. It tells the others so, and a run that hears this of itself stops. A new run that learns of an old one which
+// replaced, for good. It tells the others so, and a run that hears this of itself stops (address.go).
+// A new run that learns of an old one which
 // outlived its start vouches for nothing from before that one's end.
 
 const (
@@ -37,6 +38,7 @@ type peers struct {
 	self     string // the address by which it has introduced itself
 	all      []*peer
 	replaced []post // oldest first
+	probes   int    // so far
 }
 
 // peer is one address of the lineup, and the connection to it.
@@ -58,7 +60,7 @@ type peer struct {
 
 // presence is a registrar's answer to a call.
 type presence struct {
-	cluster, run uint64
+	cluster, run uint64 // run is 0 once it has been replaced at that address
 	// sinceRival is how long ago it last heard from another run at the caller's address.
 	sinceRival        time.Duration
 	accepts, caughtUp bool // it accepts the caller; as recovery.caughtUp
@@ -67,16 +69,13 @@ type presence struct {
 // presenceHeader is followed by the posts that the registrar knows to be replaced (8 bytes each).
 const presenceHeader = 26
 
-// follow makes the peers those of the server's lineup. A lone registrar has no other to say that it has been replaced, so it watches
-// its own address.
+// follow makes the peers those of the server's lineup. Its own address is one of them.
 func (ps *peers) follow() {
 	s := ps.server
 	lineup, self := s.briefing.lineup, s.briefing.addr
 	addrs := lineup.All()
 	if !slices.Contains(addrs, self) {
 		addrs = nil
-	} else if len(lineup.Addrs) > 1 {
-		addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == self })
 	}
 	ps.all = slices.DeleteFunc(ps.all, func(p *peer) bool {
 		leaves := !slices.Contains(addrs, p.addr)
@@ -173,8 +172,12 @@ func (ps *peers) review() {
 	}
 }
 
-// answer returns the answer to a call from that run, which claims that address.
-func (ps *peers) answer(b []byte, addr string, run uint64) []byte {
+// answer returns the answer to a call on that session.
+func (ps *peers) answer(b []byte, n *session) []byte {
+	addr, run, own := n.from, n.run, ps.server.run
+	if ps.isReplaced(n.you, own) {
+		own = 0
+	}
 	s, now, rival, accepts := ps.server, ps.server.env.Now(), longAgo, false
 	if p := ps.at(addr); p != nil && run != s.run {
 		rival, accepts = p.formerHeard, p.accepted == run
@@ -183,7 +186,7 @@ func (ps *peers) answer(b []byte, addr string, run uint64) []byte {
 			p.contest(now)
 		}
 	}
-	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b[:0], s.briefing.lineup.Founded), s.run), uint64(now-rival))
+	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b[:0], s.briefing.lineup.Founded), own), uint64(now-rival))
 	b = append(b, flag(accepts), flag(s.recovery.caughtUp() && s.briefing.briefed))
 	for _, p := range ps.replaced {
 		b = le.AppendUint64(b, uint64(p))
@@ -238,12 +241,8 @@ func (p *peer) Closed(node.Conn, error) {
 // Frame takes the answer to a call.
 func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 	s, asked := p.server, p.asked
-	if kind != kindPresent || asked == node.Never || len(b) < presenceHeader || (len(b)-presenceHeader)%8 != 0 {
-		p.Closed(c, nil)
-		return
-	}
-	found := presence{le.Uint64(b), le.Uint64(b[8:]), readTime(b[16:]), b[24] != 0, b[25] != 0}
-	if found.cluster != s.briefing.lineup.Founded || p.isReplaced(p.addr, found.run) {
+	found, ok := p.read(kind, b)
+	if !ok || asked == node.Never {
 		p.Closed(c, nil)
 		return
 	}
@@ -254,13 +253,19 @@ func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 	p.timer.Set(s.env.Now() + callEvery)
 	p.hearOfReplaced(b[presenceHeader:])
 	s.hearOfRival(asked - found.sinceRival)
-	if p.addr == p.self {
-		p.hangUp(s.env.Now() + lease)
-		if found.run != s.run {
-			s.hearOfRival(asked)
-		}
+	if p.addr == p.self && found.run != s.run {
+		s.hearOfRival(asked)
 	}
 	p.review()
+}
+
+// read returns an answer, and whether it is from a run that may be accepted.
+func (p *peer) read(kind byte, b []byte) (found presence, ok bool) {
+	if kind != kindPresent || len(b) < presenceHeader || (len(b)-presenceHeader)%8 != 0 {
+		return found, false
+	}
+	found = presence{le.Uint64(b), le.Uint64(b[8:]), readTime(b[16:]), b[24] != 0, b[25] != 0}
+	return found, found.run != 0 && found.cluster == p.server.briefing.lineup.Founded && !p.isReplaced(p.addr, found.run)
 }
 
 // meet takes a run that is found at the address for the first time.
@@ -301,17 +306,5 @@ func (s *Server) dial(addr string, h node.Handler) node.Conn {
 func (s *Server) hearOfRival(running time.Duration) {
 	if running > s.started && running+lease > s.recovery.started {
 		s.startAgain()
-	}
-}
-
-// retire ends a run that has been replaced.
-func (s *Server) retire() {
-	if s.retired {
-		return
-	}
-	s.retired, s.voting = true, false
-	s.recovery.stop()
-	if s.opts.OnReplaced != nil {
-		s.opts.OnReplaced()
 	}
 }

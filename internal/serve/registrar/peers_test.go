@@ -162,3 +162,48 @@ func TestARegistrarThatIsNotBriefedOrNotAcceptedDoesNotSayThatItVotes(t *testing
 		}
 	}
 }
+
+func TestAllRegistrarsAndTheirReplacementsNeverMakeTwoMajorities(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	for _, addr := range c.addrs {
+		must(New(resolver{c.Start(node.Peer{Role: node.Registrar, Name: "new-" + addr}), c}, Options{Listen: "new-" + addr}))
+		c.point(addr, "new-"+addr, "")
+		c.point(addr, addr, addr) // a pod has its own name in its hosts file
+	}
+	late := c.joinAs("late")
+	c.race(0, late, 20*time.Second)
+	c.expect(0, 7, Won, ms)
+	c.expect(late, 7, Duplicate, ms)
+}
+
+func TestRegistrarsThatWereFirstDialledByEachOthersNamesComeToVote(t *testing.T) {
+	for _, misled := range []string{"", "dispatcher-0", "registrar-0", "registrar-2"} {
+		c := newCluster(t, 1, 3, 1)
+		c.point(c.addrs[0], c.addrs[1], misled)
+		c.point(c.addrs[1], c.addrs[0], misled)
+		for i := range 2 {
+			c.restart(i).opts.OnReplaced = func() { t.Errorf("with %q misled, registrar %d exits", misled, i) }
+		}
+		c.RunFor(2 * time.Second)
+		clear(c.names)
+		late := c.joinAs("late")
+		c.RunFor(15 * time.Second)
+		c.registrars[2].Kill()
+		c.expect(0, 7, Won, ms)
+		c.expect(late, 8, Won, ms)
+	}
+}
+
+func TestAnotherClustersFirstDispatcherMakesNoRegistrarFresh(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	c.joinCluster(1, c.addrs)
+	s := c.restart(0)
+	s.opts.MayBeFresh = true
+	c.RunFor(time.Second)
+	stray := c.joinCluster(2, c.addrs)
+	c.reservers[stray].UnusedAt(c.nodes[stray].Now())
+	c.RunFor(time.Second)
+	if s.recovery.whole() {
+		t.Error("it takes its empty table for whole")
+	}
+}

@@ -13,6 +13,8 @@ const (
 	ownPart = 0.25
 	// Without tenants, senders fall into senderGroups of equal shares.
 	senderGroups = 61
+	// refillEvery is well under a deadline. Keys that came in larger lumps would be won in bursts, which the machines would refuse.
+	refillEvery = 2 * time.Millisecond
 )
 
 // CauseNoRoom tells a caller why its reservation ended NoRoom.
@@ -21,7 +23,8 @@ const CauseNoRoom = "its sender's IDs come faster than its share of the registra
 // quota admits new keys at a rate and burst that can't fill the table within Keep. A full table would refuse everyone until its
 // keys expired, long after the flood had ended.
 //
-// Each sender has a bucket that fills at its share of the rate. What overflows is spare, and goes to whoever asks first.
+// Each sender has a bucket that fills at its share of the rate. What overflows goes to the other buckets by their shares. The rest
+// is spare, and goes to whoever asks first.
 type quota struct {
 	rate, burst float64 // in keys a second, and keys
 	spare       float64
@@ -50,20 +53,20 @@ func sharesOf(v *config.Snapshot) shares {
 
 func newQuota(rate float64, maxKeys int) *quota {
 	q := &quota{rate: rate, burst: burstPart * float64(maxKeys)}
-	q.spare = q.mostSpare()
+	q.spare = q.burst
 	q.divide(shares{})
 	return q
 }
 
 func (q *quota) mostSpare() float64 { return (1 - ownPart) * q.burst }
 
-// divide takes the shares, unless it has later ones. A tenant keeps what its bucket held, and a new bucket holds a second's worth.
+// divide takes the shares, unless it has later ones. A tenant keeps what its bucket held, and a new bucket is filled from the spare.
 func (q *quota) divide(s shares) {
 	stillNoTenants := len(s.Of)+len(q.tenants) == 0 && q.buckets != nil
 	if s.Version < q.version || stillNoTenants {
 		return
 	}
-	newBucket := func(share float64) bucket { return bucket{share, share * q.rate} }
+	newBucket := func(share float64) bucket { return bucket{share, share * ownPart * q.burst} }
 	var buckets []bucket
 	tenants := map[uint32]int{}
 	for _, sender := range slices.Sorted(maps.Keys(s.Of)) {
@@ -76,19 +79,42 @@ func (q *quota) divide(s shares) {
 	if len(buckets) == 0 {
 		buckets = slices.Repeat([]bucket{newBucket(1.0 / senderGroups)}, senderGroups)
 	}
+	q.spare += keysIn(q.buckets) - keysIn(buckets)
 	q.buckets, q.tenants, q.version = buckets, tenants, s.Version
+}
+
+func keysIn(buckets []bucket) (keys float64) {
+	for _, b := range buckets {
+		keys += b.keys
+	}
+	return keys
 }
 
 // refill lets some time pass.
 func (q *quota) refill(elapsed time.Duration) {
 	keys := q.rate * elapsed.Seconds()
-	q.spare += keys
-	for i := range q.buckets {
-		b := &q.buckets[i]
-		taken := min(b.share*keys, b.share*ownPart*q.burst-b.keys)
-		b.keys, q.spare = b.keys+taken, q.spare-taken
+	for overflowed := true; overflowed; {
+		keys, overflowed = q.pour(keys)
 	}
-	q.spare = min(q.spare, q.mostSpare())
+	q.spare = min(q.spare+keys, q.mostSpare())
+}
+
+// pour divides keys among the buckets that aren't full. It returns what is left, and whether that is because one has filled.
+func (q *quota) pour(keys float64) (left float64, overflowed bool) {
+	most, wanting := ownPart*q.burst, 0.0
+	for _, b := range q.buckets {
+		if b.keys < b.share*most {
+			wanting += b.share
+		}
+	}
+	left = keys
+	for i := range q.buckets {
+		if b := &q.buckets[i]; b.keys < b.share*most {
+			level := min(b.keys+keys*b.share/wanting, b.share*most)
+			b.keys, left, overflowed = level, left-(level-b.keys), overflowed || level == b.share*most
+		}
+	}
+	return max(left, 0), overflowed
 }
 
 // own returns the keys that are left to a sender alone. A tenant that is unknown here has only the spare ones.

@@ -20,7 +20,8 @@ func TestNoSendersTakeMoreKeysThanFitAndNoneLessThanItsShare(t *testing.T) {
 					taken++
 				}
 				for range int(share * q.rate) {
-					if taken++; !q.take(1) {
+					taken++
+					if !q.take(1) {
 						t.Fatal("a tenant within its share was refused")
 					}
 				}
@@ -61,5 +62,41 @@ func TestAFloodTakesNoOtherSendersRoomEvenThroughARollingRestart(t *testing.T) {
 				t.Fatalf("%s: at %v the flood's last key is %v, and the other sender's %v", name, c.Now(), flood.verdicts, light.verdicts)
 			}
 		}
+	}
+}
+
+func TestALightSenderBesideAFloodGetsHalfOfTheRoomWithoutTenants(t *testing.T) {
+	q := newQuota(250, KeysFor(250))
+	for step := range 60_000 {
+		for q.take(1) {
+			continue
+		}
+		if !q.take(2) {
+			t.Fatalf("its key %d was refused", step)
+		}
+		q.refill(10 * ms)
+	}
+}
+
+func TestRenewalsOfKeysThatAClientNeverWonCountAgainstItsShare(t *testing.T) {
+	c := newCluster(t, 1, 1, 0)
+	c.maxKeys = 10_000
+	s := c.restart(0)
+	for key := range uint64(c.maxKeys) {
+		s.vote(Key{Hash: key}, byClient|shared|renewed, 1, 0)
+	}
+	if v, _ := s.vote(Key{Rest: 1}, 2, 2, 0); v != granted {
+		t.Errorf("another sender got vote %d", v)
+	}
+}
+
+func TestQueriesWaitForTheirIDsWhileManyFindNoRoom(t *testing.T) {
+	var r Repeats
+	for range 100 {
+		r.Note(Won)
+		r.Note(NoRoom)
+	}
+	if !r.Common(newCluster(t, 1, 3, 1).reservers[0], 60*ms) {
+		t.Error("machines would score queries that can get no response")
 	}
 }

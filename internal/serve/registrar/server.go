@@ -43,7 +43,7 @@ type Options struct {
 	// LoadLasts, if set, is how long the cluster will be under load, as a benchmark knows. If that is under Keep, the same table has
 	// room for a higher rate.
 	LoadLasts time.Duration
-	// OnReplaced, if set, is called when another process has taken this one's address. Its votes count for nothing from then on.
+	// OnReplaced, if set, is called when another process has taken this one's address, and no other leads to it. It should then exit.
 	OnReplaced func()
 	// OnVoting, if set, is called when Voting becomes true.
 	OnVoting func()
@@ -56,21 +56,23 @@ type Server struct {
 	opts Options
 	addr string
 	// started is when it had its address. Its uptime and its ticks count from then.
-	started  time.Duration
-	keys     *table
-	quota    *quota
-	peers    peers
-	card     *card
-	retired  bool // it has been replaced
-	recovery recovery
-	briefing briefing
-	run      uint64 // as in Account
-	sessions []*session
-	roster   roster
-	voting   bool
-	votingAt time.Duration // Never until the recovery is complete
-	stop     func()        // set once it is stopping
-	stopping time.Duration // since when
+	started   time.Duration
+	keys      *table
+	quota     *quota
+	peers     peers
+	card      *card
+	retired   bool // it has been replaced, as of retiredAt
+	retiredAt time.Duration
+	refilled  time.Duration // when quota last was
+	recovery  recovery
+	briefing  briefing
+	run       uint64 // as in Account
+	sessions  []*session
+	roster    roster
+	voting    bool
+	votingAt  time.Duration // Never until the recovery is complete
+	stop      func()        // set once it is stopping
+	stopping  time.Duration // since when
 	// scratch is reused for the refusals in a batch, and for the pieces of a copy.
 	scratch []byte
 	strain  strain
@@ -91,6 +93,7 @@ func New(env node.Env, o Options) (*Server, error) {
 	}
 	// An earlier registrar may have had the address until now.
 	s.addr, s.started, s.surveyed = addr, env.Now(), env.Now()
+	s.refilled = s.started
 	maxKeys := cmp.Or(o.MaxKeys, DefaultMaxKeys)
 	s.keys = newTable(maxKeys, env.Rand())
 	s.quota = newQuota(RoomOf(maxKeys)*max(1, Keep.Seconds()/cmp.Or(o.LoadLasts, Keep).Seconds()), maxKeys)
@@ -105,6 +108,7 @@ func New(env node.Env, o Options) (*Server, error) {
 		review.Set(s.started)
 	}
 	node.Every(env, remindEvery, s.remind)
+	node.Every(env, lease, s.peers.probe)
 	return s, nil
 }
 
@@ -125,6 +129,7 @@ func (s *Server) Stop(done func()) {
 func (s *Server) review() {
 	now := s.advance()
 	s.peers.review()
+	s.reviewAddress(now)
 	if s.votingAt == node.Never && s.counts() && s.recovery.caughtUp() && s.peers.acceptMe(s.briefing.lineup.Voters()) {
 		s.votingAt = now + silentAfter
 		if s.recovery.firstRun { // no other has restarted, so no reserver need hear of it first
@@ -152,8 +157,11 @@ func (s *Server) review() {
 func (s *Server) advance() time.Duration {
 	now := s.env.Now()
 	if tick := uint32((now - s.started) / tickLength); tick != s.keys.now {
-		s.quota.refill(time.Duration(tick-s.keys.now) * tickLength)
 		s.keys.advance(tick)
+	}
+	if now-s.refilled >= refillEvery {
+		s.quota.refill(now - s.refilled)
+		s.refilled = now
 	}
 	return now
 }

@@ -25,10 +25,10 @@ type session struct {
 
 	// word is what the peer last said of the lineup, if it isn't a registrar. It is heard again if its cluster's turn comes.
 	word *hello
-	// from and run are as in hello.
-	from   string
-	run    uint64
-	copies bool // it has asked for keys
+	// you, from and run are as in hello.
+	you, from string
+	run       uint64
+	copies    bool // it has asked for keys
 }
 
 func (*session) Opened(node.Conn) {}
@@ -52,7 +52,7 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		n.copies, s.scratch = true, n.piece(s.scratch, b)
 		copy(c.Reserve(kindKeys, len(s.scratch), 0), s.scratch)
 	case kind == kindCall && role == node.Registrar:
-		s.scratch = s.peers.answer(s.scratch, n.from, n.run)
+		s.scratch = s.peers.answer(s.scratch, n)
 		copy(c.Reserve(kindPresent, len(s.scratch), 0), s.scratch)
 	case role != node.Dispatcher:
 		n.drop(kind)
@@ -61,7 +61,9 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	case kind == kindGiveBack && len(b)%givenBackBytes == giveBackHeader:
 		s.takeBack(le.Uint32(b), b[giveBackHeader:])
 	case kind == kindUnused && len(b) == 0:
-		s.unused()
+		if n.word != nil && n.word.Lineup.Founded == s.briefing.lineup.Founded {
+			s.unused()
+		}
 	case kind == kindNewcomer && len(b) == 0:
 		s.roster.lastNewcomer = now
 	default:
@@ -75,6 +77,7 @@ func (n *session) greet(body []byte) {
 		n.drop(kindHello)
 		return
 	}
+	n.you = h.You
 	if n.conn.Peer().Role == node.Registrar {
 		n.from, n.run = h.From, h.Run
 		if s := n.server; s.briefing.addr == "" || h.Lineup.Founded == s.briefing.lineup.Founded {
@@ -156,9 +159,10 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	copy(b[votesHeader:], refusals)
 }
 
-// vote grants one key, or else returns the attempt that has it. A renewal's key was admitted when it was won.
+// vote grants one key, or else returns the attempt that has it. A renewal's key was admitted when it was won, though
+// a client's word for that isn't taken.
 func (s *Server) vote(key Key, h holder, sender uint32, now time.Duration) (v vote, rival holder) {
-	v, rival = s.keys.grant(key, h, func() bool { return h&renewed != 0 || s.quota.take(sender) })
+	v, rival = s.keys.grant(key, h, func() bool { return h&(renewed|byClient) == renewed || s.quota.take(sender) })
 	if v == full {
 		s.warn(now, "IDs come faster than this registrar has memory for")
 	}
