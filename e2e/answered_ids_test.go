@@ -43,7 +43,7 @@ func TestTheIDsOfAProxyThatRunsOrHasLeftComeFree(t *testing.T) {
 			conn, err := net.Dial("tcp", strings.TrimPrefix(args[1], "--listen="))
 			return err != nil || conn.Close() != nil
 		})
-		c.start(args...)
+		c.start(append(args, "--credentials="+c.Credentials)...)
 	}
 	for _, id := range ids {
 		c.await(id+" to come free", func() bool { return ask(id) == http.StatusOK })
