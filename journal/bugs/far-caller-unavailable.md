@@ -5,4 +5,4 @@
 - **Cause:** Each of its round trips may have filled its socket, so none was a proof.
 - **Fix:** While the registrars have their whole memory, two minutes of answered pings with no limit of ours met are a proof for their start.
 - **Cost:** After a majority has lost its memory, such a caller must date its requests until that has grown back.
-- **Test:** `TestAFarClientGivesASlowProofButNotAcrossAPartition`.
+- **Test:** `TestAFarClientGivesASlowProofButNotAcrossAPartition`, `TestAFarCallerIsServedForLongerThanTheRegistrarsRemember`.

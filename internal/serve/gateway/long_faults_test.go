@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
 	"larkspur/lab/known"
+	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 	"larkspur/lab/virtual/tcp"
 )
@@ -288,12 +289,19 @@ func TestKnownIssueACallerThatKeepsItsStreamsFullIsServedForGood(t *testing.T) {
 	limits.Streams = 1
 	s.server = httploop.New(tcp.Loop{Node: s.node}, limits)
 	library := tcp.NewLibrary(s.connect)
-	const calls = 2 * int(registrar.LongestMemory/time.Second)
+	const gap = 3 * time.Second
+	const calls = int(registrar.LongestMemory / gap)
 	for i := range calls {
 		library.Call(fmt.Sprint(i), 10)
-		s.RunFor(time.Second / 2)
 	}
+	library.Socket.Delay = gap / 2
+	s.RunFor(2 * registrar.LongestMemory)
 	if got := library.Answers[fmt.Sprint(calls-1)]; got != responded {
 		t.Errorf("its last call ended %q", got)
 	}
+}
+
+func TestAFarCallerIsServedForLongerThanTheRegistrarsRemember(t *testing.T) {
+	long.Test(t)
+	callFromAfar(stage(t), registrar.LongestMemory)
 }

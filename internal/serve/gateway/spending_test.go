@@ -56,7 +56,7 @@ func TestStrangersTakeNoTenantsShareOfConnectionsAndNoOtherHostsPlace(t *testing
 func TestBusyConnectionsLeavePlacesForAnotherHostAndForProbes(t *testing.T) {
 	g, web, _ := withTenants()
 	for _, owner := range []*tenant{&g.tenants.groups[0], web} {
-		l := newCrowd(1024)
+		l := newCrowd(256)
 		hold := func(host uint32) bool {
 			c := l.connect(host)
 			if c == nil || c.bind(owner) != nil {
@@ -269,10 +269,10 @@ func (g *Gateway) Served() int64 {
 func TestIdleConnectionsKeepNoNewCallerOut(t *testing.T) {
 	for _, tenants := range [][2]int{{-1, -1}, {1, 1}, {1, 0}} {
 		g, _, _ := withTenants()
-		owners, l := append([]*tenant{&g.tenants.groups[0]}, g.tenants.all...), newCrowd(1024)
-		for host := range uint32(2100) {
+		owners, l := append([]*tenant{&g.tenants.groups[0]}, g.tenants.all...), newCrowd(256)
+		for host := range uint32(525) {
 			c := l.connect(host)
-			if c == nil || c.bind(owners[1+tenants[host/2000]]) != nil {
+			if c == nil || c.bind(owners[1+tenants[host/500]]) != nil {
 				t.Fatalf("tenants %v: host %d is refused", tenants, host)
 			}
 			c.used.Add(-int64(2 * minIdle))

@@ -44,6 +44,7 @@ func (l *Library) Reconnect() {
 	l.Socket, l.framer, l.open, l.streams, l.lastID = l.connect(l.receive), http2.NewFramer(&l.out, &l.in), map[uint32]string{}, 1, 0
 	l.out.WriteString(http2.ClientPreface)
 	_ = l.framer.WriteSettings()
+	_ = l.framer.WriteWindowUpdate(0, 1<<30)
 	l.send()
 }
 
