@@ -52,6 +52,17 @@ func TestNoVersionRentsATypeThatItsCatalogDropped(t *testing.T) {
 	}
 }
 
+func TestACatalogDropsATypeThatOnlyAnEarlierVersionHas(t *testing.T) {
+	r, next := foundedFrom(t, modelsFile), rolloutOf("search/v2")
+	next.Rollout.Catalog = r.catalogOf("dear")
+	r.change(next)
+	r.await("the rollout", 5*time.Minute, func() bool { return r.model("search").Rollout.Phase == rollout.Done && r.steady() })
+	r.change(edits.Edit{Catalog: r.catalogOf("dear")})
+	m := r.model("search")
+	has := r.leader().Config().Settings.CatalogOf(m, m.Version("v1"))
+	r.expect(slices.Equal(has.TypeNames(), []string{"dear"}), "a rollback would rent %v", has.TypeNames())
+}
+
 func TestTheClustersCatalogLeavesAModelItsOwnProfiles(t *testing.T) {
 	r := foundedFrom(t, modelsFile)
 	own := r.catalogOf("cheap")

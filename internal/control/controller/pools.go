@@ -142,6 +142,7 @@ func (l *leader) tend(d *store.Draft, edited bool, next func(plan.Plan)) {
 
 // situate gives a pool its situation.
 func (l *leader) situate(d *store.Draft, c *fleet.Census, p *poolRound) {
+	l.member.ShowLife()
 	settings := p.settings
 	settings.Budget, settings.DemandQPS = p.allowance, p.demandQPS
 	if sharesBudget := p.allowance > 0 && p.allowance < d.Spendable(); sharesBudget && d.Free() >= 0 {
@@ -180,6 +181,7 @@ func (l *leader) steer(d *store.Draft, pools []*poolRound, edited bool, next fun
 		var moved []*poolRound
 		taken := pool.Taken{ByType: map[string]int{}}
 		for i, p := range awake {
+			l.member.ShowLife()
 			choice := choices[i]()
 			if choice.Moves == nil && p.free(d) >= 0 {
 				p.target = choice.Target
@@ -274,6 +276,7 @@ func (l *leader) rate(d *store.Draft, pools []*poolRound, next func(rerated bool
 	l.planner.Await(func() {
 		rerated := false
 		for i, p := range pools {
+			l.member.ShowLife()
 			if r := ratings[i](); r != nil {
 				if why := explainRating(&p.rating, r); why != "" && d.Empty() {
 					d.NoteFor(p.model, p.version, why)

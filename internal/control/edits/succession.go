@@ -26,6 +26,15 @@ func notAmong(offered map[string]catalog.Money, types []catalog.Type) []catalog.
 	})
 }
 
+// typesOf returns the types of all of a model's versions, the heaviest's first.
+func typesOf(s *store.Settings, m *store.Model) []catalog.Type {
+	types := s.CatalogOf(m, m.Heaviest()).Types
+	for i := range m.Versions {
+		types = append(types, notAmong(catalog.Prices(types), s.CatalogOf(m, &m.Versions[i]).Types)...)
+	}
+	return types
+}
+
 // spreadCatalog follows a new catalog for a whole model, which has gone to its heaviest version, in the model's other versions.
 // The cluster's also reaches the other models' versions that have no profiles of their own.
 func (ed Editor) spreadCatalog(d *store.Draft, id catalog.ModelID) {
@@ -35,7 +44,7 @@ func (ed Editor) spreadCatalog(d *store.Draft, id catalog.ModelID) {
 		return
 	}
 	heirs := s.CatalogOf(m, m.Heaviest()).Types
-	change := succession{notAmong(catalog.Prices(heirs), before.CatalogOf(was, was.Heaviest()).Types), heirs}
+	change := succession{notAmong(catalog.Prices(heirs), typesOf(before, was)), heirs}
 	changes := map[string]succession{}
 	s.EachVersion(func(other *store.Model, v *store.ModelVersion) {
 		if other == m || (id.Model == "" && (!v.Profiled || change.wasCopiedTo(s.Catalog.TypesOf(v.Tag)))) {

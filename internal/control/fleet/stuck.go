@@ -8,44 +8,49 @@ import (
 	"larkspur/internal/control/store"
 )
 
-// An evicted machine that won't end, such as a Pod on a lost node, saves a cut nothing, so others must go in its place.
-// If those won't end either, more evictions would only stop the service. So each budget writes machines off once.
+// An evicted machine that won't end, such as a Pod on a lost node, saves a cut nothing, so others must go in its place. Errors of
+// the cloud say nothing of one machine, and count for none. If the others won't end either, more evictions would only stop the
+// service, so at most half of the budget is written off.
 
-// stuckAfter is how long a cut may make no progress before its machines are written off.
+// stuckAfter is how long, beyond the cloud's lag, a cut may make no progress before its machines are written off.
 const stuckAfter = 20 * time.Second
 
-// cutProgress follows the releases for one budget.
+// cutProgress follows the releases of evicted machines.
 type cutProgress struct {
-	budget     catalog.Money
-	resisting  int           // machines that the cloud was asked to end, and hasn't
+	lingering  int
 	since      time.Duration // that has been so many
 	writtenOff []string
 }
 
 // Stuck returns the price of the evicted machines that have been written off. Call it in each round.
-func (f *Fleet) Stuck() (price catalog.Money) {
-	if f.state.InStage(store.Evicted) == 0 {
+func (f *Fleet) Stuck() catalog.Money {
+	if f.state.InStage(store.Evicted) == 0 || f.ledger.Terms() == nil {
 		f.cut = cutProgress{}
 		return 0
 	}
-	var resisting []string
+	var lingering []string
 	for name := range f.state.Passing() {
-		if m := f.state.Machine(name); m.Stage == store.Evicted && f.ledger.Resisted(m.CloudID()) {
-			resisting = append(resisting, name)
+		if m := f.state.Machine(name); m.Stage == store.Evicted && f.ledger.Lingers(m.CloudID()) {
+			lingering = append(lingering, name)
 		}
 	}
 	cut, now := &f.cut, f.env.Now()
-	if len(resisting) != cut.resisting {
-		cut.resisting, cut.since = len(resisting), now
+	if len(lingering) != cut.lingering {
+		cut.lingering, cut.since = len(lingering), now
 	}
-	if len(resisting) > 0 && now >= cut.since+stuckAfter && (cut.writtenOff == nil || cut.budget != f.state.Settings.Budget) {
-		cut.budget, cut.writtenOff = f.state.Settings.Budget, resisting
+	stalled := now >= cut.since+stuckAfter+f.ledger.Terms().Lag
+	if stalled && len(lingering) > len(cut.writtenOff) && f.priceOf(lingering) <= f.state.Settings.Budget/2 {
+		cut.writtenOff = lingering
 	}
 	cut.writtenOff = slices.DeleteFunc(cut.writtenOff, func(name string) bool {
 		m, listed := f.state.Lookup(name)
 		return !listed || f.ended(m)
 	})
-	for _, name := range cut.writtenOff {
+	return f.priceOf(cut.writtenOff)
+}
+
+func (f *Fleet) priceOf(names []string) (price catalog.Money) {
+	for _, name := range names {
 		price += f.state.Machine(name).Price
 	}
 	return price

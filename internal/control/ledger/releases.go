@@ -42,6 +42,7 @@ type release struct {
 	calling bool
 	// company is the most instances in its next call. It is 0 until one has failed.
 	company int
+	lingers bool // the cloud took the latest call with no error
 }
 
 // Release has an instance ended.
@@ -127,6 +128,7 @@ func (l *Ledger) callReleases(now time.Duration) {
 
 // called learns from a call that ended so many of its instances.
 func (r *releases) called(ids []string, ended int, err error) {
+	r.update(ids, func(w *release) { w.lingers = err == nil })
 	if errors.Is(err, provider.ErrThrottled) {
 		r.throttled(len(ids), gentleGrowth)
 		if len(ids) > 1 {
@@ -152,3 +154,6 @@ func (r *releases) called(ids []string, ended int, err error) {
 		r.update(ids, func(w *release) { w.company = (len(ids) - ended + 1) / 2 })
 	}
 }
+
+// Lingers reports whether the cloud has agreed to end an instance, and hasn't.
+func (l *Ledger) Lingers(id string) bool { return l.releases.waiting[id].lingers }
