@@ -25,6 +25,7 @@ Each had the same cause. A restore took the backup's word for everything but a s
 - The plan was never to send an old request again, since on EC2 even a withdrawal launches. That was safe, but a restore from a survivor's log then held 80% of a test's budget for 25 minutes.
   A repeat under the same token is counted already, and gives the outcome at once. So the restored version's own requests are repeated, if their tag and price stand and none of their names is in use.
 - Starting from the informant's weights never ended under `demand max`: the version that was given up took the whole budget. The model now holds the rating that its machines are found to have.
+- Believing every refused worker after a restore brought back a version that had been rolled back and retired, as a tester found. Workers are now believed only if no folder or dispatcher knows what ran.
 - Strays and `followMachines` were meant to merge into the rollout. They stay, for a backup that lists no models and for a restore with no informant.
 
 ## The schedule
@@ -42,5 +43,6 @@ It has three controllers and stand-ins for dispatchers, so it judges ratings and
 - **A request with no outcome is settled by a timer.** EC2 can't cancel a token. If every repeat fails, only two things remain: a signature expires, after 15 minutes by `RequestExpired` in AWS's "Common Errors", and listings catch up.
   AWS's page "Eventual consistency in the Amazon EC2 API" advises retrying for up to five minutes, and gives no bound. A launch that is never listed looks just like one that never happened, so the choice is a timer or holding the money for good.
 - **So is an instance that EC2 denies and has never listed.** It looks just like one that ended and was forgotten while no controller could ask. It gets a day if this leader or the last saw it launched, and otherwise 10 minutes.
-- **A tag that no informant knows.** Taking it from the flags, and listing the backup's too, was considered. But a backup that is tried out under another tag would then adopt and release the live cluster's machines. So the controller stops, and says both readings.
+- **A tag that no informant knows.** Taking it from the flags, and listing the backup's too, was considered. But a backup that is tried out under another tag would then adopt and release the live cluster's machines. So a controller with that tag stops, and says both readings.
+  A tester pointed out that the instances' tokens name the cluster. A restore's count now reads the whole account, and counts such instances as a predecessor's, which ends none.
 - **A founding under `{id}` within a lag of a lost cluster's first launch** rents before that cluster's instances are listed, and evicts when they are. This one can be fixed, by making every such founding wait 5 minutes. Renting at once is all that `{id}` is for, and a plain tag has that wait, so it wasn't.

@@ -49,7 +49,7 @@ func (c *Controller) sign() {
 		p.Sign(s.Mark(s.Version.Number), s.Restoration.Inherits...)
 	}
 	if p, ok := c.opts.Provider.(provider.Scoped); ok {
-		p.SetScope(provider.Scope{Tags: s.Tags(), Predecessors: s.Predecessors.Clusters, Founding: s.Founding})
+		p.SetScope(provider.Scope{Tags: s.Tags(), Predecessors: s.Predecessors.Clusters, Founding: s.Founding, Restored: s.Rebuilding && !s.Counted()})
 	}
 }
 

@@ -66,6 +66,35 @@ func TestARestoreMakesNoOtherModelTheDefault(t *testing.T) {
 	})
 }
 
+func TestAnOldFileBringsBackNoRollbackThatARestoreGaveUp(t *testing.T) {
+	withEach(t, informants, func(t *testing.T, who informant) {
+		r, second := foundedFrom(t, modelsFile), modelsFile.with("v1", "v2")
+		backup := r.leader().Snapshot()
+		r.apply(second)
+		r.RunFor(20 * time.Second)
+		r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
+		r.RunFor(20 * time.Second)
+		if who == ownFolder {
+			r.change(edits.Edit{Retire: "search/v2"})
+			r.RunFor(time.Second)
+		}
+		r.restoreWith(who, backup)
+		r.RunFor(20 * time.Second)
+		r.refuses(second, edits.ErrConflict, "it has been rolled back")
+	})
+}
+
+func TestAReturnToTheBackupsWeightsBarsNoFile(t *testing.T) {
+	r, second := foundedFrom(t, modelsFile), modelsFile.with("v1", "v2")
+	backup := r.leader().Snapshot()
+	r.apply(second)
+	r.RunFor(20 * time.Second)
+	r.restoreAll(backup)
+	r.RunFor(20 * time.Second)
+	r.change(r.applying(modelsFile))
+	r.change(r.applying(second))
+}
+
 // tagging is a cloud that lists only the instances which were launched under a tag in its scope.
 type tagging struct {
 	tagged
@@ -179,9 +208,17 @@ func TestARestoreHoldsNothingForALaunchThatAnInformantSawSettled(t *testing.T) {
 }
 
 func TestARestoreKeepsARaisedPriceThatTheCloudDoesNotCap(t *testing.T) {
+	restoreAfterAPriceRose(t, false)
+	restoreAfterAPriceRose(t, true)
+}
+
+func restoreAfterAPriceRose(t *testing.T, thenDropped bool) {
 	r := onEC2(t, quick(100, 100))
 	backup := r.leader().Snapshot()
 	r.change(r.edited(func(c *catalog.Catalog) { c.Types[0].Price, c.Types[1].Price = 16*catalog.Dollar, 2*catalog.Dollar }))
+	if thenDropped {
+		r.change(r.edited(func(c *catalog.Catalog) { c.Types = c.Types[1:] }))
+	}
 	r.RunFor(time.Second)
 	r.restoreAll(backup)
 	c := &r.saved().Catalog

@@ -12,6 +12,11 @@ func (l *leader) leaveKeepsake() { l.members.LeaveKeepsake(l.state.Version.Numbe
 // has shown a loss, for which the controllers halt.
 func (r *rollCall) hearKeepsakes() bool {
 	s := &r.c.state
+	for _, k := range r.joins { // one that has just the restored version says that no later one ran
+		if s.Restoration.Unheard && k.join.Used.Version > 0 && s.Has(&k.join.Used) {
+			r.informants[k.join.Used.Hash] = &k.join.Used
+		}
+	}
 	kept, enough := r.trail.Keepsakes(s.Settings.MemberLists())
 	for _, addr := range sets.Sorted(kept) {
 		switch used := s.ReadKeepsake(kept[addr]); {

@@ -219,6 +219,7 @@ func (l *leader) conclude(d *store.Draft, r *request, p plan.Plan) {
 		r.proposed = true
 	}
 	l.notePastMemberships(d)
+	d.NoteDroppedPrices()
 	ch, cut := d.Finish(), l.cutting()
 	ch.CutUnmet = l.fleet.AwaitsMachines() && d.Settings().Budget < d.Base.Settings.Budget
 	l.propose(ch, func(result any, err error) {

@@ -155,6 +155,24 @@ func TestARestoreFromBeforeARolloutKeepsTheOperatorsWorkers(t *testing.T) {
 	})
 }
 
+func TestARestoreTakesNoWorkerThatWasRefusedBeforeIt(t *testing.T) {
+	withEach(t, informants, func(t *testing.T, who informant) {
+		for _, changedSince := range []bool{false, true} {
+			r := ready(t, withoutReserve(quick(100, 50)))
+			r.rollOut("ranker/2")
+			r.startOwnRunning("w0", "ranker/3", false)
+			r.RunFor(5 * time.Second)
+			backup := r.leader().Snapshot()
+			for range 2 * sets.OneIf(changedSince || who != aDispatcher) { // a folder learns of a commit only with the next
+				r.change(edits.Edit{Budget: &r.initial.Budget})
+			}
+			r.restoreWith(who, backup)
+			r.RunFor(20 * time.Second)
+			r.expect(r.model("ranker").Version("3") == nil, "its version needed no rollout")
+		}
+	})
+}
+
 func TestARestoreUnloadsNoVersionBeforeTheBackupsHasLoaded(t *testing.T) {
 	withEach(t, []informant{ownFolder, aDispatcher, noInformant}, func(t *testing.T, who informant) {
 		r := sharing(t, 2, 300)

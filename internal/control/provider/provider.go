@@ -57,6 +57,9 @@ type Scope struct {
 	// Founding says that those aren't all known yet, so that every tag of that pattern counts.
 	Predecessors []string
 	Founding     bool
+	// Restored says that the cluster may have had tags that nothing remembers. Its instances under those are shown as a predecessor's,
+	// named CLUSTER@TAG. So they are counted, and never ended: they may belong to a copy that was restored from the same backup.
+	Restored bool
 }
 
 // DenialTimer is a Provider that takes an instance for ended once its cloud has denied knowing it for long enough.

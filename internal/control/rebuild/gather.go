@@ -32,7 +32,10 @@ func Gather(d *store.Draft, saved *store.State, serving *presence.Tracker, copie
 	}
 	held := copies.Reported()
 	for _, id := range serving.TakeUnlisted() {
-		held[id] = holdings.Held{}
+		// An informant would have listed it, unless its workers were refused before the restore too.
+		if m := d.Settings().Keeps(id.Model); m != nil && !saved.KnowsWhatRan() && !slices.Contains(m.AllTakenBack(), id.Version) {
+			held[id] = holdings.Held{}
+		}
 	}
 	var seen []store.Sighting
 	counts, misplaced := map[string]map[string]int{}, map[string]bool{} // by model

@@ -43,7 +43,7 @@ func (m *Model) Aims() map[string]int {
 
 // Abandoned returns the aims of the latest rollout if that has been rolled back, or is being, and otherwise nil.
 func (m *Model) Abandoned() map[string]int {
-	if r := m.Rollout; (r.Phase != RollingBack && r.Phase != RolledBack) || m.Version(r.Version) == nil {
+	if r := m.Rollout; (r.Phase != RollingBack && r.Phase != RolledBack) || m.Version(r.Version) == nil || r.Cause == byRestore {
 		return nil
 	}
 	return m.rolloutAims()

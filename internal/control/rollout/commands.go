@@ -68,10 +68,7 @@ const maxTakenBack = 64
 
 // noteTakenBack comes before a rollout takes the place of the latest one.
 func (m *Model) noteTakenBack(next Command) {
-	var fresh []string
-	if m.Rollout.Phase == RollingBack || m.Rollout.Phase == RolledBack {
-		fresh = append(fresh, m.Rollout.Version)
-	}
+	fresh := slices.Clone(m.AllTakenBack()[len(m.TakenBack):])
 	place := slices.IndexFunc(m.Versions, func(v Version) bool { return v.Version == next.Version })
 	for _, later := range m.Versions[place+1:] {
 		if later.Before > 0 && next.Weight == config.WholeWeight && !slices.Contains(fresh, later.Version) {
@@ -143,7 +140,7 @@ func (m *Model) Retire(v *Version) error {
 		m.Versions[i].Ahead, waived = m.Versions[i].Ahead-earned, waived-earned
 	}
 	if v == nil || v.Version == m.Rollout.Version {
-		m.Rollout = Rollout{}
+		m.TakenBack, m.Rollout = m.AllTakenBack(), Rollout{}
 	}
 	return nil
 }

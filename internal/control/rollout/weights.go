@@ -199,6 +199,17 @@ func (s *step) followMachines() {
 	s.note("%s's weights follow the machines that the restore found, until those are replaced", m.Name)
 }
 
+// byRestore is the cause of a rollback that only returns to a backup's weights. Nobody has found fault with either side of it.
+const byRestore = "the backup that was restored gives it no weight"
+
+// AllTakenBack returns TakenBack, and then the latest rollout's version if that was rolled back.
+func (m *Model) AllTakenBack() []string {
+	if r := &m.Rollout; (r.Phase == RollingBack || r.Phase == RolledBack) && r.Cause != byRestore {
+		return append(slices.Clip(m.TakenBack), r.Version)
+	}
+	return m.TakenBack
+}
+
 // StartFrom gives the versions the weights that a restore has found machines for. They then move to the goals as in a rollback.
 func (m *Model) StartFrom(weights []int) {
 	m.SetWeights(weights)
@@ -211,7 +222,7 @@ func (m *Model) StartFrom(weights []int) {
 		v.Retired = false
 		if !m.Rollout.Active() {
 			m.markGoals()
-			m.Rollout = Rollout{Version: v.Version, Phase: RollingBack}
+			m.Rollout = Rollout{Version: v.Version, Phase: RollingBack, Cause: byRestore}
 		}
 		m.Rollout.Now = m.Rollout.Now && v.Version == m.Rollout.Version // nobody has found fault with this one
 	}

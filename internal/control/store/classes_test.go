@@ -14,7 +14,7 @@ const (
 		Settings.Budget Settings.Catalog Settings.Policy Settings.Protocol Settings.InTime Settings.Pool Settings.InsureZone
 		Settings.Tenants Settings.Revision Settings.Vacating Settings.SharedQPS Settings.SharesMachines Settings.Traffic
 		Model.Aliases Model.Features Model.Bytes Model.Traffic Model.Rollout Model.Share Model.GivenShare Model.MinZones
-		Model.Control Model.Seed Model.Salt Model.TakenBack
+		Model.Control Model.Seed Model.Salt
 		Version.Tag Version.Goal Version.Before Version.PlacesBefore Version.PlacesSettled Version.DemandQPS Version.MemoryGB
 		Version.Profiled Version.Retired
 		State.Controllers State.NextControllers restoration.GivenRegistrars annals.Applied`
@@ -31,7 +31,8 @@ const (
 	bookkeeping = `
 		snapshot.Format snapshot.Patch Config.Founding Config.Rebuilding Config.Gathering Config.CutUnmet State.ByRestore
 		annals.History annals.Edits annals.SetIn annals.Restored annals.Loss annals.Key
-		restoration.Epoch restoration.Version restoration.Unheard restoration.Restores restoration.Replaces restoration.Unnamed`
+		restoration.Epoch restoration.Version restoration.Unheard restoration.Restores restoration.Replaces restoration.Unnamed
+		restoration.Source restoration.Informed`
 )
 
 // facts gives, for each, the field of a legacy that tells a restore of it. uplink.Used has the versions' numbers.
@@ -40,7 +41,8 @@ var facts = map[string]string{
 	"Config.Limits": "Limits", "Config.Tag": "Tags", "Config.OtherTags": "Tags", "Config.Requests": "Debts", "Config.Debts": "Debts",
 	"Predecessors.Later": "Later", "restoration.Inherits": "Inherits", "Settings.RealModel": "RealModel", "Model.Name": "DefaultModel",
 	"Settings.Registrars": "Registrars", "State.Handover": "Registrars", "State.PastRegistrars": "Registrars", "State.Dismissed": "Registrars",
-	"restoration.Lineup": "Registrars", "restoration.Voters": "Registrars", "State.Succession": "Generation",
+	"restoration.Lineup": "Registrars", "restoration.Voters": "Registrars", "State.Succession": "Generation", "Model.TakenBack": "TakenBack",
+	"Settings.DroppedPrices": "DroppedPrices",
 }
 
 func TestEverySavedFieldHasAClass(t *testing.T) {

@@ -2,10 +2,13 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/delta"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/members"
 )
@@ -31,6 +34,33 @@ func (s *State) keepRealModel(d *Draft, left *legacy) {
 		s.EditRestoration(d).Unnamed = false
 		d.EditModel("").Name = left.DefaultModel
 		d.Note("the default model stays %q", left.DefaultModel)
+	}
+}
+
+// maxTakenBack bounds those in a legacy, which goes out with every version.
+const maxTakenBack = 256
+
+// takenBack returns the versions that were rolled back: each model's latest, then each one's last but one, and so on.
+func (s *Settings) takenBack() (ids []catalog.ModelID) {
+	for age, more := 1, true; more; age++ {
+		more = false
+		for i := range s.Models {
+			if all := s.Models[i].AllTakenBack(); age <= len(all) && len(ids) < maxTakenBack {
+				ids, more = append(ids, catalog.ModelID{Model: s.Models[i].Name, Version: all[len(all)-age]}), true
+			}
+		}
+	}
+	return ids
+}
+
+// keepTakenBack keeps an informant's rollbacks, so that an old file starts none of those rollouts again.
+func (d *Draft) keepTakenBack(ids []catalog.ModelID) {
+	for _, id := range slices.Backward(ids) {
+		if m := d.Settings().Model(id.Model); m != nil && !slices.Contains(m.AllTakenBack(), id.Version) {
+			m = d.EditModel(m.Name)
+			m.TakenBack = append(slices.Clip(m.TakenBack), id.Version)
+			d.Note("%v was rolled back, so no old file brings it back", id)
+		}
 	}
 }
 
@@ -88,21 +118,48 @@ func (d *Draft) keepBill(bill catalog.Money) {
 	}
 }
 
-// keepPrices raises each price that a cloud doesn't enforce to an informant's. The budget holds only at what the cloud now charges.
-func (d *Draft) keepPrices(heard []catalog.Type) {
-	prices, raised := catalog.Prices(heard), map[string]catalog.Money{}
-	for _, t := range d.Settings().Catalog.Types {
-		if t.Preemptible || len(t.InstanceTypes) == 0 {
-			continue
+// uncappedPrices returns the prices that a cloud doesn't enforce, by offer.
+func uncappedPrices(types []catalog.Type) map[string]catalog.Money {
+	return catalog.Prices(slices.DeleteFunc(slices.Clone(types), func(t catalog.Type) bool { return t.Preemptible || len(t.InstanceTypes) == 0 }))
+}
+
+// maxDroppedPrices bounds Settings.DroppedPrices, which goes out with every version.
+const maxDroppedPrices = 128
+
+// NoteDroppedPrices remembers the prices of the offers that a draft takes out of the catalog.
+func (d *Draft) NoteDroppedPrices() {
+	if was := d.Base.Settings.Catalog.Types; !delta.Same(was, d.Settings().Catalog.Types) {
+		d.rememberPrices(uncappedPrices(was))
+	}
+}
+
+// rememberPrices adds to DroppedPrices those of some offers that the catalog lacks. They come before the earlier ones.
+func (d *Draft) rememberPrices(prices map[string]catalog.Money) {
+	was, offered, is := d.Settings().DroppedPrices, uncappedPrices(d.Settings().Catalog.Types), map[string]catalog.Money{}
+	for _, offer := range slices.Concat(sets.Sorted(prices), sets.Sorted(was)) {
+		if _, has := offered[offer]; !has && len(is) < maxDroppedPrices {
+			is[offer] = cmp.Or(prices[offer], was[offer])
 		}
-		if offer := t.Offer(); prices[offer] > max(t.Price, raised[offer]) {
-			raised[offer] = prices[offer]
-			d.Note("the price of %s stays raised to $%g an hour", PlainType(t.Name), prices[offer].USD())
+	}
+	if !maps.Equal(is, was) {
+		d.EditSettings().DroppedPrices = is
+	}
+}
+
+// keepPrices raises each uncapped price to an informant's. The budget holds only at what the cloud now charges.
+func (d *Draft) keepPrices(types []catalog.Type, dropped map[string]catalog.Money) {
+	heard, own, raised := uncappedPrices(types), uncappedPrices(d.Settings().Catalog.Types), map[string]catalog.Money{}
+	maps.Copy(heard, dropped)
+	for _, offer := range sets.Sorted(own) {
+		if heard[offer] > own[offer] {
+			raised[offer] = heard[offer]
+			d.Note("the price of %s stays raised to $%g an hour", offer, heard[offer].USD())
 		}
 	}
 	if len(raised) > 0 {
 		d.EditSettings().Catalog.SetPrices(raised)
 	}
+	d.rememberPrices(heard)
 }
 
 // keepRegistrars writes an informant's registrars into a draft, if they are the latest that the restore has heard of. The backup's

@@ -36,6 +36,9 @@ type legacy struct {
 	Debts        []ledger.Debt `json:"debts,omitempty"`
 	// Bill is the most that its machines and requests could cost.
 	Bill catalog.Money `json:"bill,omitempty"`
+	// TakenBack has the latest model versions that were rolled back.
+	TakenBack     []catalog.ModelID        `json:"taken_back,omitempty"`
+	DroppedPrices map[string]catalog.Money `json:"dropped_prices,omitempty"`
 	// Eras say which versions it descends from.
 	Eras eras `json:"eras,omitempty"`
 }
@@ -44,7 +47,8 @@ func (s *State) legacy() legacy {
 	l := legacy{
 		Limits: &s.Limits, Later: s.Predecessors.Later, Inherits: s.Restoration.Inherits,
 		Registrars: s.Settings.MemberLists().Keepers(), Generation: s.Settings.Members.Generation(),
-		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Bill: s.Liability(), Eras: s.Eras.latest(legacyEras),
+		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Bill: s.Liability(),
+		TakenBack: s.Settings.takenBack(), DroppedPrices: s.Settings.DroppedPrices, Eras: s.Eras.latest(legacyEras),
 	}
 	if m := s.Settings.Model(""); m != nil && l.RealModel {
 		l.DefaultModel = m.Name
@@ -88,6 +92,9 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 	if s.SavedByReplaced(used) {
 		d.outnumber(used)
 		return
+	}
+	if r := s.restorationIn(d); s.Restoration.Unheard && !r.Informed && used.Version == r.Source && s.Has(used) {
+		s.EditRestoration(d).Informed = true
 	}
 	if config.OtherCluster(used.Cluster, s.Cluster) || s.Has(used) || s.Restoration.Epoch == 0 {
 		return
@@ -152,6 +159,7 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	if r := s.EditRestoration(d); !r.Billed.has(used.Epoch, used.Version) {
 		r.Billed = r.Billed.with(left.Eras)
 		d.keepDebts(left)
+		d.keepTakenBack(left.TakenBack)
 	}
 	if used.Limits.Types.Profiles.IsZero() { // as in a keepsake, so another informant may yet tell more of this version
 		return
@@ -163,7 +171,8 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	}
 	isLatest := !slices.ContainsFunc(heard, func(e era) bool { return e.Epoch > used.Epoch })
 	if s.Restoration.Unheard && isLatest {
-		d.keepPrices(types)
+		s.EditRestoration(d).Informed = true
+		d.keepPrices(types, left.DroppedPrices)
 		d.keepBill(left.Bill)
 		d.startFrom(used.Limits.Running)
 	}

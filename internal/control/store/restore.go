@@ -29,6 +29,9 @@ type restoration struct {
 	Heard eras `json:"heard,omitempty"`
 	// Billed has those of the informants whose debts have been taken, which a registrar tells of too.
 	Billed eras `json:"billed,omitempty"`
+	// Source is the version that was restored. Informed says that a folder or a dispatcher had that one, or a later one.
+	Source   uint64 `json:"source,omitempty"`
+	Informed bool   `json:"informed,omitempty"`
 	// Unnamed says that none of those had a name for the default model.
 	Unnamed bool `json:"unnamed,omitempty"`
 	// Lineup and Voters are of the latest lineup of registrars that the source or an informant had. GivenRegistrars are those in the
@@ -98,7 +101,7 @@ func (s *State) Renumber(version, id uint64) error {
 	}
 	ch.Epoch = max(version, s.Epoch+1)
 	ch.Restoration = &restoration{
-		Epoch: ch.Epoch, Version: version, Unheard: true, Lineup: s.Settings.Members.Handover.Number,
+		Epoch: ch.Epoch, Version: version, Unheard: true, Source: s.Version.Number, Lineup: s.Settings.Members.Handover.Number,
 		Restores: append(slices.Clone(s.Restoration.Restores), id), Inherits: s.Restoration.Inherits,
 		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
 		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "",
@@ -151,6 +154,12 @@ func Lacks(snapshot, other []byte) bool {
 	}
 	used := &uplink.Used{Version: o.Version.Number, Hash: o.Version.Hash, Epoch: o.Epoch}
 	return used.Version >= s.Eras[0].First && !s.Has(used) && !s.GivenUp(used)
+}
+
+// KnowsWhatRan reports whether an informant has told the latest restore which model versions ran, and no registrar knows of later ones.
+func (s *State) KnowsWhatRan() bool {
+	r := &s.Restoration
+	return r.Informed && !slices.ContainsFunc(r.Billed, func(e era) bool { return !r.Heard.has(e.Epoch, e.Last) })
 }
 
 // GivenUp reports whether the latest restore was meant to lose a version that the history lacks.

@@ -44,6 +44,8 @@ type Settings struct {
 	InsureZone bool `json:"insure_zone,omitempty"`
 	// Retiring names the types that the operator's catalog lacks, and that Catalog keeps until their machines have gone.
 	Retiring []string `json:"retiring,omitempty"`
+	// DroppedPrices has the last price of each uncapped offer that has left the catalog, in case a restore brings it back.
+	DroppedPrices map[string]catalog.Money `json:"dropped_prices,omitempty"`
 	// RealModel says that a real model has joined or been described, so no simulated machine is rented, rated or given batches.
 	RealModel bool           `json:"real_model,omitempty"`
 	Tenants   config.Tenants `json:"tenants,omitempty"`

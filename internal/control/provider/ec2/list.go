@@ -59,11 +59,12 @@ func (p *Provider) read(reply *ec2.DescribeInstancesOutput) (instances []provide
 	shown := p.view()
 	for _, reservation := range reply.Reservations {
 		for _, i := range reservation.Instances {
-			if !shown.shows(i.Tags) {
+			token, inView := shown.token(i.Tags)
+			if !inView {
 				continue
 			}
 			price, _ := strconv.ParseUint(tagValue(i.Tags, tagMaxPrice), 10, 40) // 0 if someone removed the tag
-			got := provider.Instance{ID: aws.ToString(i.InstanceId), Token: tagValue(i.Tags, tagToken), MaxPrice: catalog.Money(price), Ended: hasEnded(i.State)}
+			got := provider.Instance{ID: aws.ToString(i.InstanceId), Token: token, MaxPrice: catalog.Money(price), Ended: hasEnded(i.State)}
 			got.Mark = cmp.Or(tagValue(i.Tags, tagMark), tagValue(i.Tags, tagReleased))
 			plain, runs := catalog.Untagged(tagValue(i.Tags, tagType))
 			got.Type, got.Runs = plain, catalog.ParseModelID(runs)

@@ -43,10 +43,15 @@ func TestAListingShowsJustWhatItsScopeCovers(t *testing.T) {
 		{provider.Scope{Founding: true}, []string{"own", "lost"}},
 		{provider.Scope{Predecessors: []string{lostName}}, []string{"own", "lost"}},
 		{provider.Scope{Tags: []string{"eu"}}, []string{"own", "retagged"}},
+		{provider.Scope{Restored: true}, []string{"own", "retagged as a predecessor's"}},
+		{provider.Scope{Predecessors: []string{ownName + "@eu"}}, []string{"own", "retagged as a predecessor's"}},
 	} {
 		p.SetScope(c.scope)
 		var got []string
 		for _, i := range await(t, func(done func(provider.Page, error)) { p.List("", done) }).Instances {
+			if i.Token == ownName+"@eu:v3-0" {
+				i.ID += " as a predecessor's"
+			}
 			got = append(got, i.ID)
 		}
 		if !slices.Equal(got, c.want) {

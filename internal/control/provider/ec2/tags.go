@@ -63,6 +63,9 @@ type view struct {
 	// tags has the values of tagCluster under which every instance is shown, and former those under which only the cluster's own are.
 	tags, former []string
 	pattern      *regexp.Regexp // of more tags; nil but during a founding
+	// forgotten has the tags under which the cluster's instances are shown as a predecessor's. With anyForgotten, all others are such tags.
+	forgotten    []string
+	anyForgotten bool
 }
 
 // view covers the cluster's own tags, and those of the clusters that it has inherited or come after.
@@ -72,30 +75,38 @@ func (p *Provider) view() view {
 	defer p.mu.Unlock()
 	v.cluster, _, _ = strings.Cut(p.mark, ":")
 	for _, name := range slices.Concat(p.inherited, p.scope.Predecessors) {
-		v.tags = append(v.tags, strings.ReplaceAll(p.opts.Cluster, idWord, name))
+		if _, tag, is := strings.Cut(name, "@"); is {
+			v.forgotten = append(v.forgotten, tag)
+		} else {
+			v.tags = append(v.tags, strings.ReplaceAll(p.opts.Cluster, idWord, name))
+		}
 	}
 	for _, tag := range p.scope.Tags {
 		v.former = append(v.former, strings.ReplaceAll(tag, idWord, v.cluster))
 	}
+	v.anyForgotten = p.scope.Restored
 	if p.scope.Founding {
 		v.pattern = regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(p.opts.Cluster), regexp.QuoteMeta(idWord), "[0-9a-f]{12}") + "$")
 	}
 	return v
 }
 
-// filters returns what narrows a listing to the view. No filter can match a pattern exactly, so a founding reads the whole account.
+// filters returns what narrows a listing to the view. No filter can match a pattern exactly, so a founding reads the whole account, as a restore does.
 func (v *view) filters() []types.Filter {
-	if v.pattern != nil {
+	if v.pattern != nil || v.anyForgotten {
 		return nil
 	}
-	return []types.Filter{{Name: new("tag:" + tagCluster), Values: slices.Compact(slices.Sorted(slices.Values(slices.Concat(v.tags, v.former))))}}
+	return []types.Filter{{Name: new("tag:" + tagCluster), Values: slices.Compact(slices.Sorted(slices.Values(slices.Concat(v.tags, v.former, v.forgotten))))}}
 }
 
-// shows reports whether an instance with some tags is in the view.
-func (v *view) shows(tags []types.Tag) bool {
-	tag := tagValue(tags, tagCluster)
-	isOwn := strings.HasPrefix(tagValue(tags, tagToken), v.cluster+":")
-	return slices.Contains(v.tags, tag) || (isOwn && slices.Contains(v.former, tag)) || (v.pattern != nil && v.pattern.MatchString(tag))
+// token returns the token with which an instance that has some tags is shown, and whether it is in the view.
+func (v *view) token(tags []types.Tag) (token string, shown bool) {
+	tag, token := tagValue(tags, tagCluster), tagValue(tags, tagToken)
+	rest, isOwn := strings.CutPrefix(token, v.cluster+":")
+	if slices.Contains(v.tags, tag) || (isOwn && slices.Contains(v.former, tag)) || (v.pattern != nil && v.pattern.MatchString(tag)) {
+		return token, true
+	}
+	return v.cluster + "@" + tag + ":" + rest, isOwn && tag != "" && (v.anyForgotten || slices.Contains(v.forgotten, tag))
 }
 
 func tag(key, value string) types.Tag { return types.Tag{Key: &key, Value: &value} }
