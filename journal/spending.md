@@ -24,6 +24,7 @@ A connection is bound to a tenant, within its share and its host's, or is unboun
 
 - **Overhead is estimated, and not timed.** A clock around each read would cover everything, but on a busy host it also counts the time for which the thread was made to wait, and would throttle the innocent. Decoding is timed, since empty deflate blocks take 70 ns a byte, but never counts for more than its worst case.
 - **Overhead has its own quarter, and isn't added to the debts.** A debt is written off by turns, and sheds only queries. Shedding does nothing to a flood of pings.
+- **Strangers have a quarter apart.** At first there was one for all. An independent tester showed that strangers at 250 addresses then made a tenant's own few typos take its slowest query from 15 to 123 ms.
 - **Reading stops first, and refusing comes second.** A caller that waits loses nothing. But one read of 256 KiB can bring 13,000 calls, so the rest of such a read is refused.
 - **A stranger's connection is closed where a tenant's would wait.** Making all of a host's strangers wait would hold up a probe, or a tenant's new connection, behind the same balancer.
 - **The decoders use the encoders' fair queue.** Decoding can't stop halfway, and 32 MiB of JSON takes 0.2 s by the gateway's own estimate. So a body may also begin beside those that are four times its size. That adds a few decoders at most.

@@ -45,13 +45,13 @@ type front struct {
 
 	discoveries discoveries
 
-	refusing  debt.Book // see flood.go
-	debts     debt.Book // see shed.go
-	full      *tenant   // the latest that has found no room in this turn
-	shedsLeft float64
-	excused   map[*tenant]time.Duration // see hasHadItsTurn
-	overheads overheads
-	nextTurn  node.Timer
+	refusing                      debt.Book // see flood.go
+	debts                         debt.Book // see shed.go
+	full                          *tenant   // the latest that has found no room in this turn
+	shedsLeft                     float64
+	excused                       map[*tenant]time.Duration // see hasHadItsTurn
+	overheads, strangersOverheads overheads
+	nextTurn                      node.Timer
 
 	read     []*Job // in this turn, for the backend
 	outbound outbound

@@ -112,7 +112,6 @@ func dropped(fd uintptr) uint32 {
 }
 
 func TestALostPacketOfAnAnswerIsSentAgainWithinTwoDeadlines(t *testing.T) {
-	t.Parallel()
 	const shortestRetry = 45
 	conn := dial(t, tiny.Start(t, tiny.Options{Deadline: shortDeadline}).Dispatchers[0].HTTP)
 	raw, _ := conn.SyscallConn()

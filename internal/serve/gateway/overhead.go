@@ -7,7 +7,8 @@ import (
 
 // A query that is admitted or shed is a debt of its tenant's; see shed.go. Overhead is all else that a peer makes a front do: calls that
 // aren't queries, queries that fail or are cancelled, and frames that bring no request. It has an owner, which is a tenant, or else the
-// peer's host. All owners together get 1/overheadDivisor of the front's time, in equal parts.
+// peer's host. Those with tokens get 1/overheadDivisor of the front's time, in equal parts. Strangers get as much again, so that
+// no number of them makes a tenant's part smaller.
 //
 // An owner that is over its part has its wasteful connections left unread until it is back within it. One read can bring thousands of
 // calls, so if it is far over, those are refused, and its other connections wait too. A stranger's wasteful connection is then
@@ -29,7 +30,6 @@ const (
 type spender struct {
 	tenant *tenant // if it has a name
 	host   uint32  // otherwise
-	known  bool
 }
 
 // overheads is one front's owners.
@@ -67,12 +67,19 @@ func (c *conn) spender() spender {
 	if c.owner != nil && c.owner.Name != "" {
 		return spender{tenant: c.owner}
 	}
-	return spender{host: c.host, known: c.owner != nil}
+	return spender{host: c.host}
+}
+
+func (c *conn) overheads() *overheads {
+	if c.owner == nil {
+		return &c.front.strangersOverheads
+	}
+	return &c.front.overheads
 }
 
 // ahead returns for how long from now the connection's owner has had its part.
 func (c *conn) ahead() time.Duration {
-	if until, ok := c.front.overheads.usedUntil[c.spender()]; ok {
+	if until, ok := c.overheads().usedUntil[c.spender()]; ok {
 		return until - c.front.loop.Now()
 	}
 	return 0
@@ -91,7 +98,7 @@ func (c *conn) spend(work time.Duration) {
 		o.wasted = max(o.wasted-(now-o.wastedAt)/graceDivisor, 0)
 	}
 	o.wasted, o.wastedAt = min(o.wasted+work, 2*fullGrace), now
-	c.front.overheads.charge(c.spender(), work, now)
+	c.overheads().charge(c.spender(), work, now)
 }
 
 // settle spends what reading the connection has taken.

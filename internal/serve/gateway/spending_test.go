@@ -279,3 +279,17 @@ func TestIdleConnectionsKeepNoNewCallerOut(t *testing.T) {
 		}
 	}
 }
+
+func TestManyStrangersMakeNoTenantsOverheadDearer(t *testing.T) {
+	g, web, _ := withTenants()
+	f := idleFront(t, g)
+	for host := range uint32(1000) {
+		(&conn{front: f, host: host}).spend(time.Minute)
+	}
+	time.Sleep(reviewEvery)
+	c := &conn{front: f, owner: web}
+	c.spend(time.Millisecond)
+	if ahead := c.ahead(); ahead > overheadDivisor*time.Millisecond {
+		t.Errorf("a millisecond has used its part for %v", ahead)
+	}
+}

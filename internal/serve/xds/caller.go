@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	core "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"larkspur/internal/base/config"
 )
@@ -28,18 +26,15 @@ type Caller struct {
 // Trusted reports whether the caller is, or has shown the key.
 func (s *Session) Trusted() bool { return s.caller.Trusted }
 
-// introduce takes the node of the first request.
-func (s *Session) introduce(node *core.Node) error {
-	if key := node.GetMetadata().GetFields()[KeyField].GetStringValue(); key != "" && !s.caller.Trusted {
-		if subtle.ConstantTimeCompare([]byte(key), []byte(s.caller.Key)) != 1 {
-			return status.Error(codes.Unauthenticated, "the bootstrap file has another cluster's discovery key; print it again with `larkspur bootstrap`")
-		}
+// introduce takes the node of the first request. A wrong key is as good as none, so that a new client token stops no caller.
+func (s *Session) introduce(node *core.Node) {
+	key := node.GetMetadata().GetFields()[KeyField].GetStringValue()
+	if key != "" && subtle.ConstantTimeCompare([]byte(key), []byte(s.caller.Key)) == 1 {
 		s.caller.Trusted = true
 	}
 	if s.caller.Trusted {
 		s.zone = node.GetLocality().GetZone()
 	}
-	return nil
 }
 
 // groupOf returns the group in which the caller chooses gateways for a target.

@@ -11,8 +11,6 @@ import (
 
 	core "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	discovery "github.com/envoyproxy/go-control-plane/envoy/service/discovery/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"larkspur/internal/base/config"
@@ -30,14 +28,11 @@ func TestACallerWithoutTheKeyLearnsNothingOfZonesModelsOrWeights(t *testing.T) {
 	rich.Snapshot.Models = []config.Model{{Name: "ads", Versions: []config.ModelVersion{{Version: "1", Weight: config.WholeWeight}}}}
 	rich.Snapshot.Membership.Layouts = map[string]config.Layout{"ads/1": {Slot: 1, Cells: 2}}
 	rich.Gateways[3].Weight, rich.Gateways[3].Name = 5, "secret"
-	for key, alike := range map[string]bool{"": true, "key": false} {
+	for key, alike := range map[string]bool{"": true, "wrong": true, "key": false} {
 		first, _ := told(plain, key)
 		if second, err := told(rich, key); err != nil || len(second) == 0 || bytes.Equal(first, second) != alike {
 			t.Errorf("with the key %q, it is told %q and %q, and %v", key, first, second, err)
 		}
-	}
-	if _, err := told(rich, "wrong"); status.Code(err) != codes.Unauthenticated {
-		t.Errorf("a wrong key got %v", err)
 	}
 }
 

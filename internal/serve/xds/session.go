@@ -127,9 +127,7 @@ func (s *Session) Receive(message []byte) error {
 	}
 	if !s.named {
 		s.named = true
-		if err := s.introduce(request.GetNode()); err != nil {
-			return err
-		}
+		s.introduce(request.GetNode())
 	}
 	names := request.GetResourceNames()
 	switch request.GetTypeUrl() {
