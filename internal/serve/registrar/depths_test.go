@@ -54,12 +54,12 @@ func TestACopyWhoseAgeIsSeenNeverWinsPastTheMemoryOrAfterALoss(t *testing.T) {
 func TestARegistrarThatHasOnlyItsRecentKeysCountsOnlyIfItIsNeeded(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
 	c.winWithout(2)
-	c.RunFor(10 * time.Minute)
 	for _, s := range c.servers[1:] {
 		for key := range uint64(100_000) {
 			s.keys.add(100 + key)
 		}
 	}
+	c.RunFor(10 * time.Minute)
 	s := c.restart(0)
 	c.cut(2, c.nodes[1], c.registrars[1])
 	for !s.recovery.whole() {

@@ -207,3 +207,17 @@ func TestAnotherClustersFirstDispatcherMakesNoRegistrarFresh(t *testing.T) {
 		t.Error("it takes its empty table for whole")
 	}
 }
+
+func TestAReplacementVouchesForNothingFromWhileTheOldProcessRan(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	n, spare := c.startSpare()
+	c.cut(1, n, c.registrars...)
+	c.point(c.addrs[0], "spare", "")
+	c.joinAs("late")
+	c.RunFor(2 * Recent)
+	n.Heal(1)
+	c.RunFor(Window)
+	if got := spare.recovery.remembers(); got > Window {
+		t.Errorf("it says that it remembers for %v", got)
+	}
+}
