@@ -5,8 +5,38 @@ import (
 	"larkspur/internal/control/store"
 )
 
-// leaveKeepsake makes the registrars witnesses of the latest version.
-func (l *leader) leaveKeepsake() { l.members.LeaveKeepsake(l.state.Version.Number, l.state.Keepsake) }
+// leaveKeepsake makes the registrars witnesses of the latest version, once it has judged the ones that they hold.
+func (l *leader) leaveKeepsake() {
+	l.members.LeaveKeepsake(l.state.Version.Number, l.state.Keepsake)
+	if l.members.HasKeepsakes() {
+		l.env.Post(func() { l.members.VetKeepsakes(l.vetKeepsake) }) // which may end the term, so not within a round
+	}
+}
+
+// vetKeepsake judges the version that a registrar holds, which the roll call may have missed. It reports whether the leader goes on.
+func (l *leader) vetKeepsake(addr string, data []byte) bool {
+	s := &l.state
+	used := s.ReadKeepsake(data)
+	if used == nil || s.Has(used) {
+		return true
+	}
+	if !s.GivenUp(used) && !s.SavedByReplaced(used) {
+		l.halt(store.Loss{Registrar: addr, Used: *used})
+		return false
+	}
+	news := store.NewDraft(&s.Config)
+	s.HearInformant(news, used)
+	if news.Empty() {
+		return true
+	}
+	l.leaveOffice()
+	l.rollCall = newRollCall(l.Controller)
+	l.rollCall.inEpoch, l.rollCall.informants[used.Hash+atARegistrar] = true, used
+	return false
+}
+
+// atARegistrar sorts a keepsake after any dispatcher that has its version, which knows more.
+const atARegistrar = " at a registrar"
 
 // hearKeepsakes takes the versions that the registrars witness. It returns false while too many have yet to answer, and once one
 // has shown a loss, for which the controllers halt.
@@ -22,7 +52,7 @@ func (r *rollCall) hearKeepsakes() bool {
 		switch used := s.ReadKeepsake(kept[addr]); {
 		case used == nil || s.Has(used):
 		case s.GivenUp(used) || s.SavedByReplaced(used):
-			r.informants[used.Hash+" at a registrar"] = used // after any dispatcher that has it, which knows more
+			r.informants[used.Hash+atARegistrar] = used
 		default:
 			r.c.halt(store.Loss{Registrar: addr, Used: *used})
 			return false

@@ -28,6 +28,10 @@ type contact struct {
 	heard, mayBrief bool
 	stopped         bool   // by the last dial
 	left            uint64 // the latest version whose keepsake was sent on this connection
+	// A connection first asks for the registrar's keepsake. That may be all that is left of a lost version, so it is replaced only once
+	// the leader has judged it. peeking says that the answer is due, and shown has it until then.
+	peeking bool
+	shown   *registrar.Keepsake
 }
 
 // keepContacts makes the contacts those to some addresses.
@@ -61,6 +65,29 @@ func (d *Driver) LeaveKeepsake(version uint64, of func() []byte) {
 			c.hurry()
 		}
 	}
+}
+
+func (c *contact) owesKeepsake() bool {
+	return !c.peeking && c.shown == nil && c.left != c.driver.keepsake.Version
+}
+
+// VetKeepsakes passes each keepsake that a registrar has shown to vet, until that reports that the term is over.
+func (d *Driver) VetKeepsakes(vet func(addr string, data []byte) (goesOn bool)) {
+	for _, c := range d.contacts {
+		if c.shown == nil {
+			continue
+		}
+		if !vet(c.addr, c.shown.Data) {
+			return
+		}
+		c.shown = nil
+		c.hurry()
+	}
+}
+
+// HasKeepsakes reports whether there is any for VetKeepsakes.
+func (d *Driver) HasKeepsakes() bool {
+	return slices.ContainsFunc(d.contacts, func(c *contact) bool { return c.shown != nil })
 }
 
 // contact returns the contact to an address, or nil.
@@ -115,12 +142,14 @@ func (c *contact) ask() {
 	}
 	if c.conn == nil {
 		c.conn = d.env.Dial(c.addr, node.Registrar, c)
+		c.peeking = true
+		node.SendJSON(c.conn, registrar.KindInquiry, registrar.Inquiry{})
 	}
 	c.asking = true
 	// A copy must wait until the lineup has spread. Its source could otherwise restart afterwards, and grant IDs by the last lineup.
 	copies := d.spread && d.lineup.Step == config.Copying && slices.Contains(d.lineup.Copiers(), c.addr)
 	q := registrar.Inquiry{Lineup: d.lineup, You: c.addr, Brief: c.mayBrief, Copy: copies}
-	if d.keepsake.Version != c.left {
+	if c.owesKeepsake() {
 		c.left, q.Keepsake = d.keepsake.Version, &d.keepsake
 	}
 	node.SendJSON(c.conn, registrar.KindInquiry, q)
@@ -132,7 +161,7 @@ func (c *contact) hangUp(redialAt time.Duration) {
 		c.conn.Close()
 	}
 	c.conn, c.asking, c.heard, c.mayBrief = nil, false, false, false
-	c.stopped, c.left = false, 0
+	c.stopped, c.left, c.shown = false, 0, nil
 	c.timer.Set(redialAt)
 }
 
@@ -156,9 +185,13 @@ func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
 		c.Closed(conn, err)
 		return
 	}
+	if c.peeking {
+		c.peeking, c.shown = false, account.Keepsake
+		return
+	}
 	c.account, c.heard, c.asking, c.stopped = account, true, false, false
 	c.timer.Set(c.nextAskAt())
-	if c.left != c.driver.keepsake.Version {
+	if c.owesKeepsake() {
 		c.hurry()
 	}
 	if !account.Briefed && !c.mayBrief {

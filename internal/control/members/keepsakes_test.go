@@ -10,6 +10,18 @@ import (
 )
 
 func TestRegistrarsWitnessVersionsThatEveryOtherNodeHasLost(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { loseVersions(t, func(c *cluster) { c.start(firstControllers...) }) })
+	t.Run("late", func(t *testing.T) {
+		loseVersions(t, func(c *cluster) {
+			c.nodes["r2"].Pause()
+			c.start("r0", "r1", "c0", "c1", "c2", "d0")
+			c.RunFor(15 * time.Second)
+			c.nodes["r2"].Resume()
+		})
+	})
+}
+
+func loseVersions(t *testing.T, startControllers func(*cluster)) {
 	c := newCluster(t, 1, 3, 1)
 	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: strings.Repeat("a", 64)}}))
 	putBack := c.copyDisks(firstControllers...)
@@ -17,7 +29,8 @@ func TestRegistrarsWitnessVersionsThatEveryOtherNodeHasLost(t *testing.T) {
 	c.RunFor(20 * time.Millisecond)
 	c.kill("c0", "c1", "c2", "d0", "r0")
 	putBack()
-	c.start("c0", "c1", "c2", "d0")
+	c.start("d0")
+	startControllers(c)
 	c.RunFor(10 * time.Second)
 	if why := c.controllers["c0"].Status().Recovering; !strings.Contains(why, "saved versions were lost: registrar r") {
 		t.Fatalf("the controllers say %q", why)
@@ -25,7 +38,7 @@ func TestRegistrarsWitnessVersionsThatEveryOtherNodeHasLost(t *testing.T) {
 	c.kill(firstControllers...)
 	putBack()
 	c.restore("c0", 3)
-	c.start(firstControllers...)
+	startControllers(c)
 	c.RunFor(10 * time.Second)
 	if got := c.controllers["c0"].Config().Settings.Tenants; len(got) == 0 || !got[0].Revoked {
 		t.Errorf("the tenants are %+v", got)
