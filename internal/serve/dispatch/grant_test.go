@@ -54,12 +54,13 @@ func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
 	})
 	// The repeats come when a grant from the query's start, and then one from its scoring, would have been forgotten.
 	t.Run("its answer waits for a paused client", func(t *testing.T) {
+		long.Test(t)
 		r, table, y := longQuery(t)
-		y.send(registrar.Recent+5*time.Second, "same", time.Minute, "b")
-		y.send(registrar.Recent+35*time.Second, "same", time.Minute, "a")
+		y.send(registrar.LongestMemory+5*time.Second, "same", time.Minute, "b")
+		y.send(registrar.LongestMemory+35*time.Second, "same", time.Minute, "a")
 		r.world.RunFor(19 * time.Second)
 		r.nodes["x"].Pause()
-		r.world.RunFor(registrar.Recent + 55*time.Second)
+		r.world.RunFor(registrar.LongestMemory + 55*time.Second)
 		expectKinds(t, table["same"], wire.Duplicate, wire.Duplicate)
 	})
 }

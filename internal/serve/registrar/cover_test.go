@@ -33,3 +33,20 @@ func TestNoCopyWinsAfterAWaitUnseenAndAnyWaitThatIsSeen(t *testing.T) {
 		})
 	}
 }
+
+// The copy waits for Cover where no one sees it, across a loss, and then for over a minute on a connection.
+func TestAStockCopyThatIsOverAMinuteOldHasItsCoverAfterALoss(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	seen := c.Now() + Window + Cover
+	c.winWithout(2)
+	for i := range c.registrars {
+		c.restart(i)
+	}
+	c.Run(seen + time.Minute)
+	for key := uint64(8); c.Now() < seen+MaxProvedAge-time.Second; key++ {
+		age := c.Now() - seen
+		if again, later := c.stockVerdict(1, 7, age), c.stockVerdict(1, key, age-time.Second); again == Won || later != Won {
+			t.Fatalf("at an age of %v the copy is %v, and a request from a second later is %v", age, again, later)
+		}
+	}
+}

@@ -31,9 +31,9 @@ func TestAHeldKeyHasNoOtherWinnerUntilItIsReleased(t *testing.T) {
 		}
 	}
 	h.Release()
-	c.RunFor(Cover + MaxAge)
+	c.RunFor(LongestMemory - Window)
 	c.expect(1, 7, Duplicate, ms)
-	c.RunFor(LongestMemory)
+	c.RunFor(Window + tickLength)
 	c.expect(1, 7, Won, ms)
 }
 
@@ -179,6 +179,7 @@ func TestAHoldIsConfirmedOnlyIfNoSleepHasOutlastedIt(t *testing.T) {
 // confirmed is held, and confirmed for half a minute.
 func (c *cluster) confirmed() *Hold {
 	h, n, confirmed := c.held(), c.nodes[0], false
+	c.RunFor(time.Second) // so that its grant is later than the first
 	n.Post(func() { h.Confirm(n.Now()+30*time.Second, n.Now()+time.Second, func(ok bool) { confirmed = ok }) })
 	c.RunFor(10 * ms)
 	if !confirmed {
@@ -196,9 +197,9 @@ func TestAConfirmedKeyOutlastsItsHolder(t *testing.T) {
 			r.Pause()
 			c.At(c.Now()+pause, r.Resume)
 		}
-		c.RunFor(30*time.Second + Cover + MaxAge - 200*ms)
+		c.RunFor(LongestMemory - 200*ms)
 		c.expect(1, 7, Duplicate, ms)
-		c.RunFor(LongestMemory)
+		c.RunFor(time.Second)
 		c.expect(1, 7, Won, ms)
 	}
 }
@@ -207,9 +208,9 @@ func TestAConfirmedKeyIsNotFreedByItsHoldsEndOrAnotherRenewal(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
 	h, n := c.confirmed(), c.nodes[0]
 	n.Post(func() { h.Confirm(n.Now(), n.Now()+time.Second, func(bool) { h.Release() }) })
-	c.RunFor(30*time.Second + Cover + MaxAge)
+	c.RunFor(LongestMemory - 200*ms)
 	c.expect(1, 7, Duplicate, ms)
-	c.RunFor(LongestMemory - Cover - MaxAge + 2*tickLength)
+	c.RunFor(2 * tickLength)
 	c.expect(1, 7, Won, ms)
 }
 

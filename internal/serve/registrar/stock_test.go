@@ -22,7 +22,7 @@ func (c *cluster) stock() *Hold {
 // expectKeptFor checks that no one else wins key 7 for that long.
 func (c *cluster) expectKeptFor(length time.Duration) {
 	c.t.Helper()
-	for end := c.Now() + length; c.Now() < end; c.RunFor(time.Second) {
+	for end := c.Now() + length; c.Now() < end; c.RunFor(max(time.Second, (end-c.Now())/10)) {
 		c.expect(1, 7, Duplicate, ms)
 	}
 }
@@ -35,8 +35,8 @@ func TestAStockAnswersKeyOutlastsItsServersSilenceButIsNotKeptForGood(t *testing
 			c.stock()
 			c.RunFor(stopsAfter)
 			stop(c)
-			c.expectKeptFor(LongestSilence + Cover + MaxAge)
-			c.RunFor(LongestMemory - LongestSilence - Cover - MaxAge + time.Second)
+			c.expectKeptFor(LongestMemory - Window)
+			c.RunFor(Window + time.Second)
 			c.expect(1, 7, Won, ms)
 		}
 	}
@@ -46,7 +46,7 @@ func TestAStockAnswersKeyOutlastsARollingRestartInItsServersSilence(t *testing.T
 	c := newCluster(t, 1, 3, 2)
 	c.stock()
 	c.nodes[0].Pause()
-	end := c.Now() + LongestSilence + Cover + MaxAge
+	end := c.Now() + LongestMemory - Window
 	c.roll()
 	c.expectKeptFor(end - c.Now())
 }
@@ -65,7 +65,7 @@ func TestAClientsRenewalKeepsAStockKeyAsLong(t *testing.T) {
 	if got != Won {
 		t.Fatalf("the renewal ended %v", got)
 	}
-	c.expectKeptFor(LongestSilence + Cover + MaxAge)
+	c.expectKeptFor(LongestMemory - Window)
 }
 
 // carrier is a peer's end of a tunnel.
@@ -96,14 +96,14 @@ func TestAStockKeyThatWasWonThroughATunnelIsKeptAsLong(t *testing.T) {
 	c.stock()
 	c.nodes[0].Pause()
 	c.nodes[2].Kill()
-	c.expectKeptFor(LongestSilence + Cover + MaxAge)
+	c.expectKeptFor(LongestMemory - Window)
 }
 
 func TestAnAnswerOnItsWayIsHeldForHoweverLongThatTakes(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
 	h := c.stock()
 	h.Answered()
-	c.RunFor(30 * time.Minute)
+	c.RunFor(LongestMemory + time.Minute)
 	c.expect(1, 7, Duplicate, ms)
 	if !h.Stands(c.nodes[0].Now()) {
 		t.Error("the hold has lapsed, so its caller's connection would be reset")
@@ -112,10 +112,10 @@ func TestAnAnswerOnItsWayIsHeldForHoweverLongThatTakes(t *testing.T) {
 
 // No waking gets as far as dropping the answer.
 func TestAnAnswersKeyOutlastsPausesWithShortWakingsBetween(t *testing.T) {
-	for pause, waking := range map[time.Duration]time.Duration{50 * time.Second: ms, 110 * time.Second: heartbeatEvery + 5*ms} {
+	for pause, waking := range map[time.Duration]time.Duration{50 * time.Second: ms, 15 * time.Minute: heartbeatEvery + 5*ms} {
 		c := newCluster(t, 1, 3, 2)
 		c.stock().Answered()
-		for range 8 {
+		for range LongestMemory/pause + 2 {
 			c.nodes[0].Pause()
 			c.expectKeptFor(pause)
 			c.nodes[0].Resume()
