@@ -1,6 +1,6 @@
-# Where no design keeps one response
+# Where one response is not kept
 
-An independent review named six cases that [the long memory](half-an-hour-of-ids.md) leaves. Each was tried before it was accepted. A *loss* is a majority of registrars without its memory, and K is 30 minutes.
+An independent review named six cases that [the long memory](half-an-hour-of-ids.md) leaves. A second reviewer checked these arguments. Cases 1 and 5 have no fix. Cases 2 and 3 have none only where disks are lost too, and with 4 and 6 they have fixes that are not built. A *loss* is a majority of registrars without its memory, and K is 30 minutes.
 
 ## 1. An undated copy comes on a new connection after K
 
@@ -20,13 +20,17 @@ If every node that knew the ID has lost it, two histories look the same to all t
 
 A kernel sends what it has been given without asking, and a stock client takes it. The copy is truly new by its date. To refuse it, the cluster must either remember the key, which is cases 1 and 2, or refuse all IDs until every silent gateway is heard again. A host that has lost power is never heard again, so that breaks promise 2 for good. A Go client's host that stops between its last check and its return is the same: there is always a last check.
 
-**Tried.** The survivor's rule helps here too. A short `TCP_USER_TIMEOUT` doesn't: each byte that a slow reader takes starts it again, a suspended kernel runs no timer, and the reset makes the library resend, which is case 2. Test: `TestKnownIssueAStoppedGatewaysAnswerOutlastsALostMajority`.
+**Tried.** The survivor's rule helps here too. A short `TCP_USER_TIMEOUT` doesn't: each byte that a slow reader takes starts it again, a suspended kernel runs no timer, and the reset makes the library resend, which is case 2.
+
+**Not built.** Keys on disk would cover the played case, in which the registrars only restart. Test: `TestKnownIssueAStoppedGatewaysAnswerOutlastsALostMajority`.
 
 ## 4. A replaced registrar serves on behind a total partition
 
 Old A and B, with a dispatcher, see what they would if C and the controllers had died. They must serve, by promise 3. New A and C see what they would if B had died and A had restarted. They must serve, by promise 2. No message crosses.
 
 **Tried.** Everything short of a total partition among the registrars ends it: one call from the new run or from C to B, or an answer from C to the old run. Making acceptance a lease everywhere doesn't help, since old A and B renew each other's. Making new A wait for B would close it, and stop all IDs whenever one registrar restarts while another is down. If a whole majority is replaced, only its own fresh dials can tell it, one a second. That leaves an overlap of a few seconds, or any length while its hosts resolve the old names. Test: `TestKnownIssueAReplacedRegistrarServesOnBehindATotalPartition`.
+
+**Not built.** The argument holds only because a registrar stores nothing. An identity file would tell a restart from a replacement, and only a process without one need wait for all of its peers, or for the operator.
 
 ## 5. A false word that nodes have stopped, or two clusters
 
@@ -35,6 +39,8 @@ Silence can't be told from death, so recovering from a dead majority needs someo
 ## 6. A caller keeps our limits full for good
 
 Its queue is on its own host, where a request's age leaves no trace. If we serve it, the queue may hold a copy older than K, which is case 1 under our own back-pressure. So it gets `unavailable` after 5 minutes, or 65 with little load. A date on its requests ends that.
+
+**Not built.** Raising our limits for a moment would drain a bounded queue, and so prove its age. The argument holds only for one that can't be drained.
 
 ## The cases that had never been played
 

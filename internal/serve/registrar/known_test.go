@@ -7,7 +7,7 @@ import (
 	"larkspur/lab/known"
 )
 
-// journal/bounds-of-one-response.md says why no design prevents these.
+// journal/bounds-of-one-response.md says which of these have no fix, and which have one that isn't built.
 
 func (c *cluster) expectNoSecondWin(age time.Duration) {
 	if c.stockVerdict(1, 7, age) == Won {
