@@ -31,3 +31,20 @@ A connection is bound to a tenant, within its share and its host's, or is unboun
 - **A patient query's decoding** is excused from its debt, which is right for the backend's queue and wrong for a front. Past a turn's work, a tenant's patient bodies go to the decoders.
 
 The options that lost were reasoned about, and not built.
+
+## Cost
+
+`BenchmarkThroughput` in the gateway's package gave these queries for each second of CPU. The builds ran alternately, on four cores of a busy host, and differ by less than the noise.
+
+| | before | after |
+| --- | --- | --- |
+| JSON, no TLS | 14,271; 14,109; 15,014 | 15,508; 14,112; 13,118 |
+| gRPC with TLS | 32,886; 29,465; 25,289 | 33,311; 26,645; 28,478 |
+
+## What is left
+
+A light tenant had 500 of 500 in time beside floods of pings, empty frames, metadata, probes and statistics, each with a token of weight 0 and with none. Two cases stayed under 99%.
+Other work shared the cores, so neither shows how much of that is the gateway's.
+
+- Beside 128 callers of 120 KB of JSON with deadlines of a minute, it had 75 to 96%. Before, it had 69 to 79%.
+- Beside 7,950 connections that each sent 15 KB of short headers at once, it had 65 and 75%, and 91% with one long header.
