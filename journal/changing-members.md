@@ -78,7 +78,7 @@ Two seeded tests run the real code in virtual time. One changes the registrars a
 | No R4 | none | yes |
 | A recovery asks the voters of its flags | 39 of 40, with two contents for a version | yes |
 | It asks those of its own disk | none | yes |
-| It ignores a roster that isn't committed yet | none | no, so that rule rests on the argument alone |
+| It ignores a roster that isn't committed yet | none | yes |
 | Controllers ignore each other's rosters | 27 of 40 | yes |
 | A removed controller keeps its ID | 36 of 40 | yes |
 | A snapshot has no roster | 22 of 40 | yes |

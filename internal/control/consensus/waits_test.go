@@ -66,3 +66,24 @@ func TestARestoreWaitsForNoHostThatItLeftOut(t *testing.T) {
 		t.Errorf("the voters are %v", got)
 	}
 }
+
+// The follower stops before it hears that the newcomer's promotion is committed. The leader saves a version with the newcomer alone,
+// and then loses its disk. Only that uncommitted roster in the follower's log shows who must still be asked.
+func TestARecoveryHeedsARosterThatNoDiskShowsAsCommitted(t *testing.T) {
+	c := boot(t, 1, 2)
+	c.mustSave(1)
+	leader, follower, added := c.leader(), 1-c.leader(), c.newcomer()
+	c.takeStep(leader, 0, 1, added)
+	old := c.seats[leader].disk.Copy()
+	c.takeStep(leader, 0, 1, added)
+	c.kill(follower)
+	c.mustSave(1)
+	c.kill(leader, added)
+	c.seats[leader].disk = old
+	c.start(0, 1)
+	c.world.RunFor(time.Minute)
+	c.expectOut("waiting to hear from controller-2", 0, 1)
+	c.start(added)
+	c.mustSave(1)
+	c.awaitAgreement()
+}
