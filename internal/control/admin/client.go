@@ -260,6 +260,9 @@ func (c *Client) send(ctx context.Context, addr string, x exchange) error {
 	if response.StatusCode == http.StatusOK {
 		return json.Unmarshal(answer, x.reply)
 	}
+	if response.StatusCode == http.StatusNotFound && x.path == ticketPath {
+		return nil // an earlier release has no tickets, and its budget must still be cut during an upgrade
+	}
 	refusal := new(Error)
 	if json.Unmarshal(answer, refusal) != nil || refusal.Code == 0 {
 		return fmt.Errorf("%s; is this a controller's operator address?", response.Status)
