@@ -36,6 +36,7 @@ Rosters stay ordered by their index. A count of changes would differ only if an 
 
 - The wait for the flags was first meant for any recovery that no leader vouches for. Then the second controller of a growth from one to three, with the final list, would hang at its first restart.
 - With the wait, two controllers often join before the third. That one then no longer learnt how long the log had lain on their disks, and took old edits for new ones. A member that has joined now says so too.
+- A command gave up 3 s after its own start once restarted controllers answered, which was now within their wait. It counts from their return (`TestACommandAlsoWaitsForTheRecoveryThatFollowsARestart`).
 
 ## What is left
 

@@ -44,7 +44,8 @@ func (c *Credentials) Sealed(role node.Role, message []byte, seal string) bool {
 		return false
 	}
 	id, leaf := c.source.current(), shown[0]
-	if _, err = id.verify(shown, role); err != nil {
+	_, err = id.verify(shown, role)
+	if err != nil {
 		_, err = id.verifyAt(leaf.NotAfter, shown, role)
 	}
 	return err == nil && leaf.CheckSignature(sealAlgorithms[leaf.PublicKeyAlgorithm].signature, append([]byte(sealContext), message...), signature) == nil

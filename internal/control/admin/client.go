@@ -124,6 +124,7 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 	defer cancel()
 	x := exchange{path: path, body: body, reply: reply}
 	var slack time.Duration
+	var wasSilent bool
 	for since := time.Now(); ; time.Sleep(retryPause) {
 		var reasons []error
 		var answered, silent bool
@@ -157,6 +158,10 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 			answered, silent = answered || refused, silent || absent(err)
 			reasons = append(reasons, fmt.Errorf("%s: %w", addr, err))
 		}
+		if wasSilent && !silent { // the last one is back, and their recovery and election begin only now
+			since = time.Now()
+		}
+		wasSilent = silent
 		patience := retryPause // a kept connection may have just been closed
 		if silent && (x.maybeSaved != nil || !answered) {
 			patience = busyWait

@@ -148,10 +148,17 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 			}
 		})
 	}
-	s.Member().Confirm(func(err error) {
+	confirmed := func(next func()) {
+		s.Member().Confirm(func(err error) {
+			if err != nil {
+				done(s.failure(err))
+			} else {
+				next()
+			}
+		})
+	}
+	confirmed(func() {
 		switch {
-		case err != nil:
-			done(s.failure(err))
 		case s.Config().Version.Number == 0:
 			done(reply{Error: errorf(http.StatusServiceUnavailable, "the first version isn't saved yet")})
 		case q.Path == changesPath:
@@ -163,7 +170,8 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 		case q.Path == statusPath:
 			done(value(s.status(q.History)))
 		case q.Path == versionsPath:
-			s.ticketsNow().settle(func() { afterEdits(func() any { return s.versions() }) }) // so that it settles whether a change that got no answer was saved
+			// This settles whether a change that got no answer was saved. The leadership may end during the wait for tickets.
+			s.ticketsNow().settle(func() { confirmed(func() { afterEdits(func() any { return s.versions() }) }) })
 		case q.Path == machinesPath:
 			done(value(s.machines()))
 		case q.Path == membersPath:

@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/controller"
 	"larkspur/internal/control/store"
 	"larkspur/lab/virtual"
 )
@@ -95,5 +98,65 @@ func TestARolloutThatHasToBeSentAgainSavesItsOwnBake(t *testing.T) {
 	must(dropping.Change(t.Context(), canary(2*time.Hour)))
 	if got := must(store.Open(must(c.client().Backup(t.Context())).State)).Settings.Models[0].Rollout; got.Bake != 2*time.Hour {
 		t.Errorf("the saved rollout is %+v", got)
+	}
+}
+
+// inVirtualTime returns two of three controllers.
+func inVirtualTime() (world *virtual.World, leader, follower *Service) {
+	world, peers := virtual.NewWorld(1), []string{"a", "b", "c"}
+	first := store.Settings{Policy: "pack", Catalog: *must(catalog.Parse("test", []byte(testCatalog)))}
+	first.Workload = catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: time.Second, Sizes: []catalog.Size{{Products: 1, Weight: 1}}}}}
+	var services []*Service
+	for i, name := range peers {
+		services = append(services, must(NewService(world.Start(node.Peer{Role: node.Controller, Name: name}), controller.Options{
+			Consensus: consensus.Options{Peers: peers, Index: i, Disk: new(consensus.MemoryDisk), NewCluster: true}, Initial: first,
+		})))
+	}
+	world.RunFor(10 * time.Second)
+	i := services[0].Member().Status().Leader
+	return world, services[i], services[(i+1)%3]
+}
+
+func TestAChangeThatAFollowerHoldsUpIsNotSavedAfterTheVersionsLackedIt(t *testing.T) {
+	world, leader, follower := inVirtualTime()
+	var outcome, list reply
+	follower.pass(request{Path: changesPath, Change: Change{BudgetUSD: new(9.0)}}, func(r reply) { outcome = r })
+	world.RunUntil(time.Second, func() bool { return leader.tickets != nil })
+	follower.env.(*virtual.Node).Pause()
+	leader.pass(request{Path: versionsPath}, func(r reply) { list = r })
+	world.RunUntil(time.Minute, func() bool { return list.Value != nil })
+	follower.env.(*virtual.Node).Resume()
+	world.RunFor(10 * time.Second)
+	if outcome.Error == nil || outcome.Error.Message != errVoidTicket.Error() || leader.Config().Settings.Budget != 0 {
+		t.Errorf("it ended with %s, %v", outcome.Value, outcome.Error)
+	}
+}
+
+func TestATicketEndsWithItsTerm(t *testing.T) {
+	world, first, second := inVirtualTime()
+	held := first.ticketsNow().issue(0)
+	for _, leader := range []*Service{second, first} {
+		leader.Member().AskToLead()
+		world.RunFor(5 * time.Second)
+		leader.ticketsNow().issue(0) // which has the same number
+		var outcome reply
+		leader.pass(request{Path: changesPath, Change: Change{BudgetUSD: new(9.0)}, Ticket: held.Ticket}, func(r reply) { outcome = r })
+		world.RunFor(5 * time.Second)
+		if outcome.Error == nil || outcome.Error.Message != errVoidTicket.Error() {
+			t.Errorf("it ended with %s, %v", outcome.Value, outcome.Error)
+		}
+	}
+}
+
+func TestALeaderThatIsDeposedWhileItWaitsForATicketListsNoVersions(t *testing.T) {
+	world, leader, _ := inVirtualTime()
+	var answer reply
+	leader.pass(request{Path: ticketPath}, func(reply) {})
+	leader.pass(request{Path: versionsPath}, func(r reply) { answer = r })
+	world.RunFor(10 * time.Millisecond)
+	leader.Member().Yield()
+	world.RunFor(10 * time.Second)
+	if answer.Error == nil || !strings.Contains(answer.Error.Message, "no leader") {
+		t.Errorf("it answered %s, %v", answer.Value, answer.Error)
 	}
 }

@@ -43,7 +43,8 @@ func (m *Member) compactAside() {
 	var err error
 	m.env.Go(func() {
 		var data []byte
-		if data, err = m.audit(&log); err == nil {
+		data, err = m.audit(&log)
+		if err == nil {
 			snapshot = log.snapshotAt(log.end().Index, data)
 			err = m.opts.Disk.Prepare(snapshot)
 		}
@@ -87,7 +88,8 @@ func (m *Member) WithSnapshot(use func(snapshot []byte), done func(error)) {
 	log := m.appliedLog()
 	m.env.Go(func() {
 		var data []byte
-		if data, err = m.audit(&log); err == nil {
+		data, err = m.audit(&log)
+		if err == nil {
 			use(data)
 		}
 	}, func() { done(err) })

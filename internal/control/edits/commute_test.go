@@ -67,7 +67,8 @@ func after(t *testing.T, snapshot []byte, edits ...Edit) (s *store.State, last e
 	s, err := store.Open(snapshot)
 	for _, e := range edits {
 		d := store.NewDraft(&s.Config)
-		if last = NewEditor(s, idleHost{}).Write(d, e); last == nil {
+		last = NewEditor(s, idleHost{}).Write(d, e)
+		if last == nil {
 			err = errors.Join(err, s.SaveDraft(d))
 		}
 	}
