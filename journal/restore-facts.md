@@ -37,6 +37,7 @@ It has three controllers and stand-ins for dispatchers, so it judges ratings and
 | --- | --- | --- |
 | 520, with room in the budget | 3 | With no informant, machines of a type that the backup lacks were released, and those from before sharing got no weight |
 | 200, with tight budgets too | 15 | A backup's lower budget wasn't a pending cut (12), and a model's last stray went before its replacement (3) |
+| 1,000 new ones, run once | 1 | In seed 1789 a budget that was raised to $100 still showed as a pending cut, so the rig held $11 of rentals to the old $6. Nothing was overspent. That stale flag is a known issue |
 
 ## What stays
 
