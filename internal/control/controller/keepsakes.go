@@ -50,7 +50,7 @@ func (r *rollCall) hearKeepsakes() bool {
 	kept, enough := r.trail.Keepsakes(s.Settings.MemberLists())
 	for _, addr := range sets.Sorted(kept) {
 		switch used := s.ReadKeepsake(kept[addr]); {
-		case used == nil || s.Has(used):
+		case used == nil || (s.Has(used) && !s.Restoration.Unheard):
 		case s.GivenUp(used) || s.SavedByReplaced(used):
 			r.informants[used.Hash+atARegistrar] = used
 		default:

@@ -82,7 +82,7 @@ func (s *State) HearFolders(logs []consensus.Identity) *Draft {
 		}
 	}
 	if d.Empty() { // so it won't be saved
-		s.Restoration = *s.restorationIn(d)
+		s.Restoration, d.Change.Restoration = *s.restorationIn(d), nil
 	}
 	return d
 }

@@ -69,6 +69,9 @@ func Restore(source, folder []byte, now time.Time) (r Restored, err error) {
 		return r, err
 	}
 	d := s.HearFolders([]consensus.Identity{own.Identity()})
+	if own.Version.Number == s.Restoration.Source { // the source can't vouch for itself that no later version ran
+		s.Restoration.Informed = false
+	}
 	err = s.SaveDraft(d)
 	r.Snapshot, r.Version, r.Kept = s.Snapshot(), s.Version, d.Notes
 	return r, err
