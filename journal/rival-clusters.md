@@ -6,7 +6,7 @@ Controllers with disks from before a growth are a majority by those disks, and a
 
 ## The rules
 
-1. **Ask first.** A voter that founds, or whose majority has restarted and had no leader since, waits 2 s to be dialed. It also hears from each address in its flags that its log has never listed.
+1. **Ask first.** A voter that founds, or whose majority has restarted and had no leader since, waits 2 s to be dialed. It also hears from each address in its flags that its log has never listed. A founder asks its registrars too, and founds nothing while one has a leader. A second tester showed the need for that (`TestNoClusterIsFoundedWhileItsRegistrarsHaveALeader`).
 2. **A log without a committed roster never wins.** It isn't copied, whatever its term. A peer that hasn't heard of the roster is neither followed nor voted for.
 3. **Yield later.** A member that hears of a committed roster which its log lacks recovers again, unless it is sure to be only behind. One that another cluster's leader dials as a member stops.
 

@@ -49,7 +49,8 @@ type Options struct {
 	// FinishRestore amends a restored snapshot with what the other members' logs know. These three may be nil.
 	FinishRestore func(snapshot []byte, others []Identity) ([]byte, error)
 	// CheckRestart, if set, is given the best log when a majority is recovering at once. Their disks may all be from before a change
-	// of the members, which only nodes outside the log can show. The member joins only once obstacle returns "".
+	// of the members, which only nodes outside the log can show. The member joins only once obstacle returns "". For a founding, the
+	// log is empty.
 	CheckRestart func(log *State) (obstacle func() string)
 	// Accept gets the connections of peers that aren't controllers. If it is nil they are turned away.
 	Accept func(node.Conn) node.Handler

@@ -68,9 +68,9 @@ func (m *Member) restoredAt() uint64 {
 	case r == nil:
 		return m.identify(nil).Restored
 	case r.disk.Founding:
-		return r.disk.start()
+		return max(r.disk.start(), r.givenUp)
 	default:
-		return r.identity.Restored
+		return max(r.identity.Restored, r.givenUp)
 	}
 }
 

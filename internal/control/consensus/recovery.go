@@ -55,6 +55,8 @@ type recovery struct {
 	restart restartCheck
 	// inRestore says that a restore has this member among its own.
 	inRestore bool
+	// givenUp is the index of the latest roster that it has heard of, and then found to be from before a restore.
+	givenUp uint64
 	// outsiders has the addresses at which another cluster has answered.
 	outsiders map[string]bool
 }
@@ -163,6 +165,13 @@ func (r *recovery) onAnswer(peer int, a answer) {
 		r.outsiders[r.addrs[peer]] = true
 		return
 	}
+	if r.isGivenUpBy(&a) { // the peers must greet it afresh, as one that knows of no roster
+		r.givenUp, r.m.latest = r.m.latest.Index, Roster{}
+		r.m.mesh.keep(nil)
+		r.m.mesh.keep(r.addrs)
+		r.newRound()
+		return
+	}
 	old := r.answers[peer]
 	if r.check != nil {
 		r.check.hear(peer, &a, old == nil)
@@ -173,6 +182,13 @@ func (r *recovery) onAnswer(peer int, a answer) {
 	}
 	r.answers[peer] = &a
 	r.decide()
+}
+
+// isGivenUpBy reports whether an answer's log was restored since a roster that this member has only heard of.
+func (r *recovery) isGivenUpBy(a *answer) bool {
+	told := r.m.latest
+	hearsay := told.saved() && !r.disk.rostersFrom(r.disk.end().Index)[0].saved()
+	return hearsay && !a.Restoring && a.Cluster == told.Cluster && told.Index < a.Restored
 }
 
 // isOutsider reports whether an answer comes from another cluster, which now has the address of a former member.
@@ -221,10 +237,10 @@ func (r *recovery) obstacle(s survey, e electorate) string {
 // restartObstacle is like obstacle, and gives the word of Options.CheckRestart.
 func (r *recovery) restartObstacle(cluster string, s survey, e electorate) string {
 	best := s.best()
-	if r.m.opts.CheckRestart == nil || best.Empty() || !e.mostlyRecovering() {
+	if r.m.opts.CheckRestart == nil || !e.mostlyRecovering() {
 		return ""
 	}
-	if r.restart.cluster != cluster || r.restart.end != best.end() {
+	if r.restart.obstacle == nil || r.restart.cluster != cluster || r.restart.end != best.end() {
 		r.restart = restartCheck{cluster, best.end(), r.m.opts.CheckRestart(&best)}
 	}
 	return r.restart.obstacle()

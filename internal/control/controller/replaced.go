@@ -11,6 +11,9 @@ import (
 
 // checkRestart is consensus.Options.CheckRestart.
 func (c *Controller) checkRestart(log *consensus.State) (obstacle func() string) {
+	if log.Empty() {
+		return func() string { return c.restart.FoundingObstacle(c.opts.Initial.Registrars) }
+	}
 	s, _ := store.StateOf(log) // which has been audited
 	lists, dispatchers := s.Settings.MemberLists(), s.Membership.Dispatchers
 	if s.Restoration.Unheard { // a restore outranks all that came before it, whatever its clock said

@@ -114,7 +114,12 @@ func TestALateEditPassesALaterOneOnlyIfTheyCommute(t *testing.T) {
 		"open": founded(t, 0), "listed": founded(t, 0, "search", "ads", "video", "news"), "shared": founded(t, 1, "search", "ads", "video", "news"),
 	} {
 		auto, _ := after(t, snapshot, Edit{Auto: true})
-		for _, snapshot := range [][]byte{snapshot, auto.Snapshot()} {
+		var own []Edit
+		for _, model := range []string{"search", "ads", "video", "news"} {
+			own = append(own, Edit{Model: model, DemandQPS: new(100.0)})
+		}
+		apart, _ := after(t, snapshot, own...)
+		for _, snapshot := range [][]byte{snapshot, auto.Snapshot(), apart.Snapshot()} {
 			start, _ := after(t, snapshot)
 			valid := maps.Clone(all)
 			maps.DeleteFunc(valid, func(_ string, e Edit) bool {
@@ -140,6 +145,7 @@ func TestALateEditPassesALaterOneOnlyIfTheyCommute(t *testing.T) {
 	}
 	for pair, passes := range map[string]bool{
 		"demand  after floor ": false, "demand ads after floor ads": false, "demand ads after other floor ads": false, // which keep the floor, and void it
+		"rollout ads after demand ": true, "demand ads after demand search": true,
 		"budget after demand ": true, "rollout ads after rollout video": true, "price after rollout ads": true, "floor ads after other floor ads": true,
 	} {
 		if passed[pair] != passes {
@@ -173,9 +179,10 @@ func TestNoOtherSpellingLetsALateEditPass(t *testing.T) {
 }
 
 func TestAResentEditIsAnsweredWithItsOwnVersionLongAfter(t *testing.T) {
-	e := Edit{Budget: new(50 * catalog.Dollar), ID: "cut", Resent: true}
+	e := Edit{DemandQPS: new(50.0), ID: "demand", Resent: true}
 	s, _ := after(t, founded(t, 0), e)
 	own := s.Version
+	s, _ = after(t, s.Snapshot(), Edit{InsureZone: new(true)}) // which is related, but leaves the demand standing
 	for range store.HistoryLength {
 		d := store.NewDraft(&s.Config)
 		d.Note("the leader's own")

@@ -146,12 +146,8 @@ func (e *Edit) modelSettings(s *store.Settings) (names []string) {
 	return names
 }
 
-// setSince returns a conflict if an operator has set any of an edit's settings after a version.
-func setSince(s *store.State, e *Edit, base uint64) error {
-	return anySetSince(s, e.settings(&s.Settings), base)
-}
-
-// anySetSince is setSince for some settings' names. A restore since the base conflicts with every one.
+// anySetSince returns a conflict if an operator has set any of some settings, or a related one, after a version. A restore since the
+// base conflicts with every one.
 func anySetSince(s *store.State, names []string, base uint64) error {
 	if s.Restored > base {
 		return conflict{store.AnySetting, s.Restored, base}
@@ -162,7 +158,7 @@ func anySetSince(s *store.State, names []string, base uint64) error {
 		case s.SetIn[set] <= base:
 		case slices.Contains(names, set):
 			return conflict{set, s.SetIn[set], base}
-		case related == nil && slices.ContainsFunc(names, func(name string) bool { return conflicts(name, set) }):
+		case related == nil && slices.ContainsFunc(names, func(name string) bool { return conflicts(&s.Settings, name, set) }):
 			related = conflict{set, s.SetIn[set], base}
 		}
 	}
@@ -184,14 +180,21 @@ func checkBase(s *store.State, e *Edit) error {
 			}
 		}
 	}
-	return setSince(s, e, *e.Base)
+	return anySetSince(s, e.settings(&s.Settings), *e.Base)
 }
 
 // SavedAs returns the version that an earlier copy of a resent edit made, if all that it set still stands.
 func SavedAs(s *store.State, e *Edit) (store.Version, bool) {
 	number, saved := s.SetIn[store.EditID+e.ID]
-	if !e.Resent || !saved || setSince(s, e, number) != nil {
+	if !e.Resent || !saved {
 		return store.Version{}, false
+	}
+	for _, name := range e.settings(&s.Settings) {
+		for set, in := range s.SetIn {
+			if replaced := store.Replaces(name, set) || store.Replaces(set, name); replaced && in > number {
+				return store.Version{}, false
+			}
+		}
 	}
 	listed := slices.Concat(s.Edits, s.History)
 	if i := slices.IndexFunc(listed, func(v store.Version) bool { return v.Number == number }); i >= 0 {

@@ -54,3 +54,39 @@ func TestOneSeedIsEnoughAfterARestoreIntoEmptyFolders(t *testing.T) {
 		c.await("up to date", 5*time.Second, func() bool { return c.dispatchers["d0"].snapshot.Version == c.saved.Version.Number })
 	}
 }
+
+// c3 was removed before the restore, and runs again with its disk.
+func TestARosterThatARestoreGaveUpKeepsNoEmptyControllerOut(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.start("c3")
+	c.change("", "c3")
+	c.change("c3", "")
+	c.kill(names("c", 4)...)
+	c.restore("c0", 3)
+	delete(c.disks, "c1")
+	delete(c.disks, "c2")
+	c.start(firstControllers...)
+	c.RunFor(20 * time.Second)
+	c.start("c3")
+	c.kill("c2")
+	delete(c.disks, "c2")
+	c.start("c2")
+	heal := c.cut("c2", "c0", "c1")
+	c.RunFor(3 * time.Second)
+	heal()
+	c.await("recovered", 20*time.Second, func() bool { return c.controllers["c2"].Status().Recovering == "" })
+}
+
+func TestNoClusterIsFoundedWhileItsRegistrarsHaveALeader(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	opts := c.controllerOptions("c3")
+	opts.Consensus.NewCluster = true
+	stray, err := controller.New(c.Start(peer("c3")), opts)
+	c.must(err)
+	founded := func() bool { return stray.Member().Status().Recovering == "" }
+	if c.RunUntil(30*time.Second, founded) {
+		t.Fatal("it founded a cluster beside the running one")
+	}
+	c.kill(firstControllers...)
+	c.await("founded", 30*time.Second, founded)
+}
