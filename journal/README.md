@@ -4,9 +4,9 @@ Each entry records one design decision: the problem, the options with their numb
 so check its status below before you rely on it. The [manual](../README.md#the-manual) describes the product as it is today.
 
 A status of *stands* means that the code still follows the decision, though its names and constants may have changed. [bugs/](bugs) has a short report on each bug that was found.
-Entries name the releases by their commits: `ea6c255` is 0.1.0, `ae0c69b` is 0.2.0, `c2b517d` is 0.3.0 and `970dbd39` is 0.4.0.
+Entries name the releases by their commits: `ea6c255` is 0.1.0, `ae0c69b` is 0.2.0, `c2b517d` is 0.3.0, `970dbd39` is 0.4.0 and `6f59a2f6` is 0.5.0.
 
-To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md), [two-policies](two-policies.md), [long-id-memory](long-id-memory.md) and [ledger](ledger.md), in that order.
+To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md), [two-policies](two-policies.md), [half-an-hour-of-ids](half-an-hour-of-ids.md) and [ledger](ledger.md), in that order.
 
 ## The job, and measurements
 
@@ -78,7 +78,9 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [one-response](one-response.md) | No fault allows a second response | stands, but for its lease file ([registrar-restarts](registrar-restarts.md)) and its times ([long-id-memory](long-id-memory.md)) |
 | [registrar-restarts](registrar-restarts.md) | A registrar keeps nothing on disk, and abstains after a start | stands, and [long-id-memory](long-id-memory.md) adds the copy |
 | [registrars-at-scale](registrars-at-scale.md) | One group of three registrars is enough | stands, with the figures of [long-id-memory](long-id-memory.md) |
-| [long-id-memory](long-id-memory.md) | Registrars remember an ID for a minute, and copy each other | stands, but [dating-requests](dating-requests.md#two-waits-in-a-row) adds 50 s, and [changing-members](changing-members.md) lets their list change |
+| [long-id-memory](long-id-memory.md) | Registrars remember an ID for a minute, and copy each other | its times are superseded by [half-an-hour-of-ids](half-an-hour-of-ids.md) |
+| [half-an-hour-of-ids](half-an-hour-of-ids.md) | Registrars remember for 30 minutes, and a vote belongs to one run | stands |
+| [bounds-of-one-response](bounds-of-one-response.md) | The second responses that no design prevents | stands |
 | [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands, as [resends](resends.md) amends it |
 | [resends](resends.md) | No design covers every resend, so gateways reset less, and registrars keep expired IDs while they have room | stands |
 
@@ -99,6 +101,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [stock-path](stock-path.md) | The gateway serves HTTP and gRPC on event loops of its own | stands, but for their threads ([front-threads](front-threads.md)) |
 | [wide-requests](wide-requests.md) | A stock request's bytes land once, and a flood's are never sent | stands, and [overload](overload.md) has today's rule for shedding |
 | [stock-floods](stock-floods.md) | A gateway refuses a flood before it decodes it | stands, but for its rules ([overload](overload.md)) |
+| [spending](spending.md) | All that a peer makes a gateway spend has an owner and a bound | stands |
 | [overload](overload.md) | A gateway admits what each of its turns writes off | stands |
 | [front-threads](front-threads.md) | Fronts get only the threads that they need | stands |
 | [load-steps](load-steps.md) | Gateways and very fast machines are ready for a sudden load, and small gRPC queries take less CPU | stands |
@@ -166,10 +169,11 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [real-cloud](real-cloud.md) | The budget is kept by saved requests, tokens and price caps | stands, and [ledger](ledger.md) replaces its rules for recovery |
 | [unsettled-requests](unsettled-requests.md) | A request with no outcome keeps its money | stands, but a restore now drops the requests ([ledger](ledger.md)) |
 | [apply](apply.md) | A file is merged three ways, and brings back nothing that was taken away | stands |
-| [ledger](ledger.md) | A leader rents only on saved proof, and a restore keeps the operator's latest words | stands |
+| [ledger](ledger.md) | A leader rents only on saved proof, and a restore keeps the operator's latest words | stands, as [restore-facts](restore-facts.md) extends it |
 | [controller-packages](controller-packages.md) | The saved state, the edits and the machines' lives are packages that can't reach the leader | stands |
 | [changing-members](changing-members.md) | Controllers and registrars are added, removed and moved by saved steps, while the cluster serves | stands |
 | [old-members](old-members.md) | Registrars, dispatchers and the cloud record a change of controllers, and a restarted majority or a restore asks them | stands |
+| [restore-facts](restore-facts.md) | A restore takes intent from the backup and facts from every informant, and rolls out from what runs | stands |
 
 ## Running it
 
@@ -202,6 +206,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [edges-and-known-issues](edges-and-known-issues.md) | A miss is an edge only if no design removes it | stands |
 | [chance-failures](chance-failures.md) | Scenarios meet short deadlines in the simulator, and long ones on real processes | stands |
 | [audit](audit.md) | A second, independent checker plays faults on real processes | stands |
+| [promises-since-6f59a2f6](promises-since-6f59a2f6.md) | What the code after 0.5.0 promised and weakened, by an independent reader | history |
 | [audit-rerun](audit-rerun.md) | The audit, run again | history |
 | [audit-subsets](audit-subsets.md) | The audit, with subsets and tenants | history |
 | [audit-rollouts](audit-rollouts.md) | The audit, with rollouts, the proxy and a cloud with habits | history |
