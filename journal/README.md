@@ -173,6 +173,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [controller-packages](controller-packages.md) | The saved state, the edits and the machines' lives are packages that can't reach the leader | stands |
 | [changing-members](changing-members.md) | Controllers and registrars are added, removed and moved by saved steps, while the cluster serves | stands |
 | [old-members](old-members.md) | Registrars, dispatchers and the cloud record a change of controllers, and a restarted majority or a restore asks them | stands |
+| [rival-clusters](rival-clusters.md) | A controller asks before it acts, and yields to any later list | stands |
 | [restore-facts](restore-facts.md) | A restore takes intent from the backup and facts from every informant, and rolls out from what runs | stands |
 
 ## Running it
@@ -206,6 +207,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [edges-and-known-issues](edges-and-known-issues.md) | A miss is an edge only if no design removes it | stands |
 | [chance-failures](chance-failures.md) | Scenarios meet short deadlines in the simulator, and long ones on real processes | stands |
 | [audit](audit.md) | A second, independent checker plays faults on real processes | stands |
+| [changed-tests](changed-tests.md) | An independent reader judges the tests that were changed, and the claims that a bug has no fix | history |
 | [promises-since-6f59a2f6](promises-since-6f59a2f6.md) | What the code after 0.5.0 promised and weakened, by an independent reader | history |
 | [audit-rerun](audit-rerun.md) | The audit, run again | history |
 | [audit-subsets](audit-subsets.md) | The audit, with subsets and tenants | history |

@@ -29,7 +29,8 @@ func TestALostZonesMachinesAreReplacedElsewhere(t *testing.T) {
 func TestKnownIssueEachModelServesFromItsFewestZones(t *testing.T) {
 	known.Issue(t, "the planner is not told min_zones")
 	s := readScaled(t, "testdata/shop/models.yaml", 1)
-	s.Models.MinZones = 2
+	s.Models.MinZones, s.Models.RefreshEvery, s.Events = 2, 0, nil
+	s.DemandQPS, s.Load = 30, scenario.Load{{QPS: 10}, {At: time.Minute, QPS: 10}} // one machine is enough for each
 	keepsClause(t, s, check.ModelZones)
 }
 

@@ -34,7 +34,9 @@ func (probing) Closed(node.Conn, error) {}
 
 func (q probing) Frame(c node.Conn, kind byte, b []byte) {
 	p := q.peer
-	if found, ok := p.read(kind, b); ok && found.run != p.last.run && p.at(p.addr) == p {
+	found, ok := p.read(kind, b)
+	p.probed = found.run
+	if ok && found.run != p.last.run && p.at(p.addr) == p {
 		p.contest(p.server.env.Now())
 	}
 	c.Close()

@@ -54,6 +54,7 @@ type peer struct {
 	last               presence
 	heard, formerHeard time.Duration // the latter is of the run before
 	contested          time.Duration // when another run last claimed the address
+	probed             uint64        // the run that the latest new connection led to
 	accepted           uint64        // the run, or 0
 	unseated           time.Duration // when a run last stopped being accepted
 }
@@ -182,7 +183,7 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 	if p := ps.at(addr); p != nil && run != s.run {
 		rival, accepts = p.formerHeard, p.accepted == run
 		if p.last.run != run && !ps.isReplaced(addr, run) {
-			rival = p.heard
+			rival = p.rivalHeard()
 			p.contest(now)
 		}
 	}
@@ -192,6 +193,15 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 		b = le.AppendUint64(b, uint64(p))
 	}
 	return b
+}
+
+// rivalHeard returns when a run at the address was last heard, of which a newcomer there must know. This registrar's own doesn't
+// count at another's address, since it has its vote anyway.
+func (p *peer) rivalHeard() time.Duration {
+	if p.last.run == p.server.run && p.addr != p.self {
+		return p.formerHeard
+	}
+	return p.heard
 }
 
 // contest has the address dialled again, since a run that hasn't been found there claims it.
@@ -265,7 +275,13 @@ func (p *peer) read(kind byte, b []byte) (found presence, ok bool) {
 		return found, false
 	}
 	found = presence{le.Uint64(b), le.Uint64(b[8:]), readTime(b[16:]), b[24] != 0, b[25] != 0}
-	return found, found.run != 0 && found.cluster == p.server.briefing.lineup.Founded && !p.isReplaced(p.addr, found.run)
+	return found, found.run != 0 && found.cluster == p.server.briefing.lineup.Founded && !p.isReplaced(p.addr, found.run) && !p.isStray(found.run)
+}
+
+// isStray reports whether a run that would replace the known one is where another address leads too. A stale name gives that, if one
+// registrar has got the IP address that another had. Such a run adds no voter, so none need be retired for it.
+func (p *peer) isStray(run uint64) bool {
+	return p.last.run != 0 && run != p.last.run && slices.ContainsFunc(p.all, func(other *peer) bool { return other != p && other.probed == run })
 }
 
 // meet takes a run that is found at the address for the first time.
@@ -273,7 +289,7 @@ func (p *peer) meet(run uint64) {
 	if p.last.run != 0 {
 		p.noteReplaced(postOf(p.addr, p.last.run))
 	}
-	p.formerHeard, p.contested = p.heard, longAgo
+	p.formerHeard, p.contested, p.probed = p.rivalHeard(), longAgo, run
 	if run == p.server.run && p.addr != p.self {
 		p.server.env.Log().Warn("this registrar is listed under two addresses, and has one vote", "addr", p.self, "also", p.addr)
 	}

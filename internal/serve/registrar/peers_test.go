@@ -221,3 +221,20 @@ func TestAReplacementVouchesForNothingFromWhileTheOldProcessRan(t *testing.T) {
 		t.Errorf("it says that it remembers for %v", got)
 	}
 }
+
+// The second has restarted on the IP address that the first once had, and the first's name leads there now and then.
+func TestAStaleNameStopsNoHealthyRegistrar(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.point(c.addrs[0], c.addrs[1], c.addrs[1])
+	c.restart(1)
+	for step := range 30 {
+		c.RunFor(time.Second)
+		if !c.servers[0].Voting() {
+			t.Fatalf("the first stopped voting after %d s", step)
+		}
+		clear(c.names)
+		if step%2 == 1 {
+			c.point(c.addrs[0], c.addrs[1], c.addrs[1:]...)
+		}
+	}
+}

@@ -41,7 +41,7 @@ func (c *Codec) learnRankingForm(one tensor.Part, trial wire.Rows, rows int, tak
 			c.ranker = new(*r)
 			c.ranker.oneShopper = true
 		}
-	default:
+	case c.options.Features == "": // or else the operator has said what the model gets
 		c.learnUndeclared(one.Pad(rows), trial, infer)
 	}
 }
@@ -70,15 +70,14 @@ func (c *Codec) learnUndeclared(plain tensor.Part, trial wire.Rows, infer Infer)
 	withIDs, without := with("shopper", "products"), outputs()
 	scores := tensor.Find(slices.Concat(withIDs, without), tensor.Scores)
 	ranking.Renames = len(c.signature.Outputs) == 0 && scores == nil
-	switch {
-	case withIDs == nil: // one that takes other inputs, and refuses the IDs, reads them
+	if withIDs == nil { // one that takes other inputs, and refuses the IDs, reads them
 		ranking.AsSent = with("unused_1", "unused_2") != nil
-	case len(withIDs) > 1, without == nil, !alike(without, withIDs) && alike(without, outputs()): // a random model differs from itself too
-		ranking.AsSent = true
-	case !ranking.Whole:
-	case scores != nil && len(scores.Shape) == 1: // both forms are the same
-		ranking.AsSent = true
-	default:
+		return
+	}
+	usesIDs := without == nil || (!alike(without, withIDs) && alike(without, outputs())) // a random model differs from itself too
+	sameForm := scores != nil && len(scores.Shape) == 1
+	ranking.AsSent = usesIDs || len(withIDs) > 1 || (ranking.Whole && sameForm)
+	if usesIDs || ranking.Whole { // the Go client's ranking queries never go as sent
 		id := func(name string, as role) input {
 			return input{Spec: tensor.Spec{Name: name, Datatype: oip.Uint64, Shape: []int64{tensor.Any}}, role: as}
 		}

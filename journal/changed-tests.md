@@ -1,0 +1,72 @@
+# An independent reader's verdicts on changed tests
+
+*Model-written.* The reader wrote none of these changes. The rule: when a fault test fails, fix the system. If the test is wrong, replace it with one as strict, and have someone else check it.
+
+A verdict comes from reading unless it says **ran**. A *plant* is a fault that was put into a copy of the code, to see whether a test notices.
+
+## 1. From f31c3cef to 21e2cbe9
+
+Runs were at d4bc257e. Later edits of tests that are new since f31c3cef weren't judged. "Listed" says whether the author had declared the change.
+
+| test or rig | listed | verdict | what would mend it |
+| --- | --- | --- | --- |
+| `TestABurstRentsAndReleasesNothing` | yes | **Against the rule.** It failed, and its clock was moved until it passed. The fault is real: the pool can grow to the budget. It isn't hidden, since the failing phase is a known issue with a test | Fix the forecast, and play many phases |
+| Holds: `TestAHeldKeyHasNoOtherWinner…`, both `TestAConfirmedKey…`, the stock answers' tests, and the paused client of `TestAnIDIsHeldWhileItsQueryIsOpen` | as "same times" | **Weaker.** They wait minutes for a key that now lasts 90, so a duplicate shows no renewal. **Ran** a plant by which a renewal doesn't prolong a key: the registrars' tests of holds all passed. Two tests of the table failed, so that fault isn't hidden today | Expect a duplicate just short of `LongestMemory` after the last renewal. Run `TestAnAnswerOnItsWayIsHeld…` for longer than that |
+| `TestACopyThatWaitsInABalancerAndThen…` | yes | **Weaker.** Every case now passes as a plain duplicate, whatever age the gateway gives the copy | Have the ID forgotten in the third case, and bring back `expectRefusedForItsAge` |
+| `TestNoCopyWinsAfterAWaitUnseen…`, `TestNoCopyThatIsHeldUp…`, `TestNoKeyIsWonTwiceUnderFaults` | as "same times" | **Weaker.** No wait reaches a key's expiry any more. Their restarts still count. **Ran** the first with `Cover` left out of `Server.oldest`, and it passed | Add waits past the memory, with stock requests |
+| `TestTheIDsOfAProxyThatRunsOrHasLeftComeFree` | yes | As strict, together with its sibling in virtual time. A proxy goes on renewing even a lapsed hold until it is released. **Ran** a planted leak: the ID was still not free 19 s after the restart, when the run was cut short. There was no run without the plant | |
+| The script of a change that is saved after `versions` denied it, now `TestAChangeThatTheVersionsLackIsNeverSaved` | yes | **Sound, but narrower.** **Ran** a plant that voids no ticket, and it failed as it should. But the script held the change between a follower and the leader, and this holds it before any controller | Hold a follower's forwarded change. Deliver a ticket after a change of leader. Say that the list is final only once the command has ended |
+| The script of a restore beside old registrars, and its two tests in `members` | yes | **As strict.** The new script drops only the wait for dispatchers to exit. **Ran** both variants: 50 of 50 IDs had two responses at 6f59a2f6, and none at f31c3cef or now. The two Go tests lack the way back | Send key 7 again, with its true age, after the second restore |
+| `TestKnownIssueAPoolWithFarTooLittleMemory…`, seed 761 to 247 | no | Right: it keeps an open fault in view. **Ran** seeds 0 to 999, and only 247 fails | |
+| `held_test.go`: copies in a TCP proxy or a pause, and the dated one | yes | As strict. A restart stands in for expiry, and the dated copy must still be refused for its date | |
+| Limits that grew by 2 s: an ordinary restart, format 4, the log's bytes | yes | Looser by just the new wait, which a safety fix needs and the release declares. No fault is hidden | |
+| The table's bounds, 32, 33 and 36 bytes a key to 36, 41 and 40 | yes | An entry grew by an eighth, which explains two. It gives 37 for the full table, not 41, and 41 is over `BytesPerKey` | Bound that one by `BytesPerKey` and a stated overhead |
+| `MaxKeys` raised in four rigs | yes | Needed. But those floods say nothing of a table that is short of room | |
+| `BenchmarkTable` lost its rates of 1 and 3 million. `BenchmarkRealSockets` fills a twelfth of a table | no | Narrower measurements. Old figures for those rates no longer apply | |
+| Deleted tests of spaces, and of a stock key's own life | yes | Their features are gone. The table's model covers giving back one of two like keys | |
+| `memory_test.go` | partly | Stricter with no fault. The "silent proxy" case went undeclared, but `TestAProxysIDIsKeptAndThenComesFree` covers it | |
+| `TestAnIDIsJudgedByWhenItCanHaveBeenSent…`; the table's ticks | no; yes | They follow the new constants. As strict | |
+| `TestAQueryGoesWholeIfItsVersions…` | yes | The reversal is right. `TestAMachineThatTakesQueriesWhole…` checks on real workers that such a machine gets no slice | |
+| The controller's rig: `restoresCuts`, and unlisted versions | yes | Only the new schedule is excused, so older tests lose nothing. The excuse has no time limit of its own | End it at the first whole listing |
+| `rentOnOldDisks`, the sleeping reserver, Keep-Alive, discovery's bound, strangers, busy connections, xDS weights, `--per-row`, format numbers, the stand-ins' model | yes | As strict, for the behaviour that is now declared | |
+| Two sick machines; a restore while the cloud is down; the turnstile's bound | yes; yes; no | Stricter | |
+| The chart's Secrets and bootstrap key, the list of known issues, released records, the registrar's memory limit, new hooks in rigs, `TestALostPacketOfAnAnswer…` run alone | no | As strict. Other files, such as the alerts' tests, only gained cases. `lab/check` had no file changed | |
+
+## 2. The arguments that a case has no fix
+
+These are from [the bounds of one response](bounds-of-one-response.md) and [what a restore keeps](restore-facts.md). None of the designs below was built.
+
+| case | verdict | why |
+| --- | --- | --- |
+| 1. An undated copy after K | **Stands** | Finite memory can't tell it from a new request |
+| 2. The same after a loss | **Stands only if every node that knew the ID has lost it** | A loss is defined by registrars alone. In the case's own test the gateway that answered lives on. It could keep its won keys and give them back before the registrars vote. Keys on disk would pass that test too. So the test shows a cost that was declined, not a bound |
+| 3. An answer in a stopped host | **Stands past K, and if the disks are lost too** | Its test only restarts the registrars. Keys that are synced before the vote would close that, at a cost in latency |
+| 4. A replaced registrar behind a total partition | **Doesn't stand as a bound** | A replacement looks like a restart only because a registrar stores no identity. With one small file, a restart votes as now. A process without it waits for all peers, or for the operator. That stops IDs only for a lost disk while another is down. Cloned disks and case 5 would remain |
+| 5. A false word that nodes have stopped | **Stands** | Silence can't be told from death. It has no test |
+| 6. A caller keeps our limits full | **Stands only if its queue can't be drained** | The limits are ours. Raise them for a moment, now and then: a caller that leaves the new room unused across a ping has no queue. That would serve a caller with a bounded number of calls, as far as memory allows |
+| A request with no outcome; an instance that is denied and never listed | **Stand, as a dilemma** | Nothing tells the two histories apart. But promise 4 counts money until the outcome is known, so a timer is an assumption about the cloud. Holding it until the operator frees it would keep the promise, at a cost in capacity |
+| A tag that no informant knows | **Didn't stand** | Counting an instance doesn't need adopting it, and its token names the cluster. Another tester showed that, and by 21e2cbe9 a restore counts them |
+| A founding under `{id}` | **Is a choice, as it says** | A wait closes it. A quick start is preferred to promise 4. The wait could be the default, with a flag for the operator's word that no cluster came before |
+
+## 3. Older changes
+
+| change | hides a fault? | what would make it strict |
+| --- | --- | --- |
+| Shared schedules 15 and 22 marked as known | **Yes: a regression, though disclosed.** [Both kept promise 2 before, and do with two shelved patches](catching-up.md). All nine marked seeds are excused from every clause of promise 2, so they can get worse unseen | Fix or take back the change, and unmark both. Give each other seed its one clause and a floor |
+| Six benches on real processes at 1 s | **It can. Not as strict.** Deadlines grew 5 to 17 times, and promise 1's limit with them. The simulator has no real loops, TLS or collector. A median misses the tail, and the overload has no such check. Leaving no query out is a gain | Keep both runs. Add the old one, at its own deadline, on an idle host before each release. Let a witnessed stall void a run, not excuse queries |
+| A frozen gateway, in Go and Python | **Not the fault that they are for:** a call that goes to the frozen one still fails. But after the first second, survivors may take 2 s where they had 100 ms, and no time is checked | Time the later calls, and require 99% within the short deadline |
+| 7d67e60e, the audit's `PastWindow` | **It can hide a late prediction, but no second response.** The old clause was wrong for requests that were still in the client. The new one counts bytes that are unanswered, not unread, and from 192 KiB of a window of 256. So it also excuses some that had arrived | Note when each request's last byte reaches the socket, and judge by that |
+| eeb70ff3, 0.25 to 0.35 | **No.** **Ran** it: one summary's ratio has a deviation of 0.10, and the sample that is judged is off by 0.26. Over 40 summaries it is 1.755 and 1.766, for a true 1.765. The test was wrong, and widening it was the wrong remedy | Add up 10 s of summaries, and allow 0.06 |
+| The known issue of an early surge at full scale, deleted with its scenario | No: [its cause was found and fixed](short-answers.md#many-full-cells). But nothing plays that scenario now | Bring it back as an ordinary test at full scale |
+| `TestANewConnectionsRequestIsAsOld…`; the silent HTTP/2 client; a socket's 24 hours; `askSlowly` without IDs | No sign of one. They follow the design. But the first now checks a mark, not a refusal, and the second no longer that a dead peer is dropped | Check both ends in virtual time |
+| The audit's `versionsWithPools` | No. It is bounded in time, and the first pool is held to the last | |
+| `TestTypeNamesAreBounded` deleted; a further refusal allowed under a smaller memory cap | No. Unlisted names are now pruned, and the old cap is judged as before | |
+| b6cf4a6f, two sick machines | It did. The test is strict again | |
+| 1eb29ba1, shedding; the bounds on rated bytes | They did, until d6ccda94 and 9daf404b.* | Take such bounds from measured capacity, not from the planner |
+| d0b33871; 632ffaf9, 8eb469e3 | They allow real waits that the design added.* | Keep each tied to the stated wait |
+| f5aaef81, one model's flood | Little: classes and size quartiles go unjudged meanwhile.* | Judge them over the models that are within their ratings |
+| 81a4a9d8, 0d0eb378 | Open faults, but listed.* | Require 99% once they are fixed |
+| c43099d0, 8d6f15d4, zoned seeds | No longer: none is skipped, and 24 has a test of its own | |
+| f7786d00, ef025722; ce6f647d; 643a98ac and the four beside it | No: a withdrawn feature, a changed reading, and set-up.* | |
+
+\* Judged from an earlier review's account, without reading these commits again.
