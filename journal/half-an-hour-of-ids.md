@@ -50,3 +50,15 @@ So a copy takes about 750,000 keys a second here. By extrapolation a restart at 
 - A registrar first sent its new list of accepted runs as soon as a move ended, ahead of the lineup that explained it. With one registrar dead, reservers then saw no majority of recorders for a few milliseconds. `TestNoReservationFailsWhileEveryMemberMoves` found it.
 - A dispatcher that wakes after a loss could serve undated requests 2 s sooner, if the 3 s that each is allowed weren't checked against a sleep. But a request that waited out an unseen sleep in its handshake gets no response today, and would. It says that it isn't ready instead.
 - An independent tester then [broke it in six ways](bugs/first-long-memory-was-broken.md).
+
+## At the peak
+
+`bench peak --duration 20s` ran three times each on a quiet 32-core host, alternately. `051c41d2` also has the first fixes to the gateway and the cells. Every run kept every promise.
+
+| | `6f59a2f6` | `051c41d2` |
+| --- | --- | --- |
+| in time | 99.996, 99.997, 99.993% | 99.972, 99.998, 99.996% |
+| $ a billion | 498.87, 498.87, 498.83 | 499.71, 498.85, 498.85 |
+| dispatchers' cores | 3.79, 3.73, 3.65 | 3.97, 3.78, 3.80 |
+| registrars' cores | 0.71, 0.59, 0.57 | 0.75, 0.65, 0.60 |
+| a registrar's memory after 20 s | 227 to 229 MB | 243 to 244 MB |
