@@ -76,6 +76,8 @@ type cell struct {
 	// heard is when its latest summary came.
 	heard time.Duration
 	died  bool // its connection closed while it was reporting, which a partition or a freeze doesn't do
+	// settles is when the machines that it lost by dying count as quiet. Their absence runs from its return.
+	settles time.Duration
 }
 
 // relapse damps a machine that flaps between silent and serving. Each second that it serves cancels a second of its last
@@ -145,6 +147,9 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 	}
 	if t.hearing == node.Never || now-t.heard >= SilentAfter {
 		t.hearing = now
+	}
+	if c.died {
+		c.settles = now + QuietAfter
 	}
 	t.heard, c.heard, c.died = now, now, false
 	t.unlisted = append(t.unlisted, s.Unlisted[:min(len(s.Unlisted), config.MaxUnlisted-len(t.unlisted))]...)
@@ -289,7 +294,9 @@ func (t *Tracker) Judge(membership *config.Membership, now time.Duration) {
 // Overdue reports whether a dispatcher's summaries have stopped so lately that its machines still count.
 func (t *Tracker) Overdue(now time.Duration) bool {
 	for _, c := range t.cells {
-		if silence := now - c.heard; len(c.machines) > 0 && silence > overdueAfter && silence < lostAfter {
+		silence := now - c.heard
+		unheard := len(c.machines) > 0 && (c.died || silence > overdueAfter) && silence < lostAfter
+		if unheard || (c.settles != 0 && now <= c.settles) {
 			return true
 		}
 	}
