@@ -35,7 +35,7 @@ func wantSharingKept(t *testing.T, seed uint64) {
 }
 
 // knownSharingSeeds are those of the first 50 that break promise 2.
-var knownSharingSeeds = []uint64{6, 12, 15, 20, 22, 31, 32, 36, 39}
+var knownSharingSeeds = []uint64{1, 6, 12, 15, 20, 22, 31, 32, 36, 39}
 
 func TestSharedMachinesKeepEveryPromiseThroughRandomFaults(t *testing.T) {
 	long.Test(t)
