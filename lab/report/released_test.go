@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -54,6 +55,10 @@ func wantOldResult(t *testing.T, release string) {
 		for _, name := range []string{"missed", "p50_ms", "p99_ms", "p999_ms"} {
 			delete(sample.(map[string]any), name)
 		}
+	}
+	// The limit is worked out anew, and its last bits depend on the order of the arithmetic.
+	if was := want["limit_qps"].(float64); math.Abs(got["limit_qps"].(float64)-was) < 1e-14*was {
+		got["limit_qps"] = was
 	}
 	for name := range want {
 		if !reflect.DeepEqual(got[name], want[name]) {
