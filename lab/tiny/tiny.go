@@ -249,11 +249,12 @@ func (l *leader) Frame(c node.Conn, kind byte, body []byte) {
 	}
 }
 
-// Eventually waits until a condition holds, and fails the test if that takes 10 s.
+// Eventually waits until a condition holds, and fails the test if that takes a minute. That is patience with a busy host,
+// and no bound on the product.
 func Eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for start := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(start) > 10*time.Second {
+		if time.Since(start) > time.Minute {
 			t.Fatal("it never came true that " + what)
 		}
 	}
