@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/registrar"
+	"larkspur/internal/serve/registrar/keyfolder"
 )
 
 func init() {
@@ -23,6 +27,7 @@ type registrarCmd struct {
 	nodeFlags
 	memberZoneFlag
 	Listen string `default:"127.0.0.1:0" help:"The address for dispatchers, controllers and the other registrars."`
+	Dir    string `help:"The folder for its IDs and its identity, which should outlast a restart. It takes up to 65 KB for each ID a second. Default: the one that systemd gives as STATE_DIRECTORY, or else larkspur-UID in TMPDIR or /var/tmp."`
 	// Fresh spares a new cluster the wait in which a registrar must suppose that it has forgotten some IDs. It is off
 	// because it gains nothing after the cluster's first start, though it is safe at any. Turn it on where a new cluster
 	// should serve at once. See journal/registrar-restarts.md.
@@ -44,16 +49,23 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		Listen: c.Listen, Zone: c.Zone, MayBeFresh: c.Fresh, LoadLasts: c.LoadLasts,
 		OnVoting: func() { _, _ = fmt.Fprintln(roleOut, `{"voting":true}`) },
 	}
-	runtime.GOMAXPROCS(1)  // it has one goroutine, and the loop waits more cheaply without spare threads
+	runtime.GOMAXPROCS(3)  // the loop, and two that may wait for the disk. The loop waits more cheaply without spare threads
 	debug.SetGCPercent(10) // its heap is nearly all keys, which the collector needn't read
 	c.need = registrarNeed
 	var replaced error
+	var folder *keyfolder.Folder
+	c.Dir = cmp.Or(c.Dir, os.Getenv("STATE_DIRECTORY"))
+	owner := c.folderOwner()
 	err := c.run(ctx, node.Registrar, 0, func(loop *netloop.Loop) (running, error) {
 		keys, err := registrarKeys(int(c.MaxKeys), memory.Limit(), c.Sharing)
 		if err != nil {
 			return running{}, err
 		}
-		options.MaxKeys = keys
+		folder, err = keyfolder.Open(c.Dir, owner, registrar.Keep, loop.Log())
+		if err != nil {
+			return running{}, fmt.Errorf("--dir: %w", err)
+		}
+		options.MaxKeys, options.Disk = keys, folder
 		options.OnReplaced = func() {
 			replaced = errors.New("this registrar's address now leads to another process, which has taken its place")
 			loop.Stop()
@@ -65,10 +77,21 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		// This comes once it listens, since the sooner it does that, the likelier it is to be shown fresh.
 		warmHeap(32<<20, 32<<20)
 		loop.Log().Info("it keeps a bounded number of IDs", "max_keys", keys, "ids_per_second", int(registrar.RoomOf(keys)))
-		obstacle := func() string {
-			return unless(s.Voting(), "it has yet to hear from the leading controller or most dispatchers, or to copy the other registrars' IDs")
-		}
-		return running{Addrs: map[string]string{"addr": s.Addr()}, Stop: s.Stop, Health: health.Role{Obstacle: obstacle}}, nil
+		return running{Addrs: map[string]string{"addr": s.Addr()}, Stop: s.Stop, Health: health.Role{Obstacle: s.Obstacle}}, nil
 	})
+	if folder != nil {
+		folder.Close()
+	}
 	return errors.Join(err, replaced)
+}
+
+// folderOwner tells this registrar from the others that may share the default folder, by flags that a restart keeps.
+func (c *registrarCmd) folderOwner() string {
+	if c.Dir != "" {
+		return "registrar"
+	}
+	if _, port, _ := net.SplitHostPort(c.Listen); c.Name != "" {
+		return c.Name + ":" + port
+	}
+	return c.Listen
 }

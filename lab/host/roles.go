@@ -75,7 +75,8 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	case node.Cloud:
 		return []string{"cloud", "--listen=" + listen[0], "--dir=" + h.disk(), "--scatter=" + strconv.FormatBool(c.Scatter), scenario}, nil
 	case node.Registrar:
-		return append([]string{"registrar", "--listen=" + listen[0], "--fresh=" + strconv.FormatBool(s.First)}, c.registrarRoom(s.Addrs[0])...), nil
+		args := []string{"registrar", "--listen=" + listen[0], "--dir=" + h.disk(), "--fresh=" + strconv.FormatBool(s.First)}
+		return append(args, c.registrarRoom(s.Addrs[0])...), nil
 	case node.Dispatcher:
 		return []string{
 			"dispatcher", "--listen=" + listen[0], "--http=" + listen[1], "--grpc=" + listen[2], "--advertise=" + a.opts.Advertise, controllers,

@@ -61,7 +61,7 @@ func (s *Server) reviewAddress(now time.Duration) {
 	for _, n := range s.sessions {
 		if s.isAnothers(s.briefing.addr) && s.peers.at(n.you) != nil && !s.isAnothers(n.you) {
 			s.env.Log().Warn("this registrar's address is not the one that it was first dialled by", "addr", n.you, "was", s.briefing.addr)
-			s.briefing.addr, s.retired = n.you, false
+			s.briefing.addr, s.retired, s.tenure.insists = n.you, false, false
 			s.peers.follow()
 			s.startAgain()
 		}

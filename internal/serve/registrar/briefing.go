@@ -75,12 +75,18 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 		s.env.Log().Warn("this registrar now serves another cluster, since its own is silent")
 		b.briefed, b.heard, b.keepsake, s.quota.version = false, map[string]uint64{}, nil, 0
 	}
+	if isFirst || isOthers {
+		addr = s.enter(lineup, addr)
+	}
 	votes := slices.Contains(lineup.Voters(), addr)
 	lacksKeys := isOthers || (votes && s.wasHandedNothing(lineup))
 	b.lineup, b.addr, b.since = lineup, addr, s.keys.now
 	s.peers.follow()
+	defer s.reviewTenure()
 	if lacksKeys {
+		overtaken := s.archive.overtaken || !isFirst // a first lineup may show a restore that its disk has outlived
 		s.startAgain()
+		s.archive.overtaken = overtaken
 		return
 	}
 	// If nobody has come for so long, the address may have led to another process until now.
@@ -93,7 +99,7 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 // startAgain has the registrar act as if it had just restarted, though it keeps its keys.
 func (s *Server) startAgain() {
 	s.recovery.startAgain()
-	s.voting, s.votingAt = false, node.Never
+	s.voting, s.votingAt, s.archive.overtaken = false, node.Never, true
 	s.opts.MayBeFresh = false // the first dispatcher may still run, and say that the cluster was new when this registrar started
 	s.recover()
 }
@@ -187,7 +193,9 @@ func (n *session) account(q Inquiry) Account {
 	s.briefing.briefed = s.briefing.briefed || (q.Brief && isOwn)
 	if q.Copy && isOwn && q.Lineup.Number == s.briefing.lineup.Number && s.stop == nil {
 		s.opts.MayBeFresh = false // it may have run since the founding, but now remembers only as far back as its copies reach
+		s.archive.overtaken = true
 		s.recovery.takeOver(s.briefing.lineup, s.briefing.addr)
+		s.reviewTenure()
 	}
 	var shown *Keepsake
 	if kept := s.briefing.keepsake; n.word == nil {

@@ -154,7 +154,7 @@ type source struct {
 func (s *source) mayBegin() bool {
 	r := s.job.recovery
 	reachesFarEnough := !s.partial || (s.job.isNewcomers() && s.job.stranded())
-	if r.env.Now()-r.started < copyAfter || !s.noRival {
+	if r.env.Now()-r.started < copyAfter || !s.noRival || r.server.isLoading() {
 		return false
 	}
 	return !s.job.isHandover() || (s.settled && reachesFarEnough)

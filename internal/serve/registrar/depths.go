@@ -4,14 +4,14 @@ package registrar
 type depths struct {
 	whole, stranded  voters
 	caughtUp, needed voters
-	deep             voters
+	deep, seemsDeep  voters
 }
 
 // note takes one registrar's standing.
 func (d *depths) note(one voters, s *standing) {
 	d.whole, d.stranded = d.whole.with(one, s.remembers >= Recent), d.stranded.with(one, s.remembers >= LookBack && s.stranded)
 	d.caughtUp, d.needed = d.caughtUp.with(one, s.caughtUp), d.needed.with(one, s.needed)
-	d.deep = d.deep.with(one, s.remembers >= Keep)
+	d.deep, d.seemsDeep = d.deep.with(one, s.remembers >= Keep), d.seemsDeep.with(one, s.seemsDeep)
 }
 
 // counting returns the voters whose votes count, given their depths as they voted.
@@ -40,8 +40,8 @@ func (c *Reserver) survivors(b *batch) voters {
 	return c.voters.members & c.live & c.briefed & c.depths.caughtUp & (b.awaited | b.answered)
 }
 
-// Deep reports whether a majority of the registrars is reached that remembers for Keep.
+// Deep reports whether a majority of the registrars is reached that has its keys for Keep, by its memory or by credible disks.
 func (c *Reserver) Deep() bool {
 	c = c.way()
-	return c.cards.meet(c.voters, c.voting()&c.depths.deep)
+	return c.cards.meet(c.voters, c.voting()&c.depths.seemsDeep)
 }

@@ -13,7 +13,7 @@
 //
 // Without the third rule, an attempt could win at registrars A and B, B could restart empty, and a retry could then win
 // at B and C. Two majorities share a memory only if an address stands for one process, in one cluster. See peers.go and
-// session.hearWord.
+// session.hearWord. A disk adds to the memory, and tells a restart from a replacement. See disk.go and identity.go.
 //
 // The package has both ends. A Server is one registrar, and a Reserver is the part of a dispatcher or gateway that asks
 // them.
@@ -23,7 +23,7 @@
 //  1. Reserver.Reserve adds it to a batch, which goes to every live registrar within batchEvery (reserver.go, link.go).
 //     The query is usually being scored meanwhile.
 //  2. Each registrar grants the key, or names the attempt that has it (session.go, table.go). It answers the whole
-//     batch in one frame, which lists only the refusals. There is no leader and no disk, so this takes one round trip.
+//     batch in one frame, which lists only the refusals. There is no leader and no sync, so this takes one round trip.
 //  3. The reserver counts the votes, and gives a Verdict (verdict.go). If it is Won, a Hold starts. Otherwise the
 //     grants that it did get go back, so that a retry can win.
 //  4. The hold is renewed for as long as the query is open (hold.go), and is released after the response.

@@ -7,7 +7,7 @@ import (
 	"larkspur/lab/known"
 )
 
-// journal/bounds-of-one-response.md says which of these have no fix, and which have one that isn't built.
+// journal/bounds-of-one-response.md says why these stay.
 
 func (c *cluster) expectNoSecondWin(age time.Duration) {
 	if c.stockVerdict(1, 7, age) == Won {
@@ -24,28 +24,48 @@ func TestKnownIssueAnUndatedCopyOutlastsTheRegistrarsMemory(t *testing.T) {
 	c.expectNoSecondWin(LeastCover)
 }
 
-func TestKnownIssueAStoppedGatewaysAnswerOutlastsALostMajority(t *testing.T) {
+func TestKnownIssueAStoppedGatewaysAnswerOutlastsTheRegistrarsDisks(t *testing.T) {
 	known.Issue(t, "a stopped host looks dead, and the registrars can't wait for a dead one")
-	c := newCluster(t, 1, 3, 2)
+	c := newDiskCluster(t, 1, 3, 2)
 	c.stock().Answered()
 	c.nodes[0].Pause()
-	for i := range c.registrars {
-		c.restart(i)
+	for i := range c.disks {
+		c.disks[i] = new(fakeDisk)
 	}
-	c.RunFor(2 * LookBack)
+	c.restartAll()
 	c.expectNoSecondWin(0)
 }
 
-func TestKnownIssueAReplacedRegistrarServesOnBehindATotalPartition(t *testing.T) {
-	known.Issue(t, "each side looks like a cluster that has lost one registrar, and must serve")
-	c := newCluster(t, 1, 3, 1)
-	spare, _ := c.startSpare()
-	c.point(c.addrs[0], "spare", "spare", "late", c.addrs[2])
-	c.joinAs("late")
-	for _, n := range append(c.nodes[:1:1], c.registrars[:2]...) {
-		c.cut(1, n, spare, c.registrars[2], c.nodes[1])
-	}
+func TestKnownIssueAReplacedMajorityServesOnBehindATotalPartition(t *testing.T) {
+	known.Issue(t, "to the new ones it looks like a majority that has died with its disks")
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.replaceBehindAPartition(2, 2)
 	c.RunFor(2 * LookBack)
 	c.stockVerdict(0, 7, 0)
 	c.expectNoSecondWin(0)
+}
+
+func TestKnownIssueIDsAreServedWithin10sOfALongOutageOfMostRegistrars(t *testing.T) {
+	known.Issue(t, "no disk can prove that the registrars didn't run on unseen")
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.registrars[0].Kill()
+	c.registrars[1].Kill()
+	c.RunFor(7 * time.Second)
+	c.start(0, false)
+	c.start(1, false)
+	c.RunFor(3 * time.Second)
+	c.expect(0, 7, Won, ms)
+}
+
+func TestKnownIssueARegistrarThatHasLostItsDiskServesWhileAnotherIsDead(t *testing.T) {
+	known.Issue(t, "it looks like a replacement of one that runs on with the third")
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.registrars[1].Kill()
+	c.disks[0] = new(fakeDisk)
+	c.restart(0)
+	c.RunFor(time.Minute)
+	c.expect(0, 7, Won, ms)
 }

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -56,6 +57,7 @@ type peer struct {
 	contested          time.Duration // when another run last claimed the address
 	probed             uint64        // the run that the latest new connection led to
 	accepted           uint64        // the run, or 0
+	identity           uint64        // the latest that a run there has held
 	unseated           time.Duration // when a run last stopped being accepted
 }
 
@@ -65,10 +67,13 @@ type presence struct {
 	// sinceRival is how long ago it last heard from another run at the caller's address.
 	sinceRival        time.Duration
 	accepts, caughtUp bool // it accepts the caller; as recovery.caughtUp
+	// identity is the one that it holds, if any, and yours is as Server.identityAt the caller's address.
+	identity, yours uint64
+	disowns         bool // the address by which it was called
 }
 
 // presenceHeader is followed by the posts that the registrar knows to be replaced (8 bytes each).
-const presenceHeader = 26
+const presenceHeader = 43
 
 // follow makes the peers those of the server's lineup. Its own address is one of them.
 func (ps *peers) follow() {
@@ -180,8 +185,9 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 		own = 0
 	}
 	s, now, rival, accepts := ps.server, ps.server.env.Now(), longAgo, false
+	var yours uint64
 	if p := ps.at(addr); p != nil && run != s.run {
-		rival, accepts = p.formerHeard, p.accepted == run
+		rival, accepts, yours = p.formerHeard, p.accepted == run, s.identityAt(p)
 		if p.last.run != run && !ps.isReplaced(addr, run) {
 			rival = p.rivalHeard()
 			p.contest(now)
@@ -189,6 +195,7 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 	}
 	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b[:0], s.briefing.lineup.Founded), own), uint64(now-rival))
 	b = append(b, flag(accepts), flag(s.recovery.caughtUp() && s.briefing.briefed))
+	b = append(le.AppendUint64(le.AppendUint64(b, s.tenure.held.ID), yours), flag(s.disowns(n.you)))
 	for _, p := range ps.replaced {
 		b = le.AppendUint64(b, uint64(p))
 	}
@@ -252,6 +259,9 @@ func (p *peer) Closed(node.Conn, error) {
 func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 	s, asked := p.server, p.asked
 	found, ok := p.read(kind, b)
+	if p.addr == p.self && found.run != 0 && found.run != s.run && !s.hasTenure() {
+		s.tenure.insists = false // it may have been given another's folder
+	}
 	if !ok || asked == node.Never {
 		p.Closed(c, nil)
 		return
@@ -260,13 +270,16 @@ func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 		p.meet(found.run)
 	}
 	p.last, p.heard, p.asked, p.down = found, asked, node.Never, false
+	p.identity = cmp.Or(found.identity, p.identity)
 	p.timer.Set(s.env.Now() + callEvery)
+	s.hearOfLastRun(asked - found.sinceRival)
 	p.hearOfReplaced(b[presenceHeader:])
 	s.hearOfRival(asked - found.sinceRival)
 	if p.addr == p.self && found.run != s.run {
 		s.hearOfRival(asked)
 	}
 	p.review()
+	s.reviewTenure()
 }
 
 // read returns an answer, and whether it is from a run that may be accepted.
@@ -274,12 +287,14 @@ func (p *peer) read(kind byte, b []byte) (found presence, ok bool) {
 	if kind != kindPresent || len(b) < presenceHeader || (len(b)-presenceHeader)%8 != 0 {
 		return found, false
 	}
-	found = presence{le.Uint64(b), le.Uint64(b[8:]), readTime(b[16:]), b[24] != 0, b[25] != 0}
-	return found, found.run != 0 && found.cluster == p.server.briefing.lineup.Founded && !p.isReplaced(p.addr, found.run) && !p.isStray(found.run)
+	found = presence{le.Uint64(b), le.Uint64(b[8:]), readTime(b[16:]), b[24] != 0, b[25] != 0, le.Uint64(b[26:]), le.Uint64(b[34:]), b[42] != 0}
+	claims := found.run != 0 && !found.disowns && found.cluster == p.server.briefing.lineup.Founded
+	return found, claims && !p.isReplaced(p.addr, found.run) && !p.isStray(found.run)
 }
 
 // isStray reports whether a run that would replace the known one is where another address leads too. A stale name gives that, if one
-// registrar has got the IP address that another had. Such a run adds no voter, so none need be retired for it.
+// registrar has got the IP address that another had. Such a run adds no voter, so none need be retired for it. This is
+// for a run without an identity, which can't disown the name itself.
 func (p *peer) isStray(run uint64) bool {
 	return p.last.run != 0 && run != p.last.run && slices.ContainsFunc(p.all, func(other *peer) bool { return other != p && other.probed == run })
 }

@@ -20,7 +20,7 @@ type pieceHeader struct {
 	// pastRecent says that the copy has come to the end of the recent keys.
 	pastRecent bool
 	settled    bool // it has known its lineup for settledTicks, and expects no more keys from its own copies
-	noRival    bool // as peers.haveNoRivalOf the one that copies
+	noRival    bool // as peers.haveNoRivalOf the one that copies, and it has what its address has
 	short      bool // as quota.isShort
 }
 
@@ -55,7 +55,7 @@ func (n *session) piece(b, question []byte) []byte {
 	pieceHeader{
 		remembers: s.recovery.remembers(), next: next % places, pastRecent: next >= places/2,
 		settled: t.now-s.briefing.since >= settledTicks && (s.recovery.caughtUp() || s.peers.needMe()),
-		noRival: s.peers.haveNoRivalOf(n.from, n.run), short: s.quota.isShort(),
+		noRival: s.peers.haveNoRivalOf(n.from, n.run) && !s.isLoading() && !s.disowns(n.you), short: s.quota.isShort(),
 	}.put(b)
 	return b
 }

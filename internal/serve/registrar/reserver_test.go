@@ -41,10 +41,16 @@ type cluster struct {
 	servers      []*Server
 	maxKeys      int
 	names        map[[2]string]string // see point
+	disks        []*fakeDisk          // nil for a registrar that has none
 }
 
 func newCluster(t failer, seed uint64, registrars, reservers int) *cluster {
-	c := &cluster{World: virtual.NewWorld(seed), t: t, registrars: make([]*virtual.Node, registrars)}
+	return newClusterOn(t, seed, make([]*fakeDisk, registrars), reservers)
+}
+
+func newClusterOn(t failer, seed uint64, disks []*fakeDisk, reservers int) *cluster {
+	registrars := len(disks)
+	c := &cluster{World: virtual.NewWorld(seed), t: t, registrars: make([]*virtual.Node, registrars), disks: disks}
 	c.servers, c.names = make([]*Server, registrars), map[[2]string]string{}
 	for i := range registrars {
 		c.addrs = append(c.addrs, fmt.Sprint("registrar-", i))
@@ -59,7 +65,11 @@ func newCluster(t failer, seed uint64, registrars, reservers int) *cluster {
 
 func (c *cluster) start(i int, fresh bool) *Server {
 	c.registrars[i] = c.Start(node.Peer{Role: node.Registrar, Name: c.addrs[i]})
-	s, err := New(resolver{c.registrars[i], c}, Options{Listen: c.addrs[i], Fresh: fresh, MaxKeys: c.maxKeys})
+	o := Options{Listen: c.addrs[i], Fresh: fresh, MaxKeys: c.maxKeys}
+	if c.disks[i] != nil {
+		o.Disk = c.disks[i]
+	}
+	s, err := New(resolver{c.registrars[i], c}, o)
 	if err != nil {
 		c.t.Fatalf("%v", err)
 	}

@@ -33,6 +33,8 @@ const (
 type Options struct {
 	Listen string
 	Zone   string // where it runs, if that is known
+	// Disk may be nil only in a lab. The registrar then loses its keys as it stops, and takes every start for a restart.
+	Disk Disk
 	// Fresh has the registrar vote at once. It is for a process that makes a whole cluster, and so knows that there is nothing
 	// to have forgotten.
 	Fresh bool
@@ -49,8 +51,7 @@ type Options struct {
 	OnVoting func()
 }
 
-// Server is one registrar. It keeps nothing on disk: no file can prove that it is the newest, and an old one would let
-// a restarted registrar vote while grants that it has forgotten still stand (journal/registrar-restarts.md).
+// Server is one registrar.
 type Server struct {
 	env  node.Env
 	opts Options
@@ -78,6 +79,10 @@ type Server struct {
 	strain  strain
 	warnAt  time.Duration
 
+	archive      *archive
+	tenure       tenure
+	lastRunHeard time.Duration // see hearOfLastRun
+
 	// overall sums up the dispatchers' reports, as of surveyed.
 	overall  report
 	stalls   []uint32 // scratch
@@ -101,6 +106,11 @@ func New(env node.Env, o Options) (*Server, error) {
 	s.briefing, s.run = briefing{briefed: o.Fresh, heard: map[string]uint64{}}, env.Rand().Uint64()
 	s.peers, s.card = peers{server: s}, &card{Run: s.run}
 	s.roster = roster{id: s.run, lastNewcomer: s.started, standsUntil: s.started + rosterStands, earlier: map[uint64]*rollCall{}}
+	s.archive, s.lastRunHeard = &archive{server: s, from: node.Never}, longAgo
+	if o.Disk != nil {
+		s.keys.notesChanges = true
+		env.EachTurn(func() { s.archive.write() })
+	}
 	review := node.Every(env, heartbeatEvery, s.review)
 	if o.Fresh {
 		s.beFirstRun()
@@ -119,6 +129,19 @@ func (s *Server) Addr() string { return s.addr }
 // It turns true a few heartbeats late: were the next registrar stopped before the reservers knew, they would see no majority.
 func (s *Server) Voting() bool { return s.voting }
 
+const lacksTenure = "lacks the folder of the one that had its address, and waits for the other registrars to accept it"
+
+// Obstacle says why the registrar isn't Voting.
+func (s *Server) Obstacle() string {
+	switch {
+	case s.voting:
+		return ""
+	case s.awaitsAllPeers():
+		return "it " + lacksTenure
+	}
+	return "it has yet to hear from the leading controller or most dispatchers, or to copy the other registrars' IDs"
+}
+
 // Stop calls done once no other registrar waits to copy from this one. So a rolling restart that is too quick loses nothing.
 func (s *Server) Stop(done func()) {
 	s.stop, s.stopping = done, s.env.Now()
@@ -130,7 +153,12 @@ func (s *Server) review() {
 	now := s.advance()
 	s.peers.review()
 	s.reviewAddress(now)
-	if s.votingAt == node.Never && s.counts() && s.recovery.caughtUp() && s.peers.acceptMe(s.briefing.lineup.Voters()) {
+	s.reviewTenure()
+	s.archive.silence += heartbeatEvery
+	if s.awaitsAllPeers() {
+		s.warn(now, "this registrar "+lacksTenure)
+	}
+	if s.votingAt == node.Never && s.counts() && s.hasTenure() && s.hasAllWithinReach() && s.peers.acceptMe(s.briefing.lineup.Voters()) {
 		s.votingAt = now + silentAfter
 		if s.recovery.firstRun { // no other has restarted, so no reserver need hear of it first
 			s.votingAt = now
@@ -189,6 +217,7 @@ func (s *Server) remind() {
 
 // unused takes a reserver's word that no key was granted before this registrar started.
 func (s *Server) unused() {
+	s.archive.from = s.started - Keep
 	if s.opts.MayBeFresh && s.recovery.remembers() < Keep {
 		s.env.Log().Info("the cluster is new, so there is nothing to have forgotten")
 		s.beFirstRun()

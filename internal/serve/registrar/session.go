@@ -94,6 +94,9 @@ func (n *session) greet(body []byte) {
 func (n *session) hearRosters(h *hello) {
 	s, now := n.server, n.heard
 	s.roster.acknowledge(&n.member, h.Roster, now)
+	if h.Seat.Size > 0 {
+		s.hearOfLastRun(now - h.SeatAge)
+	}
 	if h.Seat.Size > 0 && now-s.started < LookBack {
 		s.roster.attend(&n.member, h.Seat, now-h.SeatAge)
 	}
@@ -150,8 +153,8 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	caughtUp := s.recovery.caughtUp()
 	own := standing{
 		uptime: now - s.started, remembers: s.recovery.remembers(), tick: s.keys.now, excess: uint16(s.strain.excess * wholeShare),
-		stranded: s.recovery.stranded(), ready: s.voting, briefed: s.counts(), survey: s.overall, oldest: s.oldest(now),
-		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(),
+		stranded: s.recovery.stranded(), ready: s.voting, briefed: s.counts() && s.hasTenure(), survey: s.overall, oldest: s.oldest(now),
+		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(), seemsDeep: s.archive.older == nil && s.hasKeysFor() >= Keep,
 		seat: s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
 		sinceLastRun: n.member.sinceLastRun(now), sinceNewcomer: now - s.roster.lastNewcomer, wallClock: s.env.WallClock(),
 	}

@@ -25,6 +25,8 @@ const (
 	roundTicks = 4096
 	// A table keeps keys that are older than Keep only up to idleKeys in all, which take about 200 MB.
 	idleKeys = 6 << 20
+	// warmKeys are fetched at a time. More would push the first out of the cache.
+	warmKeys = 64
 )
 
 // table is a set of keys. Nothing frees one until Keep after its last grant, but the loser that gives it back. With little load it
@@ -42,6 +44,9 @@ type table struct {
 	entries    []entry // scratch space
 	// No key whose last grant was in the tick completeFrom, or later, has been dropped for want of room.
 	completeFrom int64
+	// changes has what the disk has yet to be given, in order, if the table notesChanges.
+	changes      []byte
+	notesChanges bool
 }
 
 type shard struct {
@@ -105,7 +110,6 @@ func (t *table) home(hash uint64) (*shard, int) {
 
 // each visits a frame's keys. Each record of stride bytes starts with one.
 func (t *table) each(records []byte, stride int, visit func(i int, key Key, rest []byte)) {
-	const warmKeys = 64 // more would push the first out of the cache
 	for i := range len(records) / stride {
 		rest := records[i*stride:]
 		if i%warmKeys == 0 {
@@ -160,6 +164,7 @@ func (t *table) grant(key Key, h holder, admit func() bool) (v vote, rival holde
 			return full, 0
 		}
 		s.put(slot, newEntry(key, h, t.now))
+		t.note(key, h, 0)
 		return granted, 0
 	}
 	old := s.slots[slot].holder()
@@ -170,6 +175,7 @@ func (t *table) grant(key Key, h holder, admit func() bool) (v vote, rival holde
 		h = old | h&(byClient|renewed)
 	}
 	s.slots[slot] = newEntry(key, h|shared, t.now)
+	t.note(key, h|shared, 0)
 	return granted, 0
 }
 
@@ -181,26 +187,44 @@ func (t *table) giveBack(key Key, tick uint32) bool {
 		return false
 	}
 	s.slots[slot] = newEntry(key, givenBack, tick)
+	t.note(key, givenBack, 0)
 	return true
 }
 
-// adopt takes a key of that age from another registrar, and reports whether there was room. A grant that it meets becomes bare, since
-// it may be a loser's, who would give it back. One that has been renewed is the winner's, and stays.
+func (t *table) note(key Key, h holder, age int) {
+	if t.notesChanges {
+		b := le.AppendUint32(le.AppendUint64(t.changes, key.Hash), key.Rest)
+		t.changes = le.AppendUint16(le.AppendUint32(b, uint32(h)), uint16(age))
+	}
+}
+
+// adopt takes a key of that age from another registrar, and reports whether there was room.
 func (t *table) adopt(key Key, age int) bool {
+	fit, isNews := t.merge(key, bare|shared, age)
+	if isNews {
+		t.note(key, bare|shared, age)
+	}
+	return fit
+}
+
+// merge takes a key that was granted earlier. Another's grant that it meets becomes bare, since that may be a loser's, who would give
+// it back. One that has been renewed is the winner's, and stays. It is news unless the table had it at about that age, or younger.
+func (t *table) merge(key Key, h holder, age int) (fit, isNews bool) {
 	s, slot, found := t.place(key)
 	if slot < 0 {
-		return false
+		return false, false
 	}
-	h := bare | shared
-	if found {
-		e := &s.slots[slot]
-		age = min(age, t.age(e))
-		if e.holder()&renewed != 0 {
-			h = e.holder()
+	isNews = !found
+	if e := &s.slots[slot]; found {
+		isNews, age = age < t.age(e)-settledTicks, min(age, t.age(e))
+		if met := e.holder(); met&renewed != 0 || (met^h)&(attemptMask|bare) == 0 {
+			h = met | shared
+		} else {
+			h = bare | shared
 		}
 	}
 	s.put(slot, newEntry(key, h, t.now-uint32(age)))
-	return true
+	return true, isNews
 }
 
 // within returns a shard's keys that are no older than so many ticks. They are valid until the table's next call.

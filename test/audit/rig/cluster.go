@@ -179,8 +179,7 @@ func (c *Cluster) boot(o Options) {
 	c.Cloud.start()
 	for range 3 {
 		h, r := c.add("host", &c.Hosts), c.add("registrar", &c.Registrars)
-		h.args, r.args = []string{"--cloud", c.Cloud.addr}, []string{"--listen", r.addr}
-		check(os.Mkdir(r.dir(), 0o700)) // A registrar keeps nothing there, but cases swap any node's folder.
+		h.args, r.args = []string{"--cloud", c.Cloud.addr}, []string{"--listen", r.addr, "--dir", r.dir()}
 		h.start()
 		r.start("--fresh")
 	}

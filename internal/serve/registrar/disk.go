@@ -1,0 +1,191 @@
+package registrar
+
+import (
+	"time"
+
+	"larkspur/internal/base/node"
+)
+
+// A registrar writes its keys to a disk, so that a restart of a majority doesn't lose them.
+//
+// The invariant is that a disk only adds keys. It never moves the horizon, since no file can prove that it is the newest. So an
+// old, empty, damaged, full or dead disk lets no key be won that a registrar without a disk would refuse.
+//
+// Two things do rest on a disk that has no gap, and that ends no earlier than any peer or reserver last heard its writer. They are
+// Server.Voting while a peer is down, and Reserver.Deep. See journal/keys-on-disk.md.
+
+// Disk keeps a registrar's keys and identity, apart for each cluster. It may lose anything. No method waits for long.
+type Disk interface {
+	// Use has what follows kept for that cluster. It returns the identity that was kept, and a function that returns the files of
+	// blocks, newest first, until there are no more. That function may be slow, and is called off the node's goroutine.
+	Use(cluster uint64) (identity []byte, older func() (file []byte, ok bool))
+	KeepIdentity(identity []byte)
+	// Append adds a block, which outlasts the process from then on unless the disk is slow. Only one with keys needs a sync.
+	Append(block []byte, hasKeys bool)
+}
+
+const (
+	// A disk that gives nothing for deadAfter is no longer waited for.
+	deadAfter = 10 * time.Second
+	// A disk is old if its writer was heard more than oldAfter later than its last block.
+	oldAfter = 2 * tickLength
+	// maxUnwritten bounds the changes that wait for the disk's last block to be read.
+	maxUnwritten = 8 << 20
+)
+
+// archive is one cluster's keys on the disk.
+type archive struct {
+	server *Server
+	older  func() ([]byte, bool) // nil once all has been read
+	timer  node.Timer            // runs load
+	// silence is how long the disk has given nothing. It is counted in reviews, so no pause of the process adds to it.
+	silence   time.Duration
+	unloaded  []block       // of one file, newest first
+	expected  time.Duration // the stamp of the block that should be loaded next
+	givenBack map[Key]bool  // the keys whose next grant to be loaded was returned
+
+	// last is the stamp of the newest block. Nothing is written until that is known.
+	last    time.Duration
+	tick    uint32 // in which one was last written
+	scratch []byte
+
+	// from is when the earlier runs' keys begin to be complete, and until is when they end. See credible.
+	from, until time.Duration
+	hasAll      bool // as block.hasAll, with no gap since
+	overtaken   bool // this address has had keys that went to no run on this disk
+}
+
+// useDisk starts to load and keep the keys of the registrar's cluster, and returns the identity that it had there.
+func (s *Server) useDisk(cluster uint64) (identity []byte) {
+	a := &archive{server: s, from: node.Never, until: node.Never, givenBack: map[Key]bool{}}
+	s.archive = a
+	if s.opts.Disk != nil {
+		identity, a.older = s.opts.Disk.Use(cluster)
+		a.timer = s.env.NewTimer(a.load)
+		a.timer.Set(s.env.Now())
+	}
+	return identity
+}
+
+// isLoading reports whether the registrar should wait for more keys from its disk.
+func (s *Server) isLoading() bool {
+	return s.archive.older != nil && s.archive.silence < deadAfter && !s.recovery.firstRun
+}
+
+// load puts some more keys in the table. It takes no longer than a piece of a copy does.
+func (a *archive) load() {
+	s := a.server
+	now := s.advance()
+	a.silence = 0
+	for work := 0; len(a.unloaded) > 0; a.unloaded = a.unloaded[1:] {
+		if work >= pieceKeys {
+			a.timer.Set(s.env.Now() + 1) // in the next turn
+			return
+		}
+		k := &a.unloaded[0]
+		age := max(s.env.WallClock()-k.stamp, 0)
+		a.follow(k, now-age)
+		a.restore(k.changes, int(min(age, 2*LongestMemory)/tickLength))
+		work += 1 + len(k.changes)/changeBytes
+	}
+	var blocks []block
+	older, more := a.older, false
+	s.env.Go(func() {
+		var file []byte
+		file, more = older()
+		blocks = soundBlocks(file)
+	}, func() {
+		a.unloaded = blocks
+		if more {
+			a.load()
+			return
+		}
+		a.noteGap(a.expected)
+		a.older, a.givenBack = nil, nil
+	})
+}
+
+// follow notes what the next block, which was written at that time, shows of the whole.
+func (a *archive) follow(k *block, written time.Duration) {
+	if a.last == 0 {
+		a.last, a.from, a.until, a.hasAll = k.stamp, written-k.reaches, written, k.hasAll
+	} else if k.stamp != a.expected {
+		a.noteGap(max(a.expected, k.stamp))
+	}
+	a.expected = k.follows
+}
+
+// noteGap takes the stamp of a block that is missing.
+func (a *archive) noteGap(stamp time.Duration) {
+	env := a.server.env
+	if age := env.WallClock() - stamp; stamp != 0 && age < Keep {
+		a.from, a.hasAll = max(a.from, env.Now()-age), false
+	}
+	clear(a.givenBack)
+}
+
+// restore takes a block's changes, which are so many ticks old.
+func (a *archive) restore(changes []byte, ticks int) {
+	s := a.server
+	s.keys.warm(changes[max(0, len(changes)-warmKeys*changeBytes):], changeBytes)
+	for ; len(changes) > 0; changes = changes[:len(changes)-changeBytes] {
+		b := changes[len(changes)-changeBytes:]
+		key, h, age := readKey(b), holder(le.Uint32(b[keyBytes:])), max(ticks+int(le.Uint16(b[keyBytes+numberBytes:]))-1, 0)
+		switch {
+		case h == givenBack:
+			a.givenBack[key] = true
+		case len(a.givenBack) > 0 && a.givenBack[key]:
+			delete(a.givenBack, key)
+		case age > memoryTicks:
+		default:
+			if fit, _ := s.keys.merge(key, h|shared, age); !fit && age <= keepTicks {
+				a.overtaken = true
+			}
+		}
+	}
+}
+
+// write gives the disk the turn's changes, before the votes for them leave. With none, it still shows in each tick that the run lives.
+func (a *archive) write() {
+	s, t := a.server, a.server.keys
+	if a.timer == nil || (len(t.changes) == 0 && a.tick == t.now) {
+		return
+	}
+	if a.last == 0 && a.older != nil {
+		if len(t.changes) > maxUnwritten {
+			a.last, a.overtaken = s.env.WallClock(), true // of no block, so the next run sees a gap
+		}
+		return
+	}
+	k := block{s.env.WallClock(), a.last, s.hasKeysFor(), s.recovery.caughtUp() || (a.hasAll && a.credible()), t.changes}
+	a.last, a.tick, a.scratch = k.stamp, t.now, k.encode(a.scratch)
+	s.opts.Disk.Append(a.scratch, len(t.changes) > 0)
+	t.changes = t.changes[:0]
+}
+
+// credible reports whether nothing that the registrar has heard shows its disk to be old.
+func (a *archive) credible() bool { return !a.overtaken && a.server.lastRunHeard-oldAfter <= a.until }
+
+// hearOfLastRun takes a time at which a peer or a reserver heard some run at this address.
+func (s *Server) hearOfLastRun(running time.Duration) {
+	if running <= s.started {
+		s.lastRunHeard = max(s.lastRunHeard, running)
+	}
+}
+
+// hasKeysFor returns how far back the table is complete once it is loaded, up to Keep, if a credible disk is what it seems.
+func (s *Server) hasKeysFor() time.Duration {
+	now, from := s.env.Now(), s.recovery.horizon
+	if s.archive.credible() {
+		from = min(from, s.archive.from)
+	}
+	return min(now-from, Keep)
+}
+
+// hasAllWithinReach reports whether the registrar has caught up, or lacks only the copies of peers that are down, for which its disk
+// makes up.
+func (s *Server) hasAllWithinReach() bool {
+	c := s.recovery.restart
+	copiedTheRest := c != nil && c.copies() > 0 && c.count(func(o *source) bool { return !o.copied && !o.down }) == 0
+	return s.recovery.caughtUp() || (copiedTheRest && s.archive.older == nil && s.archive.hasAll && s.archive.credible())
+}

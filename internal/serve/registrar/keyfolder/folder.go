@@ -1,0 +1,232 @@
+// Package keyfolder is a registrar's disk. It never holds up its caller for long, and drops what the disk can't take.
+//
+// Each owner has a folder for each cluster that it has served, such as registrar@17.ids, which one process locks at a time. That has
+// the file "identity", and numbered files of blocks. A file is only ever appended to, by the run that made it.
+package keyfolder
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larkspur/internal/base/durable"
+)
+
+const (
+	// promptWithin is how long a write is waited for. One that only has to reach the kernel takes microseconds.
+	promptWithin = 2 * time.Millisecond
+	// closeWithin is how long the last writes and their sync are waited for.
+	closeWithin = 5 * time.Second
+	// No more than maxJobs, of maxQueued bytes in all, wait for a slow disk.
+	maxJobs, maxQueued = 1 << 15, 16 << 20
+
+	shelfSuffix, identityFile = ".ids", "identity"
+)
+
+// Folder implements registrar.Disk. Its methods are for one goroutine.
+type Folder struct {
+	dir, owner string
+	keep       time.Duration
+	log        *slog.Logger
+	patience   time.Duration     // promptWithin, but for tests
+	shelves    map[string]*shelf // by name
+	shelf      *shelf            // in use
+
+	// One goroutine does the jobs, in order, and another the chores, which no write waits for.
+	jobs   chan func()
+	chores chan func() error
+	closed chan struct{}
+	queued atomic.Int64 // bytes
+	isSlow atomic.Bool  // the last write wasn't prompt
+	warnAt atomic.Int64 // in seconds since 1970
+}
+
+// Open reads the identities that an owner has in a folder. Blocks are kept for at least keep. If dir is empty it uses the default folder, and if
+// that can't be had, it keeps nothing.
+func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, error) {
+	if dir == "" {
+		usual, err := usualDir()
+		if err != nil {
+			log.Warn("this registrar has no folder, so it will lose its IDs and its identity as it stops: give it --dir", "error", err)
+		}
+		dir = usual
+	} else if err := cmp.Or(durable.MkdirAll(dir), unix.Access(dir, unix.W_OK)); err != nil {
+		return nil, fmt.Errorf("%s can't be written: %w", dir, err)
+	}
+	f := &Folder{
+		dir: dir, owner: url.QueryEscape(strings.ReplaceAll(owner, ":", "_")), keep: keep, log: log, patience: promptWithin,
+		shelves: map[string]*shelf{}, jobs: make(chan func(), maxJobs), chores: make(chan func() error, maxJobs), closed: make(chan struct{}),
+	}
+	for _, name := range namesIn(dir, shelfSuffix) {
+		if strings.HasPrefix(name, f.owner+"@") {
+			f.shelves[name] = f.recall(name)
+		}
+	}
+	go func() {
+		for job := range f.jobs {
+			job()
+		}
+		for _, s := range f.shelves {
+			s.release()
+		}
+		close(f.chores)
+	}()
+	go func() {
+		for chore := range f.chores {
+			if err := chore(); !os.IsNotExist(err) {
+				f.warn(err)
+			}
+		}
+		close(f.closed)
+	}()
+	return f, nil
+}
+
+// usualDir makes the default folder. Anyone can write beside it, so it must be this user's own.
+func usualDir() (string, error) {
+	dir := filepath.Join(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), fmt.Sprint("larkspur-", os.Getuid()))
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", err
+	}
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return "", err
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); !ok || int(stat.Uid) != os.Getuid() || !info.IsDir() || info.Mode().Perm()&0o022 != 0 {
+		return "", fmt.Errorf("%s is not this user's alone", dir)
+	}
+	return dir, nil
+}
+
+// namesIn lists, in order, what can be listed of the names that end so.
+func namesIn(dir, suffix string) (names []string) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if strings.HasSuffix(e.Name(), suffix) {
+			names = append(names, e.Name())
+		}
+	}
+	return names
+}
+
+// Use implements registrar.Disk.
+func (f *Folder) Use(cluster uint64) (identity []byte, older func() ([]byte, bool)) {
+	ending := fmt.Sprint("@", cluster, shelfSuffix)
+	name, left := f.owner+ending, f.shelf
+	if f.shelves[name] == nil {
+		f.shelves[name] = f.newShelf(name)
+	}
+	s, listed := f.shelves[name], make(chan string, maxJobs)
+	f.shelf = s
+	isQueued := f.do(func() {
+		if left != nil {
+			left.endFile()
+		}
+		f.warn(s.take())
+		for _, file := range slices.Backward(s.files[max(0, len(s.files)-cap(listed)):]) {
+			listed <- file.path
+		}
+		close(listed)
+		f.later(func() error { return f.tidy(ending) })
+	})
+	if !isQueued {
+		close(listed)
+	}
+	return s.recalled, func() ([]byte, bool) {
+		path, ok := <-listed
+		if !ok {
+			return nil, false
+		}
+		file, err := durable.ReadFile(path)
+		if !os.IsNotExist(err) { // or else it has expired meanwhile
+			f.warn(err)
+		}
+		return file, true
+	}
+}
+
+// KeepIdentity implements registrar.Disk.
+func (f *Folder) KeepIdentity(identity []byte) {
+	s := f.shelf
+	s.recalled = identity
+	f.do(func() {
+		s.identity, s.isSaved = identity, false
+		f.warn(s.saveIdentity())
+	})
+}
+
+// Append implements registrar.Disk.
+func (f *Folder) Append(block []byte, hasKeys bool) {
+	s, size, done := f.shelf, int64(len(block)), make(chan struct{})
+	block = slices.Clone(block)
+	ahead := f.queued.Add(size) - size
+	isPrompt := ahead == 0 && !f.isSlow.Load()
+	write := func() {
+		began := time.Now()
+		f.warn(s.append(block, hasKeys))
+		f.isSlow.Store(time.Since(began) > f.patience)
+		f.queued.Add(-size)
+		close(done)
+	}
+	if ahead > maxQueued || !f.do(write) {
+		f.queued.Add(-size)
+		return
+	}
+	if isPrompt {
+		select {
+		case <-done:
+		case <-time.After(f.patience):
+		}
+	}
+}
+
+// do queues a job, and reports whether it could.
+func (f *Folder) do(job func()) bool {
+	if f.dir == "" {
+		return false
+	}
+	select {
+	case f.jobs <- job:
+		return true
+	default:
+		return false
+	}
+}
+
+// later queues a chore, unless the disk is stuck. The kernel then syncs in its own time, and the next run deletes.
+func (f *Folder) later(chore func() error) {
+	select {
+	case f.chores <- chore:
+	default:
+	}
+}
+
+// Close syncs what has been appended, unless the disk is too slow.
+func (f *Folder) Close() {
+	close(f.jobs)
+	select {
+	case <-f.closed:
+	case <-time.After(max(closeWithin, f.patience)):
+	}
+}
+
+// warn logs an error, once in a while.
+func (f *Folder) warn(err error) {
+	if err == nil {
+		return
+	}
+	if now := time.Now().Unix(); now >= f.warnAt.Load() {
+		f.warnAt.Store(now + 60)
+		f.log.Warn("this registrar's disk is failing, so a restart of a majority may lose IDs", "error", err)
+	}
+}

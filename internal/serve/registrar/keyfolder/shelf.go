@@ -1,0 +1,226 @@
+package keyfolder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larkspur/internal/base/durable"
+)
+
+const (
+	// A file ends once it has fileBytes, or is fileAge old. So little is read at once, and little is kept past its time.
+	fileBytes, fileAge = 4 << 20, time.Minute
+	fileSuffix         = ".keys"
+	// syncEvery bounds what a loss of power takes. It is also how often a failing disk is tried again.
+	syncEvery = time.Second
+	// leastFree is left on the disk, since a controller may share it.
+	leastFree = 64 << 20
+	// What was kept for another cluster is deleted once it has been unused for abandonedAfter.
+	abandonedAfter = 2 * time.Hour
+)
+
+// shelf is one owner's folder for one cluster. Only the Folder's caller uses recalled, and only its jobs use the fields after that.
+type shelf struct {
+	folder   *Folder
+	path     string
+	recalled []byte // the identity
+
+	lock     *os.File // nil unless it has been taken
+	identity []byte
+	isSaved  bool     // the identity
+	files    []file   // oldest first
+	next     uint64   // the next file's number
+	open     *os.File // the last of the files, or nil
+	opened   time.Time
+	size     int
+	syncAt   time.Time // zero unless keys wait for a sync
+	failedAt time.Time
+}
+
+type file struct {
+	path    string
+	written time.Time
+}
+
+func (f *Folder) newShelf(name string) *shelf {
+	return &shelf{folder: f, path: filepath.Join(f.dir, name)}
+}
+
+// recall reads a shelf's identity, unless the process that has it still runs. It keeps no lock, since the shelf may be that of a
+// namesake in another cluster.
+func (f *Folder) recall(name string) *shelf {
+	s := f.newShelf(name)
+	if held, err := lock(s.path, unix.LOCK_SH); err == nil {
+		s.recalled, _ = os.ReadFile(filepath.Join(s.path, identityFile)) // without it, the registrar is a new one
+		s.identity, s.isSaved = s.recalled, true
+		_ = held.Close()
+	}
+	return s
+}
+
+func lock(path string, how int) (*os.File, error) {
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(dir.Fd()), how|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", path, err), dir.Close())
+	}
+	return dir, nil
+}
+
+// take makes the shelf if need be, locks it and lists its files, unless it has already.
+func (s *shelf) take() (err error) {
+	if s.lock != nil {
+		return nil
+	}
+	if err := os.MkdirAll(s.path, 0o700); err != nil {
+		return err
+	}
+	for try := 1; s.lock == nil; try++ {
+		s.lock, err = lock(s.path, unix.LOCK_EX)
+		if err != nil && try == 5 {
+			return err
+		} else if err != nil {
+			time.Sleep(50 * time.Millisecond) // a namesake may only be recalling it
+		}
+	}
+	s.files = nil
+	for _, name := range namesIn(s.path, fileSuffix) {
+		path := filepath.Join(s.path, name)
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 10, 63)
+		if info, statErr := os.Stat(path); err == nil && statErr == nil {
+			// From here on its age goes by the monotonic clock.
+			s.files, s.next = append(s.files, file{path, time.Now().Add(-max(time.Since(info.ModTime()), 0))}), number+1
+		}
+	}
+	return nil
+}
+
+func (s *shelf) release() {
+	s.endFile()
+	if s.lock != nil {
+		_ = s.lock.Close()
+		s.lock = nil
+	}
+}
+
+// saveIdentity writes in place. One that a crash tears is lost, which is safe.
+func (s *shelf) saveIdentity() error {
+	if s.identity == nil || s.isSaved || s.lock == nil {
+		return nil
+	}
+	path := filepath.Join(s.path, identityFile)
+	if err := os.WriteFile(path, s.identity, 0o600); err != nil {
+		return err
+	}
+	s.isSaved = true
+	s.sync(path, s.path, s.folder.dir)
+	return nil
+}
+
+func (s *shelf) append(block []byte, hasKeys bool) (err error) {
+	now := time.Now()
+	if s.size >= fileBytes || now.Sub(s.opened) >= fileAge {
+		s.endFile()
+	}
+	if now.Sub(s.failedAt) < syncEvery {
+		return nil
+	}
+	if s.open == nil {
+		err = s.beginFile(now)
+	}
+	if err == nil {
+		_, err = s.open.Write(block)
+	}
+	if err != nil {
+		s.endFile()
+		s.failedAt = now
+		return err
+	}
+	s.size, s.files[len(s.files)-1].written = s.size+len(block), now
+	if hasKeys && s.syncAt.IsZero() {
+		s.syncAt = now.Add(syncEvery)
+	}
+	if now.After(s.syncAt) {
+		s.syncKeys()
+	}
+	return nil
+}
+
+// beginFile also deletes the files whose time is up.
+func (s *shelf) beginFile(now time.Time) (err error) {
+	if _, err := os.Stat(s.path); os.IsNotExist(err) { // someone has cleared the folder
+		s.release()
+		s.isSaved = false
+	}
+	if err := s.take(); err != nil {
+		return err
+	}
+	for ; len(s.files) > 0 && now.Sub(s.files[0].written) > s.folder.keep+fileAge; s.files = s.files[1:] {
+		expired := s.files[0].path
+		s.folder.later(func() error { return os.Remove(expired) })
+	}
+	if err := s.saveIdentity(); err != nil {
+		return err
+	}
+	var disk unix.Statfs_t
+	if unix.Statfs(s.path, &disk) == nil && disk.Blocks > 0 && disk.Bavail < min(leastFree/uint64(disk.Bsize), disk.Blocks/10) {
+		return fmt.Errorf("%s: %w", s.path, unix.ENOSPC)
+	}
+	path := filepath.Join(s.path, fmt.Sprintf("%012d%s", s.next, fileSuffix))
+	s.next++
+	s.open, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	s.files, s.opened, s.size = append(s.files, file{path, now}), now, 0
+	return nil
+}
+
+func (s *shelf) endFile() {
+	if s.open != nil {
+		s.syncKeys()
+		s.folder.warn(s.open.Close())
+		s.open = nil
+	}
+}
+
+func (s *shelf) syncKeys() {
+	if !s.syncAt.IsZero() {
+		s.syncAt = time.Time{}
+		s.sync(s.open.Name(), s.path)
+	}
+}
+
+// sync has those paths synced soon.
+func (s *shelf) sync(paths ...string) {
+	for _, path := range paths {
+		s.folder.later(func() error { return durable.Sync(path) })
+	}
+}
+
+// tidy deletes the abandoned shelves of every cluster but the one whose names end so.
+func (f *Folder) tidy(ending string) (failure error) {
+	for _, name := range namesIn(f.dir, shelfSuffix) {
+		path := filepath.Join(f.dir, name)
+		if info, err := os.Lstat(path); err != nil || !info.IsDir() || strings.HasSuffix(name, ending) || time.Since(info.ModTime()) < abandonedAfter {
+			continue
+		}
+		if held, err := lock(path, unix.LOCK_EX); err == nil {
+			for _, own := range append(namesIn(path, fileSuffix), identityFile) {
+				_ = os.Remove(filepath.Join(path, own)) // if any is left, the next step fails
+			}
+			failure = cmp.Or(failure, os.Remove(path), held.Close())
+		}
+	}
+	return failure
+}
