@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -23,14 +22,17 @@ const silence = 4 * time.Second
 type pinged struct {
 	*http2.Framer
 	t      *testing.T
-	conn   net.Conn
+	clock  clock
 	lastID uint32
 }
 
 func newPinged(t *testing.T, e *echo) *pinged {
-	conn := e.dial(t)
+	return pingedOn(t, e.dial(t), realClock{time.Now()})
+}
+
+func pingedOn(t *testing.T, conn io.ReadWriter, clock clock) *pinged {
 	_, _ = io.WriteString(conn, http2.ClientPreface)
-	c := &pinged{Framer: http2.NewFramer(conn, conn), t: t, conn: conn}
+	c := &pinged{Framer: http2.NewFramer(conn, conn), t: t, clock: clock}
 	_ = c.WriteSettings()
 	return c
 }
@@ -48,7 +50,7 @@ func (c *pinged) begin(path string, last bool) uint32 {
 
 // answerPings does so for that long. It calls before, if that is set, ahead of each answer.
 func (c *pinged) answerPings(span time.Duration, before func()) {
-	for began := time.Now(); time.Since(began) < span; {
+	for began := c.clock.Now(); c.clock.Now()-began < span; {
 		frame, err := c.ReadFrame()
 		must(c.t, err)
 		if ping, ok := frame.(*http2.PingFrame); ok {
@@ -112,7 +114,7 @@ func TestTheAnswerToAPingProvesNothingOfAClientThatWeHoldBack(t *testing.T) {
 		"its socket fills in each of our pauses": func(c *pinged) (func(), func()) {
 			id := c.begin("/", false)
 			return func() {
-				time.Sleep(450 * time.Millisecond)
+				c.clock.RunFor(450 * time.Millisecond)
 				_ = c.WriteData(id, false, make([]byte, frameBytes))
 				_ = c.WriteData(id, false, make([]byte, frameBytes))
 				c.begin("/early", true)
@@ -122,7 +124,7 @@ func TestTheAnswerToAPingProvesNothingOfAClientThatWeHoldBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newPinged(t, startWith(t, true, time.Minute, silence))
+			c := startVirtual(timeLimits(time.Minute, silence)).pinged(t)
 			eachPing, release := holdBack(c)
 			c.answerPings(span, eachPing)
 			release()
@@ -141,7 +143,7 @@ func TestTheAnswerToAPingProvesNothingOfAClientThatWeHoldBack(t *testing.T) {
 func TestABusyClientThatHasRoomStaysNew(t *testing.T) {
 	t.Parallel()
 	const span, frameBytes = 3 * time.Second, 16 << 10
-	c := newPinged(t, startWith(t, true, time.Minute, silence))
+	c := startVirtual(timeLimits(time.Minute, silence)).pinged(t)
 	id, sent := c.begin("/messages", false), time.Now()
 	c.answerPings(span, func() {
 		if time.Since(sent) > 50*time.Millisecond {
@@ -159,10 +161,10 @@ func TestABusyClientThatHasRoomStaysNew(t *testing.T) {
 func TestAClientThatReadsSeldomIsOnlyAsOldAsItsLastRead(t *testing.T) {
 	t.Parallel()
 	const still = silence / 2
-	c := newPinged(t, startWith(t, true, time.Minute, silence))
-	time.Sleep(still)
+	c := startVirtual(timeLimits(time.Minute, silence)).pinged(t)
+	c.clock.RunFor(still)
 	c.answerPings(time.Second/4, nil)
-	time.Sleep(still)
+	c.clock.RunFor(still)
 	if age := c.age(); age < still || age > still*7/4 {
 		t.Errorf("after %v of silence, its request counts as %v old", still, age)
 	}
@@ -170,8 +172,8 @@ func TestAClientThatReadsSeldomIsOnlyAsOldAsItsLastRead(t *testing.T) {
 
 func TestAnAnswerToAPingThatWasNeverSentProvesNothing(t *testing.T) {
 	t.Parallel()
-	c := newPinged(t, startWith(t, true, time.Minute, silence))
-	time.Sleep(time.Second)
+	c := startVirtual(timeLimits(time.Minute, silence)).pinged(t)
+	c.clock.RunFor(time.Second)
 	for _, data := range [][8]byte{{}, {0x7f}, {0xff}} {
 		_ = c.WritePing(true, data)
 	}
@@ -214,16 +216,11 @@ func TestLaterBytesDoNotHideHowLongARequestWaitedInOurPause(t *testing.T) {
 	e := startWith(t, true, time.Minute, time.Hour)
 	c := newPinged(t, e)
 	c.age()
-	frozen, thawed := make(chan struct{}), make(chan struct{})
-	e.loop.Post(func() {
-		close(frozen)
-		<-thawed
-	})
-	<-frozen
+	thaw := e.freeze()
 	first := c.begin("/age", true)
 	time.Sleep(pause)
 	c.begin("/", true)
-	close(thawed)
+	thaw()
 	if age := c.duration(first); age < pause {
 		t.Errorf("it arrived %v ago, and counts as %v old", pause, age)
 	}
@@ -262,11 +259,12 @@ func TestAnHTTP1RequestIsAsOldAsItsConnection(t *testing.T) {
 
 func TestAnUnavailableAnswerEndsAConnectionUnlessItIsNew(t *testing.T) {
 	t.Parallel()
-	conn := startWith(t, false, time.Minute, 4*silence).dial(t)
+	e := startVirtual(timeLimits(time.Minute, 4*silence))
+	conn := e.dial(false)
 	answers := bufio.NewReader(conn)
 	for _, wantClosed := range []bool{false, true} {
 		if wantClosed {
-			time.Sleep(silence / 3)
+			e.RunFor(silence / 3)
 		}
 		_, _ = io.WriteString(conn, request("/unavailable", ""))
 		r, err := http.ReadResponse(answers, nil)
@@ -290,9 +288,9 @@ func (c *pinged) sendLarge(path string) uint32 {
 func TestAQueueBehindALoneLargeCallIsAsOldAsThePartition(t *testing.T) {
 	t.Parallel()
 	const partition = time.Second
-	c := newPinged(t, startWith(t, true, time.Minute, silence))
+	c := startVirtual(timeLimits(time.Minute, silence)).pinged(t)
 	c.answerPings(time.Second/2, nil)
-	time.Sleep(partition)
+	c.clock.RunFor(partition)
 	c.sendLarge("/later")
 	for answered := 0; answered < 5; {
 		frame, err := c.ReadFrame()
@@ -311,11 +309,11 @@ func TestAQueueBehindALoneLargeCallIsAsOldAsThePartition(t *testing.T) {
 func TestAClientThatReadsOnlyDuringItsLargeCallsStaysNew(t *testing.T) {
 	t.Parallel()
 	const gap, calls = 600 * time.Millisecond, 5
-	c := newPinged(t, startWith(t, true, time.Minute, silence))
+	c := startVirtual(timeLimits(time.Minute, silence)).pinged(t)
 	for range calls {
-		time.Sleep(gap)
+		c.clock.RunFor(gap)
 		id := c.sendLarge("/oldest")
-		time.Sleep(later)
+		c.clock.RunFor(later)
 		for ended := false; !ended; {
 			frame, err := c.ReadFrame()
 			must(t, err)

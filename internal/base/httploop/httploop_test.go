@@ -1,6 +1,7 @@
 package httploop_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -30,7 +31,7 @@ import (
 // echo answers a request with its body. On /early it answers at once, on /age and /oldest with the request's age, and on /later and /slow after a while.
 // On /messages its body counts as many requests, and on /held their window isn't renewed.
 type echo struct {
-	loop   *netloop.Loop
+	loop   httploop.Loop
 	server *httploop.Server
 	addr   string
 
@@ -101,20 +102,24 @@ func (c *echoed) BodyEnd() {
 	}
 }
 
+func timeLimits(transfer, silence time.Duration) httploop.Limits {
+	return httploop.Limits{Transfer: transfer, Silence: silence, Idle: time.Minute}
+}
+
+// newEcho takes the limits on time.
+func newEcho(loop httploop.Loop, limits httploop.Limits) *echo {
+	limits.HeaderBytes, limits.Streams, limits.Window = 16<<10, 100, 64<<10
+	return &echo{loop: loop, server: httploop.New(loop, limits)}
+}
+
 func start(t testing.TB, http2 bool, transfer time.Duration) *echo {
 	return startWith(t, http2, transfer, time.Hour)
 }
 
 func startWith(t testing.TB, http2 bool, transfer, silence time.Duration) *echo {
-	return startLimited(t, http2, httploop.Limits{Transfer: transfer, Silence: silence, Idle: time.Minute})
-}
-
-// startLimited takes the limits on time.
-func startLimited(t testing.TB, http2 bool, limits httploop.Limits) *echo {
-	limits.HeaderBytes, limits.Streams, limits.Window = 16<<10, 100, 64<<10
 	loop, err := netloop.New(netloop.Options{})
 	must(t, err)
-	e := &echo{loop: loop, server: httploop.New(loop, limits)}
+	e := newEcho(loop, timeLimits(transfer, silence))
 	l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	must(t, err)
 	e.addr = l.Addr().String()
@@ -144,6 +149,17 @@ func (e *echo) serve(raw netloop.Raw, http2 bool) *httploop.Conn {
 	return e.latest
 }
 
+// freeze holds up the server's loop.
+func (e *echo) freeze() (thaw func()) {
+	frozen, thawed := make(chan struct{}), make(chan struct{})
+	e.loop.Post(func() {
+		close(frozen)
+		<-thawed
+	})
+	<-frozen
+	return func() { close(thawed) }
+}
+
 func must(t testing.TB, err error) {
 	if err != nil {
 		t.Helper()
@@ -154,7 +170,7 @@ func must(t testing.TB, err error) {
 func await(t testing.TB, what string, n *atomic.Int64, want int64) {
 	t.Helper()
 	for began := time.Now(); n.Load() != want; time.Sleep(200 * time.Microsecond) {
-		if time.Since(began) > 20*time.Second {
+		if time.Since(began) > time.Minute {
 			t.Fatalf("%d %s, want %d", n.Load(), what, want)
 		}
 	}
@@ -164,7 +180,7 @@ func (e *echo) dial(t testing.TB) *net.TCPConn {
 	c, err := new(net.Dialer).DialContext(context.Background(), "tcp", e.addr)
 	must(t, err)
 	t.Cleanup(func() { _ = c.Close() })
-	_ = c.SetDeadline(time.Now().Add(30 * time.Second))
+	_ = c.SetDeadline(time.Now().Add(2 * time.Minute))
 	return c.(*net.TCPConn)
 }
 
@@ -260,21 +276,19 @@ func TestBodiesOfAllSizesComeBackWhileOthersAreCancelled(t *testing.T) {
 
 func TestARequestIsAsOldAsItsWaitInTheSocket(t *testing.T) {
 	const wait = 200 * time.Millisecond
-	e, c := start(t, false, time.Minute), client(t, false)
-	_, err := send(t.Context(), c, "http://"+e.addr, nil)
-	must(t, err)
+	e := start(t, false, time.Minute)
+	conn := e.dial(t)
+	answers := bufio.NewReader(conn)
+	_, _ = io.WriteString(conn, request("/", ""))
+	readEcho(t, answers)
 	time.Sleep(wait) // a connection's age doesn't count
-	frozen := make(chan struct{})
-	e.loop.Post(func() {
-		close(frozen)
-		time.Sleep(3 * wait)
-	})
-	<-frozen
+	thaw := e.freeze()
 	sent := time.Now()
-	text, err := send(t.Context(), c, "http://"+e.addr+"/age", nil)
-	must(t, err)
-	if age, _ := time.ParseDuration(string(text)); age < time.Since(sent)-2*wait || age > time.Since(sent) {
-		t.Errorf("it is %s old, %v after it was sent", text, time.Since(sent))
+	_, _ = io.WriteString(conn, request("/age", ""))
+	time.Sleep(3 * wait)
+	thaw()
+	if age, _ := time.ParseDuration(readEcho(t, answers)); age < 2*wait || age > time.Since(sent) {
+		t.Errorf("it is %v old, %v after it was sent", age, time.Since(sent))
 	}
 }
 

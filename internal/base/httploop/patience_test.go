@@ -46,17 +46,16 @@ func TestARequestWhoseBodyIsHeldUpEndsWithAStatus(t *testing.T) {
 
 // At a gateway's limits it stands still for over half an hour, as behind a TCP proxy whose other side is cut off.
 func TestASilentHTTP2ClientKeepsItsConnectionAndGetsEverFewerPings(t *testing.T) {
-	long.Test(t)
 	t.Parallel()
 	const limit, still, mostPings = 800 * time.Millisecond, 45 * time.Second, 160
-	e := startWith(t, true, time.Second, limit)
-	back, silent := newPinged(t, e), newPinged(t, e)
-	time.Sleep(still)
-	must(t, back.conn.SetDeadline(time.Now().Add(time.Minute)))
+	e := startVirtual(timeLimits(time.Second, limit))
+	conn := e.dial(true)
+	back, silent := e.pinged(t), pingedOn(t, conn, e)
+	e.RunFor(still)
 	if age := back.age(); age < still*9/10 {
 		t.Errorf("its request counts as %v old", age)
 	}
-	must(t, silent.conn.SetDeadline(time.Now().Add(time.Second)))
+	conn.deadline = e.Now() + time.Second
 	frames := 0
 	for frame, err := silent.ReadFrame(); !errors.Is(err, os.ErrDeadlineExceeded); frame, err = silent.ReadFrame() {
 		must(t, err)
@@ -72,7 +71,7 @@ func TestASilentHTTP2ClientKeepsItsConnectionAndGetsEverFewerPings(t *testing.T)
 
 func TestAnIdleHTTP2ConnectionStillTakesARequestThatWasOnItsWay(t *testing.T) {
 	t.Parallel()
-	c := newPinged(t, startLimited(t, true, httploop.Limits{Transfer: time.Minute, Silence: 10 * silence, Idle: time.Second / 4}))
+	c := startVirtual(httploop.Limits{Transfer: time.Minute, Silence: 10 * silence, Idle: time.Second / 4}).pinged(t)
 	lastStream := func() uint32 {
 		for {
 			frame, err := c.ReadFrame()

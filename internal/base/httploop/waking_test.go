@@ -13,18 +13,13 @@ func TestRequestsBehindASocketThatFilledInOurPauseCountFromItsStart(t *testing.T
 	e := startWith(t, true, time.Minute, time.Hour)
 	c := newPinged(t, e)
 	c.age()
-	frozen, thawed := make(chan struct{}), make(chan struct{})
-	e.loop.Post(func() {
-		close(frozen)
-		<-thawed
-	})
-	<-frozen
+	thaw := e.freeze()
 	filling := c.begin("/", false)
 	_ = c.WriteData(filling, false, make([]byte, frameBytes))
 	_ = c.WriteData(filling, false, make([]byte, frameBytes))
 	time.Sleep(pause)
 	woke := time.Now()
-	close(thawed)
+	thaw()
 
 	ping := c.nextPing()
 	time.Sleep(drain)
