@@ -105,6 +105,9 @@ credentials:
 # an hour after the chart made the tokens. With existing tokens there is no default.
 newClusterUntil: ""
 
+# Whether an update waits while another pod of the same role is down. That takes two ValidatingAdmissionPolicies, which are cluster-wide objects.
+guardUpdates: true
+
 monitoring:
   # These three need the Prometheus Operator's resource types, or for the dashboard, Grafana's sidecar.
   podMonitors: false

@@ -58,3 +58,9 @@ the other roles' certificates have none. The loopback names are for kubectl port
 {{- end }}
 {{- dict "names" $names "ips" $ips | toJson }}
 {{- end }}
+
+{{/* What names the settings and the catalog that a revision gave to the cluster. It takes (list $ REVISION). */}}
+{{- define "larkspur.given" -}}
+{{- $values := (first .).Values -}}
+{{ last . }}:{{ list $values.settings $values.catalog $values.dispatcher.replicas (include "larkspur.rented" (first .)) | toJson | sha256sum }}
+{{- end }}

@@ -1,4 +1,9 @@
 {{- $name := include "larkspur.name" . }}
+{{- /* An upgrade that follows a finished one with the same settings needs no leader, so it can mend a cluster that has none. */}}
+{{- $last := sub .Release.Revision 1 }}
+{{- $finished := lookup "v1" "Secret" .Release.Namespace (printf "sh.helm.release.v1.%s.v%d" .Release.Name $last) | dig "metadata" "labels" "status" "" | eq "deployed" }}
+{{- $given := lookup "v1" "ConfigMap" .Release.Namespace (print $name "-settings") | dig "metadata" "annotations" "larkspur/given" "" }}
+{{- if not (and $finished (eq $given (include "larkspur.given" (list $ $last)))) }}
 # The controllers read the settings only to found the cluster. This gives them what has changed in the values since.
 # The file doesn't get the release's revision, since every upgrade with old values could then bring back a budget that was cut.
 apiVersion: batch/v1
@@ -43,3 +48,4 @@ spec:
             sources:
               - secret: {name: {{ $name }}-operator-tls}
               - secret: {name: {{ $name }}-tokens, items: [{key: operator.token, path: operator.token}]}
+{{- end }}
