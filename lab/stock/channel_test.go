@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/route"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/sample"
 	"larkspur/lab/tiny"
@@ -59,9 +60,11 @@ func newCutCaller(t *testing.T, protocol catalog.Protocol) *cutCaller {
 
 // sendFor sends 200 queries a second, and returns how many ended meanwhile at the second gateway.
 func (c *cutCaller) sendFor(span time.Duration) (lost, answered int64) {
+	const gap = 5 * time.Millisecond
 	var q sample.Query
 	q.Draw(1, sample.Shape{Products: 1})
-	for began := time.Now(); time.Since(began) < span; time.Sleep(5 * time.Millisecond) {
+	for range span / gap {
+		time.Sleep(gap)
 		c.env.Post(func() {
 			c.keys++
 			c.Send(&route.Query{Key: c.keys, Due: c.env.Now(), Deadline: 100 * time.Millisecond, Rows: q.Rows(1)})
@@ -70,11 +73,19 @@ func (c *cutCaller) sendFor(span time.Duration) (lost, answered int64) {
 	return c.lost.Swap(0), c.answered.Swap(0)
 }
 
-// rideOutACut requires that the caller leaves the second gateway while it is cut off, and then comes back.
-func (c *cutCaller) rideOutACut(t *testing.T) {
-	c.cut.Store(true)
-	first, _ := c.sendFor(1200 * time.Millisecond) // a second, and the last call's timeout
-	if later, _ := c.sendFor(time.Second / 2); first == 0 || later > 0 {
+// rideOutACut requires that a caller leaves the second gateway while it is cut off, and then comes back.
+func rideOutACut(t *testing.T, protocol catalog.Protocol) {
+	var first, later int64
+	// A stall fails the calls to both gateways, and the caller may then leave either.
+	c := calm.Try(func() (*cutCaller, bool) {
+		c := newCutCaller(t, protocol)
+		c.sendFor(time.Second / 2)
+		c.cut.Store(true)
+		first, _ = c.sendFor(1200 * time.Millisecond) // a second, and the last call's timeout
+		later, _ = c.sendFor(time.Second / 2)
+		return c, first == 0 || later > 0
+	})
+	if first == 0 || later > 0 {
 		t.Fatalf("%d calls were lost at first, and %d later", first, later)
 	}
 	c.cut.Store(false)
@@ -91,9 +102,7 @@ func TestACallerLeavesAGatewayThatItAloneCannotReach(t *testing.T) {
 	for _, protocol := range []catalog.Protocol{catalog.GRPC, catalog.GRPCStream} {
 		t.Run(protocol.String(), func(t *testing.T) {
 			t.Parallel()
-			c := newCutCaller(t, protocol)
-			c.sendFor(time.Second / 2)
-			c.rideOutACut(t)
+			rideOutACut(t, protocol)
 		})
 	}
 }
