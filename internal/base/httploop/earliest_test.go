@@ -144,13 +144,13 @@ func TestABusyClientThatHasRoomStaysNew(t *testing.T) {
 	t.Parallel()
 	const span, frameBytes = 3 * time.Second, 16 << 10
 	c := startVirtual(timeLimits(time.Minute, silence)).pinged(t)
-	id, sent := c.begin("/messages", false), time.Now()
+	id, sent := c.begin("/messages", false), c.clock.Now()
 	c.answerPings(span, func() {
-		if time.Since(sent) > 50*time.Millisecond {
+		if c.clock.Now()-sent > 50*time.Millisecond {
 			for range 4 {
 				_ = c.WriteData(id, false, make([]byte, frameBytes))
 			}
-			sent = time.Now()
+			sent = c.clock.Now()
 		}
 	})
 	if age := c.age(); age > span/2 {

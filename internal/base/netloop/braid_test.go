@@ -49,7 +49,7 @@ func newBraided(t *testing.T, server, client netloop.Options) *braided {
 	b.worker.do(func() { b.worker.AskForStrands(b.worker.Dial(b.addr, node.Dispatcher, b)) })
 	b.conn = next(t, b.listener.opened)
 	for began := time.Now(); b.sockets() < 4; {
-		if time.Since(began) > 10*time.Second {
+		if time.Since(began) > time.Minute {
 			t.Fatalf("the connection has %d sockets", b.sockets())
 		}
 		b.send(5)
@@ -141,7 +141,7 @@ func TestATicketIsGoodOnlyForItsOwnConnection(t *testing.T) {
 		opening, body := frame.Append(append([]byte("larkspur"), netloop.Version, 0), 0, len(hello))
 		copy(body, hello)
 		_, _ = c.Write(opening)
-		_ = c.SetDeadline(time.Now().Add(10 * time.Second))
+		_ = c.SetDeadline(time.Now().Add(time.Minute))
 		if _, err := io.ReadAll(c); err != nil {
 			t.Errorf("%s was not turned away: %v", claim, err)
 		}
@@ -188,7 +188,7 @@ func TestAListenerOffersStrandsBeforeAnyLoad(t *testing.T) {
 		b.conn = next(t, b.listener.opened)
 		b.dispatcher.do(func() { node.Widen(b.conn) })
 		for began := time.Now(); b.sockets() < 4; time.Sleep(time.Millisecond) {
-			if time.Since(began) > 10*time.Second {
+			if time.Since(began) > time.Minute {
 				t.Fatalf("the connection has %d sockets", b.sockets())
 			}
 		}

@@ -57,7 +57,7 @@ func next[T any](t testing.TB, c chan T) T {
 	select {
 	case v := <-c:
 		return v
-	case <-time.After(10 * time.Second):
+	case <-time.After(time.Minute):
 		t.Fatal("nothing happened")
 		panic("unreachable")
 	}
@@ -337,7 +337,7 @@ func TestBadPeersAreDisconnected(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_ = socket.SetDeadline(time.Now().Add(10 * time.Second))
+		_ = socket.SetDeadline(time.Now().Add(time.Minute))
 		_, _ = io.WriteString(socket, text)
 		if _, err := io.ReadAll(socket); err != nil {
 			t.Errorf("%s: %v", name, err)

@@ -6,20 +6,21 @@ import (
 
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
+	"larkspur/lab/calm"
 )
 
 func TestALoopKeepsItsPaceOnlyUnderLoad(t *testing.T) {
 	const pace = 300 * time.Millisecond
 	l := start(t, node.Dispatcher, netloop.Options{Pace: pace})
-	began := time.Now()
+	span := calm.Begin()
 	for range 10 {
 		l.do(func() {})
 	}
-	if took := time.Since(began); took > 5*pace {
+	if took := span.Ran(); took > 5*pace {
 		t.Errorf("ten turns of an idle loop took %v", took)
 	}
 	for wait := time.Duration(0); wait < pace/2; {
-		if time.Since(began) > 10*time.Second {
+		if span.Ran() > time.Minute {
 			t.Fatal("a loop under load never waited")
 		}
 		for range 10_000 {

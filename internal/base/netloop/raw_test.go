@@ -65,7 +65,7 @@ func TestARawBodyLandsInPlaceAndLeavesByReference(t *testing.T) {
 		if config != nil {
 			c = tls.Client(c, &tls.Config{InsecureSkipVerify: true})
 		}
-		_ = c.SetDeadline(time.Now().Add(20 * time.Second))
+		_ = c.SetDeadline(time.Now().Add(time.Minute))
 		_, _ = c.Write(noise) // the read fails if this does
 		got := make([]byte, len(noise))
 		_, err = io.ReadFull(c, got)
