@@ -70,6 +70,7 @@ registrar:
   resources:
     requests: {cpu: 250m, memory: 1Gi}
     limits: {memory: 6Gi}
+  storage: {size: 6Gi, className: ""}  # As large as the memory limit is enough. It is fixed at the first install.
 dispatcher:
   replicas: 3
   # Leaves their number to an HPA or KEDA. Until that acts there is one, so give it a minimum.

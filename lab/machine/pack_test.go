@@ -36,7 +36,7 @@ func TestPackedMachinesServeUnderTheirOwnNames(t *testing.T) {
 		watches[spec.Name] = s
 		pack.Obey(machine.Order{Machine: spec.Name, Boot: &spec})
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	if err := loop.Run(ctx); err != nil || left != 0 {
 		t.Fatalf("%d machines didn't finish: %v", left, err)

@@ -54,7 +54,7 @@ func TestNoUpdateOrRollbackStopsAPodWhileAnotherOfItsRoleIsDown(t *testing.T) {
 		u.awaitReplaced([]core.Pod{*second})
 		u.setReady(set+"-1", core.ConditionFalse)
 		u.expectSpared(third, set, "kubectl rollout undo")
-		u.run("kubectl delete pod " + third.Name) // by hand, any may go
+		u.run("kubectl delete pod --wait=false " + third.Name) // by hand, any may go
 	}
 	// No controller runs, so this would fail if it waited for one.
 	u.run(`helm upgrade larkspur deploy/helm --reset-then-reuse-values --set image="$NEW_IMAGE"`)

@@ -189,18 +189,25 @@ spec:
   replicas: {{ . }}
   {{- end }}
   serviceName: {{ include "larkspur.name" (first .) }}-{{ index . 1 }}
-  # The pods start together, since the first can't turn ready alone. An update still takes them one at a time.
+  # The pods start together, since the first can't turn ready alone. updates.yaml has an update take them one at a time.
   podManagementPolicy: Parallel
 {{- end }}
 
-{{/* A claim for each pod's disk. It outlasts the release. It takes a role's storage. */}}
+{{/* A claim for each pod's disk. It outlasts the release. It takes (list $ ROLE). */}}
 {{- define "larkspur.claims" -}}
+{{- $root := first . }}{{ $role := last . }}{{ $wanted := (get $root.Values $role).storage }}
+{{- range lookup "apps/v1" "StatefulSet" $root.Release.Namespace (print (include "larkspur.name" $root) "-" $role) | dig "spec" "volumeClaimTemplates" list }}
+  {{- $size := .spec.resources.requests.storage }}{{ $class := get .spec "storageClassName" }}
+  {{- if or (ne (include "larkspur.bytes" $size) (include "larkspur.bytes" $wanted.size)) (ne $class ($wanted.className | default "")) }}
+    {{- fail (printf "Kubernetes lets no StatefulSet change its claims: set %s.storage back to the size %s and the className %q, and enlarge each PersistentVolumeClaim itself" $role $size $class) }}
+  {{- end }}
+{{- end -}}
 volumeClaimTemplates:
   - metadata: {name: data}
     spec:
       accessModes: [ReadWriteOnce]
-      resources: {requests: {storage: {{ .size | quote }}}}
-      {{- with .className }}
+      resources: {requests: {storage: {{ $wanted.size | quote }}}}
+      {{- with $wanted.className }}
       storageClassName: {{ quote . }}
       {{- end }}
 {{- end }}

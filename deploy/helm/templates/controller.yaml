@@ -12,11 +12,6 @@
   {{- if ne $speaks $protocol }}
     {{- fail (printf "the cluster speaks node protocol %s and this release %s, so its pods can't be replaced one at a time: follow the changelog's steps" $speaks $protocol) }}
   {{- end }}
-  {{- $claim := (first $running.spec.volumeClaimTemplates).spec }}{{ $wanted := .Values.controller.storage }}
-  {{- $size := $claim.resources.requests.storage }}{{ $class := get $claim "storageClassName" }}
-  {{- if or (ne (include "larkspur.bytes" $size) (include "larkspur.bytes" $wanted.size)) (ne $class ($wanted.className | default "")) }}
-    {{- fail (printf "Kubernetes lets no StatefulSet change its claims: set controller.storage back to the size %s and the className %q, and enlarge each PersistentVolumeClaim itself" $size $class) }}
-  {{- end }}
 {{- end }}
 
 {{- $args := list
@@ -45,7 +40,7 @@
 {{- $ports := dict "nodes" 7000 "admin" 7001 }}
 {{ include "larkspur.statefulSet" (list $ "controller" $replicas) }}
   {{- include "larkspur.pods" (dict "root" $ "role" "controller" "values" $values "args" $args "ports" $ports "grace" 30 "settings" true "disk" true "rents" $rents) | nindent 2 }}
-  {{- include "larkspur.claims" .Values.controller.storage | nindent 2 }}
+  {{- include "larkspur.claims" (list $ "controller") | nindent 2 }}
 {{- include "larkspur.podServices" (list $ "controller" $replicas 7000) }}
 ---
 {{ include "larkspur.disruptionBudget" (list $ "controller") }}

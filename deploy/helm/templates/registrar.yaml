@@ -11,7 +11,8 @@
 {{- /* A registrar stops once no other is copying it, which takes minutes under a heavy load. */}}
 {{- $ports := dict "nodes" 7200 }}
 {{ include "larkspur.statefulSet" (list $ "registrar" 3) }}
-  {{- include "larkspur.pods" (dict "root" $ "role" "registrar" "values" .Values.registrar "args" (list "--listen=:7200" "--zone=$(POD_ZONE)") "ports" $ports "grace" 1800) | nindent 2 }}
+  {{- include "larkspur.pods" (dict "root" $ "role" "registrar" "values" .Values.registrar "args" (list "--listen=:7200" "--zone=$(POD_ZONE)" "--dir=/var/lib/larkspur/registrar") "ports" $ports "grace" 1800 "disk" true) | nindent 2 }}
+  {{- include "larkspur.claims" (list $ "registrar") | nindent 2 }}
 {{- include "larkspur.podServices" (list $ "registrar" 3 7200) }}
 ---
 {{ include "larkspur.disruptionBudget" (list $ "registrar") }}
