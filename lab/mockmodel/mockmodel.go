@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/loopback"
 )
 
 // Features is how many features the model takes for each product.
@@ -80,14 +82,24 @@ func Start(t testing.TB, h Habits) *Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /", s.describe)
 	mux.HandleFunc("POST /v2/models/m/infer", s.infer)
-	listener := httptest.NewServer(mux)
-	s.listener = listener
+	s.listener = Serve(t, mux)
+	s.URL = s.listener.URL + "/v2/models/m"
+	return s
+}
+
+// Serve runs any handler until the test ends, at an address that no other test gets afterwards.
+func Serve(t testing.TB, h http.Handler) *httptest.Server {
+	socket, err := net.Listen("tcp", loopback.AnyPort())
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener := &httptest.Server{Listener: socket, Config: &http.Server{Handler: h, ReadHeaderTimeout: time.Minute}}
+	listener.Start()
 	t.Cleanup(func() {
 		listener.CloseClientConnections()
 		listener.Close()
 	})
-	s.URL = listener.URL + "/v2/models/m"
-	return s
+	return listener
 }
 
 // Set changes the server's habits.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -17,6 +16,7 @@ import (
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/loopback"
 )
 
 var extensions = []string{"model_repository", "model_configuration", "binary_tensor_data"}
@@ -45,8 +45,7 @@ type Server struct {
 
 // Start runs a server.
 func Start(o Options) (*Server, error) {
-	// On 127.0.0.1, any connection could take the port of a server that is down, which then couldn't start again.
-	anyPort := fmt.Sprintf("127.%d.%d.1:0", 1+rand.IntN(254), rand.IntN(256))
+	anyPort := loopback.AnyPort()
 	forHTTP, err := net.Listen("tcp", cmp.Or(o.HTTP, anyPort))
 	if err != nil {
 		return nil, err

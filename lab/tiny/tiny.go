@@ -24,6 +24,7 @@ import (
 	"larkspur/internal/serve/proxy"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/uplink"
+	"larkspur/lab/loopback"
 	"larkspur/lab/machine"
 )
 
@@ -122,7 +123,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	c.listShared()
 	for i := range 3 {
 		c.Registrars = append(c.Registrars, c.start(node.Registrar, i, func(loop *netloop.Loop) {
-			s, err := registrar.New(loop, registrar.Options{Listen: "127.0.0.1:0", Fresh: true})
+			s, err := registrar.New(loop, registrar.Options{Listen: c.anyPort(), Fresh: true})
 			c.check(err)
 			c.snapshot.Registrars = append(c.snapshot.Registrars, s.Addr())
 		}))
@@ -131,7 +132,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	c.leaderNode = c.start(node.Controller, 0, func(loop *netloop.Loop) {
 		l := &leader{snapshot: &c.snapshot, summarized: o.Summarized}
 		c.leader = l
-		addr, err := loop.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return l })
+		addr, err := loop.Listen(c.anyPort(), func(node.Conn) node.Handler { return l })
 		c.check(err)
 		for i := range 2 {
 			c.startDispatcher(i, addr)
@@ -186,16 +187,16 @@ func (c *Cluster) run(o netloop.Options, build func(*netloop.Loop)) Node {
 }
 
 func (c *Cluster) startDispatcher(i int, controller string) {
-	listen := "127.0.0.1:0"
+	listen, forNodes := "127.0.0.1:0", c.anyPort()
 	if c.opts.Credentials != "" {
-		listen = ":0"
+		listen, forNodes = ":0", ":0"
 	}
 	var d Dispatcher
 	d.Node = c.start(node.Dispatcher, i, func(loop *netloop.Loop) {
 		g, err := gateway.Listen(gateway.Options{HTTP: listen, GRPC: listen, Credentials: loop.Credentials(), NotReadyFor: c.opts.NotReadyFor})
 		c.check(err)
 		c.t.Cleanup(g.Close)
-		role, err := dispatch.New(loop, dispatch.Options{Listen: listen, Advertise: loopback, Controllers: []string{controller}})
+		role, err := dispatch.New(loop, dispatch.Options{Listen: forNodes, Advertise: onLoopback, Controllers: []string{controller}})
 		c.check(err)
 		g.Serve(loop, gateway.Dispatcher{
 			Addr: role.Addr(), ConfigSnapshot: role.ConfigSnapshot, Accept: role.Accept, SetIntake: role.SetIntake, SetState: role.SetGatewayState, Ejected: role.Ejected,
@@ -204,12 +205,25 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 		})
 		rest, grpc := g.Addrs()
 		d.Role = role
-		d.Gateway, d.Dispatcher = g, config.Dispatcher{Name: loop.Self().Name, Addr: role.Addr(), HTTP: loopback(rest), GRPC: loopback(grpc)}
+		d.Gateway, d.Dispatcher = g, config.Dispatcher{Name: loop.Self().Name, Addr: role.Addr(), HTTP: onLoopback(rest), GRPC: onLoopback(grpc)}
 	})
 	c.Dispatchers, c.snapshot.Membership.Dispatchers = append(c.Dispatchers, d), append(c.snapshot.Membership.Dispatchers, d.Dispatcher)
 }
 
-func loopback(bound string) string { return "127.0.0.1" + bound[strings.LastIndex(bound, ":"):] }
+// anyPort is where a node listens for others. All tests' nodes have the same names, so only its address keeps theirs out.
+func (c *Cluster) anyPort() string {
+	if c.opts.Credentials != "" {
+		return "127.0.0.1:0"
+	}
+	return loopback.AnyPort()
+}
+
+func onLoopback(bound string) string {
+	if strings.HasPrefix(bound, "127.") {
+		return bound
+	}
+	return "127.0.0.1" + bound[strings.LastIndex(bound, ":"):]
+}
 
 // leader gives every dispatcher the one config snapshot. As a real leader does, it names an open model after the first real one
 // that a machine runs.

@@ -17,6 +17,7 @@ func TestAServerThatAnswersEarlyNeverReadsWhatTheCallerWritesNext(t *testing.T) 
 		defer conn.Close()
 		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
 		<-reused
+		_, _ = buffered.Peek(1) // so that a stall can't leave it with nothing
 		_ = conn.SetReadDeadline(time.Now().Add(time.Second))
 		body, _ := io.ReadAll(buffered)
 		got <- body

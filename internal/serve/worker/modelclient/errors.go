@@ -1,6 +1,7 @@
 package modelclient
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -60,4 +61,12 @@ func unanswered(cause error, sent bool) error {
 		return UnsentError{err}
 	}
 	return err
+}
+
+// whyEnded is ctx.Err, but takes a caller's word that its time is up.
+func whyEnded(ctx context.Context) error {
+	if errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return ctx.Err()
 }

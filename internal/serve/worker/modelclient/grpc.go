@@ -91,7 +91,7 @@ func (ch *channel) intercept(ctx context.Context, method string, in, out any, co
 	case err == nil:
 		return nil
 	case ctx.Err() != nil || s.Code() == codes.DeadlineExceeded:
-		return unanswered(cmp.Or(ctx.Err(), context.DeadlineExceeded), server.Addr != nil)
+		return unanswered(cmp.Or(whyEnded(ctx), context.DeadlineExceeded), server.Addr != nil)
 	case server.Addr == nil:
 		return unanswered(errors.New(s.Message()), false)
 	case s.Code() == codes.Unavailable && len(header)+len(trailer) == 0:

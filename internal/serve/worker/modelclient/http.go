@@ -125,9 +125,9 @@ func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a
 	}
 	switch {
 	case conn.Load() == nil:
-		return a, unanswered(cmp.Or(ctx.Err(), err), false)
+		return a, unanswered(cmp.Or(whyEnded(ctx), err), false)
 	case err != nil:
-		return a, unanswered(cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", io.ErrUnexpectedEOF, err)), true)
+		return a, unanswered(cmp.Or(whyEnded(ctx), fmt.Errorf("%w: %w", io.ErrUnexpectedEOF, err)), true)
 	case len(a.body) > node.MaxFrame:
 		return a, unreadable(fmt.Errorf("it is over %d MB", node.MaxFrame>>20))
 	}

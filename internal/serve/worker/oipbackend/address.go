@@ -35,7 +35,7 @@ func checkVacant(ctx context.Context, url string) error {
 		return err
 	}
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, reachWait)
+	ctx, cancel := withPatience(ctx, reachWait)
 	defer cancel()
 	if client.Ready(ctx) == nil {
 		return fmt.Errorf("another server already answers for %s at its URL: %s", client.Name, addressAdvice)

@@ -180,7 +180,7 @@ func (b *backend) end(cause error) {
 // runBatch scores rows, and gives up once due has passed and they have taken far longer than the profile says. The scores
 // of any other version than the declared one are thrown away.
 func (b *backend) runBatch(j *worker.Job, shared bool, due time.Time) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(b.calls, max(batchDeadline(b.profile, j.Products), time.Until(due)))
+	ctx, cancel := withPatience(b.calls, max(batchDeadline(b.profile, j.Products), time.Until(due)))
 	defer cancel()
 	scores, by, err := b.model.score(ctx, j.Parts, j.Trace, shared)
 	if err == nil && by != (wire.Model{}) && by != b.version {

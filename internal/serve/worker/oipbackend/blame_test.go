@@ -15,6 +15,7 @@ import (
 
 	"larkspur/client"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -112,7 +113,7 @@ func TestAServerThatFailsAtRandomMakesNoQueryInvalid(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := scaled(1)
 			server := serve(t, s)
-			f := newFront(t, server.url).await(features(1, 1))
+			f := newBriskFront(t, server.url).await(features(1, 1))
 			turn.Store(0)
 			s.before = func(w http.ResponseWriter, r *http.Request, _ []oip.Tensor) bool {
 				fails := r.Method == http.MethodPost && c.fails()
@@ -169,37 +170,41 @@ func TestQueriesThatWereCutByRowSurviveAnUpgradeToAVersionThatNeedsThemWhole(t *
 
 func TestAFatalQueryBehindAProxyThatSays503CostsTwoServers(t *testing.T) {
 	t.Parallel()
-	var deaths, used atomic.Int64
-	var urls []string
-	for range 5 {
-		var dead, tried atomic.Bool
-		s := scaled(1)
-		s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
-			if r.Method == http.MethodPost && firsts(inputs)[0] == 1 && !tried.Swap(true) {
-				used.Add(1)
+	calm.Replay(t, func(t *testing.T) {
+		var deaths, used atomic.Int64
+		var urls []string
+		for range 5 {
+			var dead, tried atomic.Bool
+			s := scaled(1)
+			s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+				if r.Method == http.MethodPost && firsts(inputs)[0] == 1 && !tried.Swap(true) {
+					used.Add(1)
+				}
+				if r.Method == http.MethodPost && firsts(inputs)[0] == -7 && !dead.Swap(true) {
+					deaths.Add(1)
+				}
+				if dead.Load() {
+					http.Error(w, "no healthy upstream", http.StatusServiceUnavailable)
+				}
+				return dead.Load()
 			}
-			if r.Method == http.MethodPost && firsts(inputs)[0] == -7 && !dead.Swap(true) {
-				deaths.Add(1)
-			}
-			if dead.Load() {
-				http.Error(w, "no healthy upstream", http.StatusServiceUnavailable)
-			}
-			return dead.Load()
+			urls = append(urls, serve(t, s).url)
 		}
-		urls = append(urls, serve(t, s).url)
-	}
-	f := newFront(t, urls...)
-	tiny.Eventually(t, "every server serves", func() bool {
-		together(20, func(int) { _, _ = f.own(features(1, 1)) })
-		return used.Load() == int64(len(urls))
+		f := newBriskFront(t, urls...)
+		tiny.Eventually(t, "every server serves", func() bool {
+			together(20, func(int) { _, _ = f.own(features(1, 1)) })
+			return used.Load() == int64(len(urls))
+		})
+		span := calm.Begin()
+		for range 4 {
+			if _, err := f.once(features(-7, 1)); err == nil {
+				t.Error("it was answered")
+			}
+			time.Sleep(700 * time.Millisecond) // for the dead ones to leave
+		}
+		span.Allow(t, tiny.Deadline/2) // which makes a machine silent
+		if deaths.Load() > 2 {
+			t.Errorf("%d servers died", deaths.Load())
+		}
 	})
-	for range 4 {
-		if _, err := f.own(features(-7, 1)); err == nil {
-			t.Error("it was answered")
-		}
-		time.Sleep(700 * time.Millisecond) // for the dead ones to leave
-	}
-	if deaths.Load() > 2 {
-		t.Errorf("%d servers died", deaths.Load())
-	}
 }

@@ -33,13 +33,17 @@ type pool struct {
 	*testing.T
 	cluster *tiny.Cluster
 	servers []*mockmodel.Server
-	client  *client.Client
+	client  patientClient
 	grpc    pb.GRPCInferenceServiceClient
 }
 
 func newPool(t *testing.T, servers ...habits) *pool {
 	t.Parallel()
-	p := &pool{T: t, cluster: tiny.Start(t, tiny.Options{Features: mockmodel.Features, RealModel: true})}
+	return startPool(t, patience, servers...)
+}
+
+func startPool(t *testing.T, deadline time.Duration, servers ...habits) *pool {
+	p := &pool{T: t, cluster: tiny.Start(t, tiny.Options{Features: mockmodel.Features, RealModel: true, Deadline: deadline})}
 	for _, h := range servers {
 		s := mockmodel.Start(t, h)
 		p.servers = append(p.servers, s)
@@ -50,9 +54,7 @@ func newPool(t *testing.T, servers ...habits) *pool {
 	p.must(err)
 	t.Cleanup(func() { _ = conn.Close() })
 	p.grpc = pb.NewGRPCInferenceServiceClient(conn)
-	p.client, err = client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: tiny.Deadline})
-	p.must(err)
-	t.Cleanup(p.client.Close)
+	p.client = dial(t, d.Addr, deadline)
 	return p
 }
 
@@ -90,15 +92,24 @@ func (p *pool) ask(firsts ...float64) (client.Result, error) {
 
 func (p *pool) askGRPC(version string, firsts ...float64) (*pb.ModelInferResponse, error) {
 	q, n := query(firsts...), int64(len(firsts))
-	return p.grpc.ModelInfer(p.Context(), &pb.ModelInferRequest{ModelName: "ranker", ModelVersion: version, Inputs: []*pb.ModelInferRequest_InferInputTensor{
+	request := &pb.ModelInferRequest{ModelName: "ranker", ModelVersion: version, Inputs: []*pb.ModelInferRequest_InferInputTensor{
 		{Name: "shopper", Datatype: "UINT64", Shape: []int64{1}, Contents: &pb.InferTensorContents{Uint64Contents: []uint64{7}}},
 		{Name: "products", Datatype: "UINT64", Shape: []int64{n}, Contents: &pb.InferTensorContents{Uint64Contents: q.Products}},
 		{Name: "features", Datatype: "FP64", Shape: []int64{n, mockmodel.Features}, Contents: &pb.InferTensorContents{Fp64Contents: q.Features64}},
-	}})
+	}}
+	return pastStalls(func() (*pb.ModelInferResponse, error) { return p.grpc.ModelInfer(p.Context(), request) })
 }
 
 // askREST returns the response, or else the status and the error's text.
 func (p *pool) askREST(path string, binary bool, firsts ...float64) (*oip.Response, string) {
+	answer, err := pastStalls(func() (*oip.Response, error) { return p.postOnce(path, binary, firsts) })
+	if err != nil {
+		return nil, err.Error()
+	}
+	return answer, ""
+}
+
+func (p *pool) postOnce(path string, binary bool, firsts []float64) (*oip.Response, error) {
 	n, features := int64(len(firsts)), []byte(nil)
 	for _, v := range query(firsts...).Features64 {
 		features = wire.FP64.Append(features, v)
@@ -119,11 +130,11 @@ func (p *pool) askREST(path string, binary bool, firsts ...float64) (*oip.Respon
 	body, err = io.ReadAll(response.Body)
 	p.must(err)
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Sprint(response.StatusCode, " ", string(body))
+		return nil, fmt.Errorf("%d %s", response.StatusCode, body)
 	}
 	answer, err := oip.ReadResponse(response.Header, body)
 	p.must(err)
-	return answer, ""
+	return answer, nil
 }
 
 func sameBits(a, b []float64) bool {
@@ -174,15 +185,14 @@ func (p *pool) mixed(bad client.Query, want error, reason string) {
 			q = bad
 		}
 		q.Deadline = 30 * time.Second // finding ten bad queries takes hundreds of calls, and a second of CPU under the race detector
-		wg.Add(1)
-		p.must(p.client.Go(p.Context(), q, func(r client.Result, err error) {
-			defer wg.Done()
+		wg.Go(func() {
+			r, err := p.client.Score(p.Context(), q)
 			if i%10 == 5 && (!errors.Is(err, want) || !strings.Contains(err.Error(), reason)) {
 				p.Errorf("a bad query got %v, %v", r, err)
 			} else if i%10 != 5 && (err != nil || !slices.Equal(r.Scores, []float32{float32(i), 1, 2})) {
 				p.Errorf("a good query got %v, %v", r, err)
 			}
-		}))
+		})
 	}
 	wg.Wait()
 }
@@ -255,7 +265,8 @@ func TestABrokenServerLeavesAndComesBack(t *testing.T) {
 		"no queries": {habits{Broken: http.StatusInternalServerError}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := newPool(t, habits{}).serving("1")
+			t.Parallel()
+			p := startPool(t, tiny.Deadline, habits{}).serving("1")
 			p.servers[0].Set(c.fault)
 			tiny.Eventually(t, "the pool is empty", func() bool {
 				if !c.idle {
@@ -272,7 +283,8 @@ func TestABrokenServerLeavesAndComesBack(t *testing.T) {
 }
 
 func TestAServerThatFailsNowAndThenMakesNoQueryInvalid(t *testing.T) {
-	p := newPool(t, habits{}).serving("1")
+	t.Parallel()
+	p := startPool(t, tiny.Deadline, habits{}).serving("1")
 	p.servers[0].Set(habits{Broken: http.StatusInternalServerError, FailEvery: 4})
 	for range 30 {
 		if _, err := p.ask(1); errors.Is(err, client.ErrInvalid) {
@@ -285,7 +297,8 @@ func TestEveryAnswerOfARollingUpgradeHasTheVersionThatItNames(t *testing.T) {
 	for name, h := range map[string]habits{"named in answers": {Named: true}, "listed in metadata": {Listed: true}} {
 		t.Run(name, func(t *testing.T) {
 			h.Version, h.Delay = 1, time.Millisecond
-			p := newPool(t, h, h, h).serving("1")
+			t.Parallel()
+			p := startPool(t, tiny.Deadline, h, h, h).serving("1")
 			done, wg := make(chan struct{}), sync.WaitGroup{}
 			defer wg.Wait()
 			defer close(done)

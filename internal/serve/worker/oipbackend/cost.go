@@ -15,6 +15,8 @@ const (
 	timings = 3
 	// Its large batch is the largest that takes under about timedFor, since other versions' queries wait for it.
 	timedFor = 20 * time.Millisecond
+	// That batch is timed again after confirmAfter. A busy moment of the host would otherwise be multiplied up to the largest size.
+	confirmAfter = 100 * time.Millisecond
 	// One whose smallest takes longer gets no routine calls until inUseFor after the machine's latest query.
 	inUseFor = time.Minute
 
@@ -35,14 +37,18 @@ type costMeter struct {
 }
 
 // measure times a version's smallest batch, and a large one.
-func (b *backend) measure(ctx context.Context) (costMeter, error) {
+func measure(ctx context.Context, curve catalog.Curve, timeBatch func(context.Context, int) (catalog.Point, error)) (costMeter, error) {
 	const growth = 4
-	curve := b.profile.Curve
-	small, err := b.time(ctx, 1)
+	small, err := timeBatch(ctx, 1)
 	large := small
-	for size := 1; err == nil && size < curve.Max() && large.Time < small.Time+timedFor/growth; {
+	isLarge := func() bool { return large.Time >= small.Time+timedFor/growth }
+	for size := 1; err == nil && size < curve.Max() && !isLarge(); {
 		size = min(growth*size, curve.Max())
-		large, err = b.time(ctx, size)
+		large, err = timeBatch(ctx, size)
+		if first := large.Time; err == nil && isLarge() && pause(ctx, confirmAfter) == nil {
+			large, err = timeBatch(ctx, size)
+			large.Time = min(large.Time, first)
+		}
 	}
 	c := costMeter{}
 	c.cost, c.tilt = curve.Fit(small, large)

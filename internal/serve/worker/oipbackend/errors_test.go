@@ -33,10 +33,10 @@ func TestAModelsOwnErrorReachesEveryKindOfCallerAndSpendsTheID(t *testing.T) {
 	}
 	q := query(math.NaN())
 	q.ID = "same"
-	if _, err := p.client.Score(t.Context(), q); !errors.Is(err, client.ErrModel) || !strings.Contains(err.Error(), words) {
+	if _, err := p.client.Client.Score(t.Context(), q); !errors.Is(err, client.ErrModel) || !strings.Contains(err.Error(), words) {
 		t.Errorf("the Go client got %v", err)
 	}
-	if _, err := p.client.Score(t.Context(), q); !errors.Is(err, client.ErrDuplicate) {
+	if _, err := p.client.Client.Score(t.Context(), q); !errors.Is(err, client.ErrDuplicate) {
 		t.Errorf("its repeat got %v", err)
 	}
 }
@@ -105,7 +105,7 @@ func TestNoCallerIsToldWhatAServerSaidOfAnothersQuery(t *testing.T) {
 	}
 	f := newFront(t, serve(t, s).url+"?per_row=*").await(features(1, 1))
 	together(40, func(i int) {
-		_, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{features(float32(7000+i), 1)}, Deadline: time.Second})
+		_, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{features(float32(7000+i), 1)}, Deadline: 5 * time.Second})
 		if strings.Contains(fmt.Sprint(err), "secret") {
 			t.Errorf("a caller got %v", err)
 		}

@@ -131,7 +131,7 @@ func inOtherWords(first, second error) bool {
 
 // saysReady tells a server that is only too busy from one that has gone.
 func (b *backend) saysReady() bool {
-	ctx, cancel := context.WithTimeout(b.calls, pollWait)
+	ctx, cancel := withPatience(b.calls, pollWait)
 	defer cancel()
 	err := b.model.Ready(ctx)
 	return err == nil || errors.Is(err, context.DeadlineExceeded)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larkspur/client"
+	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
@@ -16,7 +17,7 @@ import (
 // fatalPool has one cell or two. It waits until each of its servers has scored a query.
 func fatalPool(t *testing.T, cells, servers int, h habits) *pool {
 	h.Delay = 5 * time.Millisecond
-	p := newPool(t, slices.Repeat([]habits{h}, servers)...)
+	p := startPool(t, tiny.Deadline, slices.Repeat([]habits{h}, servers)...)
 	if cells == 1 {
 		p.cluster.Dispatchers[1].Kill()
 	}
@@ -78,10 +79,17 @@ func TestTheQueriesInACallWithAFatalOneAreAnswered(t *testing.T) {
 	for name, h := range deaths {
 		for _, servers := range []int{3, 6} { // of three, one is alone in its cell
 			t.Run(fmt.Sprintf("%s, %d servers", name, servers), func(t *testing.T) {
-				p := fatalPool(t, 2, servers, h)
-				if failed := p.burst(61, 20, 40); failed > 0 || p.crashes() > 2 {
-					t.Errorf("%d good queries failed, and %d servers crashed", failed, p.crashes())
-				}
+				t.Parallel()
+				calm.Replay(t, func(t *testing.T) {
+					p := fatalPool(t, 2, servers, h)
+					calm.Await()
+					span := calm.Begin()
+					failed := p.burst(61, 20, 40)
+					span.Allow(t, 0)
+					if failed > 0 || p.crashes() > 2 {
+						t.Errorf("%d good queries failed, and %d servers crashed", failed, p.crashes())
+					}
+				})
 			})
 		}
 	}
@@ -91,11 +99,18 @@ func TestOneQueryNeverTakesDownTheLastServer(t *testing.T) {
 	for name, h := range deaths {
 		for _, cells := range []int{1, 2} {
 			t.Run(fmt.Sprintf("%s, %d cells", name, cells), func(t *testing.T) {
-				p := fatalPool(t, cells, 2, h)
-				p.burst(1, 20, 0)
-				if failed := p.burst(20, 20, -1); failed > 0 || p.crashes() != 1 {
-					t.Errorf("%d later queries failed, and %d servers crashed", failed, p.crashes())
-				}
+				t.Parallel()
+				calm.Replay(t, func(t *testing.T) {
+					p := fatalPool(t, cells, 2, h)
+					calm.Await()
+					span := calm.Begin()
+					p.burst(1, 20, 0)
+					failed := p.burst(20, 20, -1)
+					span.Allow(t, 0)
+					if failed > 0 || p.crashes() != 1 {
+						t.Errorf("%d later queries failed, and %d servers crashed", failed, p.crashes())
+					}
+				})
 			})
 		}
 	}

@@ -129,7 +129,7 @@ func TestAnAnswerUnderAnotherModelsNameIsThrownAway(t *testing.T) {
 	t.Parallel()
 	s := scaled(1)
 	server := serve(t, s)
-	f := newFront(t, server.url).await(features(1, 1))
+	f := newBriskFront(t, server.url).await(features(1, 1))
 	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
 		if r.Method == http.MethodPost { // its metadata is as before
 			_, _ = w.Write((&oip.Response{Model: "returns", Version: "1", Outputs: scaled(2).model(inputs)}).Write(w.Header(), false))

@@ -28,7 +28,7 @@ func (l *loader) load(id catalog.ModelID, known lineage, exited func(error)) loa
 		return loadResult{err: cmp.Or(context.Cause(ctx), err)}
 	}
 	b.slots = l.slots
-	cost, err := b.measure(ctx)
+	cost, err := measure(ctx, b.profile.Curve, b.time)
 	return loadResult{b, cost, err}
 }
 

@@ -140,7 +140,7 @@ func (m *Machine) unstick(b *backend) {
 			defer model.Close()
 			fresh := *b.model
 			fresh.client = model.client
-			ctx, cancel := context.WithTimeout(b.calls, batchDeadline(m.profile, 1))
+			ctx, cancel := withPatience(b.calls, batchDeadline(m.profile, 1))
 			defer cancel()
 			if _, _, err := fresh.Score(ctx, m.trial.rows(1, &fresh)); err == nil || errors.Is(err, errChanged) {
 				select { // the answer that it was busy with may be on its way

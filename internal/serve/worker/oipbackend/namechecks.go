@@ -2,7 +2,6 @@ package oipbackend
 
 import (
 	"cmp"
-	"context"
 	"sync"
 	"time"
 
@@ -25,13 +24,18 @@ const (
 // nameChecks rations the checks. It is safe for concurrent use.
 type nameChecks struct {
 	mu       sync.Mutex
+	made     int
 	quickest time.Duration // 0 before the first
 	latest   time.Time
 	paidAt   time.Time // when those so far are within their share
 }
 
+// takes is how long a check takes. The first few may all have met a stall, which would put the next one off for many minutes.
 func (c *nameChecks) takes(profile *catalog.Type) time.Duration {
-	return cmp.Or(c.quickest, profile.Curve.Time(1))
+	if profiled := profile.Curve.Time(1); c.made < timings {
+		return min(cmp.Or(c.quickest, profiled), profiled)
+	}
+	return c.quickest
 }
 
 // affordable reports whether an answer that is due then may wait for a check.
@@ -52,11 +56,11 @@ func (c *nameChecks) overdue(now time.Time, profile *catalog.Type) bool {
 }
 
 // note counts a check for as long as the quickest took, since a stall of the host is no cost of it.
-func (c *nameChecks) note(now time.Time, took time.Duration) {
+func (c *nameChecks) note(now time.Time, took time.Duration, profile *catalog.Type) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.quickest, c.latest = min(cmp.Or(c.quickest, took), took), now
-	c.paidAt = now.Add(max(0, c.paidAt.Sub(now)) + checkShare*c.quickest)
+	c.made, c.quickest, c.latest = c.made+1, min(cmp.Or(c.quickest, took), took), now
+	c.paidAt = now.Add(max(0, c.paidAt.Sub(now)) + checkShare*c.takes(profile))
 }
 
 // nameBatch sets the naming of a job that has just been scored, and returns how long that took.
@@ -70,10 +74,10 @@ func (b *backend) nameBatch(j *worker.Job, due time.Time) (took time.Duration) {
 }
 
 func (b *backend) checkName() (wire.Naming, time.Duration) {
-	ctx, cancel := context.WithTimeout(b.calls, batchDeadline(b.profile, 1))
+	ctx, cancel := withPatience(b.calls, batchDeadline(b.profile, 1))
 	defer cancel()
 	began := time.Now()
 	naming := b.model.checkName(ctx)
-	b.checks.note(time.Now(), time.Since(began))
+	b.checks.note(time.Now(), time.Since(began), b.profile)
 	return naming, time.Since(began)
 }

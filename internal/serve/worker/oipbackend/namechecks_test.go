@@ -19,10 +19,19 @@ func TestChecksOfTheNameMakeNoAnswerLateAndTakeLittleOfAMachine(t *testing.T) {
 		now = now.Add(call)
 		if c.affordable(now, now.Add(time.Second), profile) {
 			checked, now = checked+1, now.Add(call)
-			c.note(now, call)
+			c.note(now, call, profile)
 		}
 	}
 	if checked < 150 || checked > 250 {
 		t.Errorf("%d of a busy machine's 10,000 batches were checked", checked)
+	}
+}
+
+func TestAStallInTheFirstCheckOfTheNamePutsNoOtherOff(t *testing.T) {
+	profile, now := &catalog.Type{Curve: catalog.Curve{{Products: 1, Time: time.Millisecond}}}, time.Unix(1, 0)
+	var c nameChecks
+	c.note(now, 3*time.Second, profile)
+	if !c.affordable(now, now.Add(time.Second), profile) || !c.overdue(now.Add(idleAfter), profile) {
+		t.Error("the next check has to wait")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"larkspur/client"
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/tensor"
+	"larkspur/lab/tiny"
 )
 
 // BenchmarkExtras times one ranking query after another, from each interface to a model server and back, all in this
@@ -22,8 +23,8 @@ func BenchmarkExtras(b *testing.B) {
 			if extras == "history" {
 				h.inputs = append(h.inputs, spec("request_bytes", tensor.Uint8, -1, -1), spec("request_index", tensor.Int32, -1))
 			}
-			ways := everyWay(b, h.serve(b, true)+declared, hasherQuery(random, 1, true, false),
-				catalog.Point{Products: 1, Time: 200 * time.Microsecond}, catalog.Point{Products: 10_000, Time: time.Millisecond})
+			ways := everyWayOf(b, h.serve(b, true)+declared, hasherQuery(random, 1, true, false),
+				tiny.Deadline, catalog.Point{Products: 1, Time: 200 * time.Microsecond}, catalog.Point{Products: 10_000, Time: time.Millisecond})
 			for _, rows := range []int{10, 10_000} {
 				r := hasherQuery(random, rows, true, false)
 				r.Parameters = client.Parameters{}

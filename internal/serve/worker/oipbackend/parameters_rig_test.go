@@ -10,11 +10,11 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc"
@@ -25,6 +25,8 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/loopback"
+	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
 
@@ -142,11 +144,9 @@ func (h *hasher) ModelInfer(_ context.Context, message *pb.ModelInferRequest) (*
 // serve starts the model's server, and returns its URL.
 func (h *hasher) serve(t testing.TB, byGRPC bool) string {
 	if !byGRPC {
-		server := httptest.NewServer(h)
-		t.Cleanup(server.Close)
-		return server.URL + "/v2/models/hasher"
+		return mockmodel.Serve(t, h).URL + "/v2/models/hasher"
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", loopback.AnyPort())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -161,8 +161,12 @@ func (h *hasher) serve(t testing.TB, byGRPC bool) string {
 type way func(*oip.Request) (tensor.Answer, error)
 
 // everyWay starts two workers for a model's URL, and returns every interface, once each has answered the request.
-func everyWay(t testing.TB, url string, first *oip.Request, curve ...catalog.Point) map[string]way {
-	cluster := tiny.Start(t, tiny.Options{RealModel: true, ServerCurve: curve})
+func everyWay(t testing.TB, url string, first *oip.Request) map[string]way {
+	return everyWayOf(t, url, first, patience)
+}
+
+func everyWayOf(t testing.TB, url string, first *oip.Request, deadline time.Duration, curve ...catalog.Point) map[string]way {
+	cluster := tiny.Start(t, tiny.Options{RealModel: true, Deadline: deadline, ServerCurve: curve})
 	cluster.AddServer(url)
 	cluster.AddServer(url)
 	d, other := cluster.Dispatchers[0], cluster.Dispatchers[1]
@@ -177,6 +181,9 @@ func everyWay(t testing.TB, url string, first *oip.Request, curve ...catalog.Poi
 		"gRPC": grpcWay(t, d.GRPC, false), "stream": grpcWay(t, other.GRPC, true), "proxy gRPC": grpcWay(t, proxyGRPC, false),
 	}
 	for name, ask := range ways {
+		ways[name] = func(r *oip.Request) (tensor.Answer, error) {
+			return pastStalls(func() (tensor.Answer, error) { return ask(r) })
+		}
 		tiny.Eventually(t, name+" is answered", func() bool { _, err := ask(first); return err == nil })
 	}
 	return ways

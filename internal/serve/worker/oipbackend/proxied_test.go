@@ -16,7 +16,6 @@ import (
 // twoThatSay503 returns a pool of two, in which up to most servers go away under a first feature of -7. That call gets
 // one text, and later ones another.
 func twoThatSay503(t *testing.T, most int64, during, after string) (_ *front, gone *atomic.Int64) {
-	t.Parallel()
 	var used, calls atomic.Int64
 	var urls []string
 	gone = new(atomic.Int64)
@@ -38,7 +37,7 @@ func twoThatSay503(t *testing.T, most int64, during, after string) (_ *front, go
 		}
 		urls = append(urls, serve(t, s).url)
 	}
-	f := newFront(t, urls...)
+	f := newBriskFront(t, urls...)
 	tiny.Eventually(t, "both serve", func() bool {
 		together(20, func(int) { _, _ = f.own(features(1, 1)) })
 		return used.Load() == 2
@@ -48,19 +47,22 @@ func twoThatSay503(t *testing.T, most int64, during, after string) (_ *front, go
 
 func TestAFatalQueryBehindAProxyThatTellsOfTheResetLeavesOneOfTwoServers(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	f, gone := twoThatSay503(t, 2, "reset before headers: connection termination", "no healthy upstream")
-	if _, err := f.own(features(-7, 1)); err == nil || gone.Load() != 1 {
+	if _, err := f.once(features(-7, 1)); err == nil || gone.Load() != 1 {
 		t.Errorf("it got %v, and %d servers died", err, gone.Load())
 	}
 }
 
 func TestAQueryThatADrainingServerTurnsAwayGoesToTheLastServer(t *testing.T) {
+	t.Parallel()
 	f, _ := twoThatSay503(t, 1, "shutting down", "shutting down")
 	got, err := f.own(features(-7, 1))
 	f.expect("the query", scoresOf([]float32{-7}), got, err)
 }
 
 func TestADrainIsNoCrashThoughEachTextHasAnIDOfItsOwn(t *testing.T) {
+	t.Parallel()
 	f, _ := twoThatSay503(t, 1, "shutting down ($ID)", "shutting down ($ID)")
 	got, err := f.own(features(-7, 1))
 	f.expect("the query", scoresOf([]float32{-7}), got, err)

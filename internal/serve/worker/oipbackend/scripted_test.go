@@ -1,12 +1,12 @@
 package oipbackend_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"math"
 	"net/http"
-	"net/http/httptest"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -16,6 +16,7 @@ import (
 	"larkspur/client"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
 
@@ -38,9 +39,7 @@ type scripted struct {
 func serve(t *testing.T, s script) *scripted {
 	server := new(scripted)
 	server.Store(&s)
-	listener := httptest.NewServer(server)
-	t.Cleanup(func() { listener.CloseClientConnections(); listener.Close() })
-	server.url = listener.URL + "/v2/models/" + s.name
+	server.url = mockmodel.Serve(t, server).URL + "/v2/models/" + s.name
 	return server
 }
 
@@ -123,24 +122,26 @@ func ranking(t oip.Tensor) client.Query {
 type front struct {
 	*testing.T
 	cluster *tiny.Cluster
-	client  *client.Client
+	client  patientClient
 }
 
 func newFront(t *testing.T, urls ...string) *front { return newFrontOf(t, tiny.Options{}, urls...) }
 
 func newFrontOf(t *testing.T, o tiny.Options, urls ...string) *front {
-	o.Features, o.RealModel = 2, true
+	o.Features, o.RealModel, o.Deadline = 2, true, cmp.Or(o.Deadline, patience)
 	f := &front{T: t, cluster: tiny.Start(t, o)}
 	f.cluster.Dispatchers[1].Kill()
 	for _, url := range urls {
 		f.cluster.AddServer(url)
 	}
-	var err error
-	f.client, err = client.Dial(t.Context(), client.Config{Addrs: []string{f.cluster.Dispatchers[0].Addr}, Deadline: 5 * time.Second})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(f.client.Close)
+	f.client = dial(t, f.cluster.Dispatchers[0].Addr, patience)
+	return f
+}
+
+// newBriskFront is newFront for a test in which a query runs out of time.
+func newBriskFront(t *testing.T, urls ...string) *front {
+	f := newFrontOf(t, tiny.Options{Deadline: tiny.Deadline}, urls...)
+	f.client = dial(t, f.cluster.Dispatchers[0].Addr, 5*time.Second)
 	return f
 }
 
@@ -148,6 +149,11 @@ func newFrontOf(t *testing.T, o tiny.Options, urls ...string) *front {
 func (f *front) own(inputs ...oip.Tensor) ([]oip.Tensor, error) {
 	r, err := f.client.Score(f.Context(), client.Query{Inputs: inputs})
 	return r.Outputs, err
+}
+
+// once is own for a query that mustn't be sent again, whatever the host does.
+func (f *front) once(inputs ...oip.Tensor) (client.Result, error) {
+	return f.client.Client.Score(f.Context(), client.Query{Inputs: inputs})
 }
 
 // rank returns a ranking query's scores as a tensor.

@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	"larkspur/lab/long"
+	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
 
@@ -27,7 +27,7 @@ const (
 
 // slowWays returns every interface to a hasher that takes a little less than perRow.
 func slowWays(t *testing.T, h *hasher, options string) map[string]way {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := mockmodel.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		if request, err := oip.ReadRequest(r.Header, body); err == nil && len(request.Inputs) > 0 {
 			time.Sleep(time.Duration(request.Inputs[0].Rows()) * perRow * 9 / 10)
@@ -35,9 +35,8 @@ func slowWays(t *testing.T, h *hasher, options string) map[string]way {
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		h.ServeHTTP(w, r)
 	}))
-	t.Cleanup(server.Close)
 	first := hasherQuery(rand.New(rand.NewPCG(1, 1)), 3, false, false)
-	return everyWay(t, server.URL+"/v2/models/hasher"+options, first,
+	return everyWayOf(t, server.URL+"/v2/models/hasher"+options, first, tiny.Deadline,
 		catalog.Point{Products: 1, Time: 2 * time.Millisecond}, catalog.Point{Products: 1000, Time: 1000 * perRow})
 }
 

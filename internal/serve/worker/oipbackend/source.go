@@ -183,7 +183,7 @@ func (r *repository) unload(ctx context.Context, id catalog.ModelID) error {
 }
 
 func (r *repository) alive(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, reachWait)
+	ctx, cancel := withPatience(ctx, reachWait)
 	defer cancel()
 	client, err := modelclient.Open(catalog.FirstModel.Expand(r.url))
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
@@ -105,8 +104,7 @@ type asker func(*oip.Request) ([]oip.Tensor, error)
 func taggerPool(t *testing.T, s *tagger) (*tiny.Cluster, map[string]asker) {
 	t.Parallel()
 	const deadline = 10 * tiny.Deadline // a burst of large queries takes seconds under the race detector
-	cluster, server := tiny.Start(t, tiny.Options{RealModel: true, Deadline: deadline}), httptest.NewServer(s)
-	t.Cleanup(server.Close)
+	cluster, server := tiny.Start(t, tiny.Options{RealModel: true, Deadline: deadline}), mockmodel.Serve(t, s)
 	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
 	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
 	d := cluster.Dispatchers[0]
@@ -125,6 +123,9 @@ func taggerPool(t *testing.T, s *tagger) (*tiny.Cluster, map[string]asker) {
 		"gRPC": byGRPC(t, d.GRPC, false), "stream": byGRPC(t, d.GRPC, true), "proxy gRPC": byGRPC(t, proxyGRPC, false),
 	}
 	for name, ask := range ways {
+		ways[name] = func(r *oip.Request) ([]oip.Tensor, error) {
+			return pastStalls(func() ([]oip.Tensor, error) { return ask(r) })
+		}
 		r := titles(rand.New(rand.NewPCG(0, 0)), 1)
 		if s.locales {
 			r.Inputs[2].Shape = []int64{1}

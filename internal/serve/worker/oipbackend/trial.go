@@ -102,7 +102,7 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 
 // reach returns the model on new connections, if its server says that it is ready. That takes no work, so it gets little time.
 func reach(ctx context.Context, model *Model) (*Model, error) {
-	ctx, cancel := context.WithTimeout(ctx, reachWait)
+	ctx, cancel := withPatience(ctx, reachWait)
 	defer cancel()
 	model, err := model.reconnect(ctx)
 	if err != nil {

@@ -12,11 +12,7 @@ import (
 func TestADispatcherRefusesTensorsForAModelThatNoMachineRuns(t *testing.T) {
 	t.Parallel()
 	for model, o := range map[string]tiny.Options{"": {RealModel: true}, "idle": {Models: true}} {
-		c, err := client.Dial(t.Context(), client.Config{Addrs: []string{tiny.Start(t, o).Dispatchers[0].Addr}, Deadline: tiny.Deadline})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(c.Close)
+		c := dial(t, tiny.Start(t, o).Dispatchers[0].Addr, patience).Client
 		for _, step := range []struct {
 			id   string
 			want error

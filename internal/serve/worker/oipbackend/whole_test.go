@@ -81,6 +81,10 @@ func TestDeclaredRowsShareCalls(t *testing.T) {
 
 // post sends a request by REST.
 func (f *front) post(model string, inputs ...oip.Tensor) ([]oip.Tensor, error) {
+	return pastStalls(func() ([]oip.Tensor, error) { return f.postOnce(model, inputs) })
+}
+
+func (f *front) postOnce(model string, inputs []oip.Tensor) ([]oip.Tensor, error) {
 	header := http.Header{}
 	body := (&oip.Request{Inputs: inputs}).Write(header)
 	response, err := http.Post("http://"+f.cluster.Dispatchers[0].HTTP+"/v2/models/"+model+"/infer", "application/json", bytes.NewReader(body))
