@@ -97,12 +97,12 @@ func (p *pool) askGRPC(version string, firsts ...float64) (*pb.ModelInferRespons
 		{Name: "products", Datatype: "UINT64", Shape: []int64{n}, Contents: &pb.InferTensorContents{Uint64Contents: q.Products}},
 		{Name: "features", Datatype: "FP64", Shape: []int64{n, mockmodel.Features}, Contents: &pb.InferTensorContents{Fp64Contents: q.Features64}},
 	}}
-	return pastStalls(func() (*pb.ModelInferResponse, error) { return p.grpc.ModelInfer(p.Context(), request) })
+	return pastStalls(p.client.life, func() (*pb.ModelInferResponse, error) { return p.grpc.ModelInfer(p.Context(), request) })
 }
 
 // askREST returns the response, or else the status and the error's text.
 func (p *pool) askREST(path string, binary bool, firsts ...float64) (*oip.Response, string) {
-	answer, err := pastStalls(func() (*oip.Response, error) { return p.postOnce(path, binary, firsts) })
+	answer, err := pastStalls(p.client.life, func() (*oip.Response, error) { return p.postOnce(path, binary, firsts) })
 	if err != nil {
 		return nil, err.Error()
 	}

@@ -18,6 +18,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 )
 
@@ -31,14 +32,20 @@ func TestAModelsOwnErrorReachesEveryKindOfCallerAndSpendsTheID(t *testing.T) {
 	if _, err := p.askGRPC("", math.NaN()); status.Code(err) != codes.Internal || !strings.Contains(err.Error(), words) {
 		t.Errorf("gRPC got %v", err)
 	}
-	q := query(math.NaN())
-	q.ID = "same"
-	if _, err := p.client.Client.Score(t.Context(), q); !errors.Is(err, client.ErrModel) || !strings.Contains(err.Error(), words) {
-		t.Errorf("the Go client got %v", err)
-	}
-	if _, err := p.client.Client.Score(t.Context(), q); !errors.Is(err, client.ErrDuplicate) {
-		t.Errorf("its repeat got %v", err)
-	}
+	calm.Replay(t, func(t *testing.T) {
+		calm.Await()
+		q, span := query(math.NaN()), calm.Begin()
+		q.ID = t.Name()
+		_, first := p.client.Client.Score(t.Context(), q)
+		_, second := p.client.Client.Score(t.Context(), q)
+		span.Allow(t, 0)
+		if !errors.Is(first, client.ErrModel) || !strings.Contains(first.Error(), words) {
+			t.Errorf("the Go client got %v", first)
+		}
+		if !errors.Is(second, client.ErrDuplicate) {
+			t.Errorf("its repeat got %v", second)
+		}
+	})
 }
 
 func TestAnErrorThatQuotesALongInputIsCut(t *testing.T) {

@@ -25,6 +25,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/loopback"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
@@ -170,6 +171,7 @@ func everyWayOf(t testing.TB, url string, first *oip.Request, deadline time.Dura
 	cluster.AddServer(url)
 	cluster.AddServer(url)
 	d, other := cluster.Dispatchers[0], cluster.Dispatchers[1]
+	life := calm.Begin()
 	native, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: 10 * tiny.Deadline})
 	if err != nil {
 		t.Fatal(err)
@@ -182,7 +184,7 @@ func everyWayOf(t testing.TB, url string, first *oip.Request, deadline time.Dura
 	}
 	for name, ask := range ways {
 		ways[name] = func(r *oip.Request) (tensor.Answer, error) {
-			return pastStalls(func() (tensor.Answer, error) { return ask(r) })
+			return pastStalls(life, func() (tensor.Answer, error) { return ask(r) })
 		}
 		tiny.Eventually(t, name+" is answered", func() bool { _, err := ask(first); return err == nil })
 	}

@@ -170,11 +170,12 @@ func badBehindALongOne(t *testing.T, short int) <-chan error {
 		x    oip.Tensor
 		seen *atomic.Bool
 	}{{features(77, 200), &long}, {features(-7, 1), &bad}} {
-		_ = f.client.Go(t.Context(), client.Query{Inputs: []oip.Tensor{c.x}, Deadline: time.Minute}, func(_ client.Result, err error) {
+		go func() {
+			_, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{c.x}, Deadline: time.Minute})
 			if c.seen == &bad {
 				verdict <- err
 			}
-		})
+		}()
 		tiny.Eventually(t, "the server has it", c.seen.Load)
 	}
 	time.Sleep(200 * time.Millisecond) // for its trial batch

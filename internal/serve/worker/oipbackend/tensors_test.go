@@ -22,6 +22,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
@@ -108,6 +109,7 @@ func taggerPool(t *testing.T, s *tagger) (*tiny.Cluster, map[string]asker) {
 	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
 	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
 	d := cluster.Dispatchers[0]
+	life := calm.Begin()
 	native, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: deadline})
 	if err != nil {
 		t.Fatal(err)
@@ -124,7 +126,7 @@ func taggerPool(t *testing.T, s *tagger) (*tiny.Cluster, map[string]asker) {
 	}
 	for name, ask := range ways {
 		ways[name] = func(r *oip.Request) ([]oip.Tensor, error) {
-			return pastStalls(func() ([]oip.Tensor, error) { return ask(r) })
+			return pastStalls(life, func() ([]oip.Tensor, error) { return ask(r) })
 		}
 		r := titles(rand.New(rand.NewPCG(0, 0)), 1)
 		if s.locales {

@@ -81,7 +81,7 @@ func TestDeclaredRowsShareCalls(t *testing.T) {
 
 // post sends a request by REST.
 func (f *front) post(model string, inputs ...oip.Tensor) ([]oip.Tensor, error) {
-	return pastStalls(func() ([]oip.Tensor, error) { return f.postOnce(model, inputs) })
+	return pastStalls(f.client.life, func() ([]oip.Tensor, error) { return f.postOnce(model, inputs) })
 }
 
 func (f *front) postOnce(model string, inputs []oip.Tensor) ([]oip.Tensor, error) {
