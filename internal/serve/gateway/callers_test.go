@@ -36,7 +36,7 @@ func withTokens(t *testing.T) (c *tiny.Cluster, creds *auth.Credentials, web, ad
 	list[1].IssueSecretly(auth.Hash(web))
 	list[2].IssueSecretly(auth.Hash(ads))
 	creds, _ = auth.Load(dir, node.Client)
-	return tiny.Start(t, tiny.Options{Credentials: dir, Tenants: list}), creds, web, ads
+	return start(t, tiny.Options{Credentials: dir, Tenants: list}), creds, web, ads
 }
 
 func askAs(t *testing.T, c *http.Client, url, id, token string) int {
@@ -180,13 +180,17 @@ func TestCompressedMessagesKeepTheirIDsWhereverRoomRunsOut(t *testing.T) {
 	const queries, products = 20, 10_000
 	_, d := beforeAPadder(t, 12)
 	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context(), grpc.UseCompressor("gzip"))
+	random := make([]uint64, products)
+	for k := range random {
+		random[k] = wire.Key(fmt.Sprint(k))
+	}
 	for room := int64(1 << 10); room <= 512<<10; room += room / 2 {
 		release, open, refused := d.Gateway.FillBut(room), map[string]bool{}, 0
 		for i := range queries {
 			r := message(fmt.Sprint(room, "-", i))
 			r.Inputs[1].Datatype, r.Inputs[1].Shape, r.Inputs[1].Contents = "UINT64", []int64{products}, &pb.InferTensorContents{Uint64Contents: make([]uint64, products)}
-			for k := range products * (i % 2) { // every other message barely shrinks
-				r.Inputs[1].Contents.Uint64Contents[k] = wire.Key(fmt.Sprint(k))
+			if i%2 == 1 { // every other message barely shrinks
+				r.Inputs[1].Contents.Uint64Contents = random
 			}
 			open[r.GetId()] = true
 			_ = stream.Send(r)

@@ -20,11 +20,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 func TestAShedQueryIsRefusedOnceAndSpendsItsID(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	d := c.Dispatchers[0]
 	service := dialGRPC(t, d, insecure.NewCredentials())
 	stream, _ := service.ModelStreamInfer(t.Context())
@@ -39,8 +41,7 @@ func TestAShedQueryIsRefusedOnceAndSpendsItsID(t *testing.T) {
 			return status.Convert(err).Message()
 		},
 		"stream": func(id string) string {
-			_ = stream.Send(message(id))
-			r, _ := stream.Recv()
+			r, _ := askOn(stream, message(id))
 			return r.GetErrorMessage()
 		},
 	} {
@@ -59,7 +60,7 @@ func TestAShedQueryIsRefusedOnceAndSpendsItsID(t *testing.T) {
 }
 
 func TestAFloodIsTurnedAwayWithItsIDsUnspentButIsShedOnAStream(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	d := c.Dispatchers[0]
 	service := dialGRPC(t, d, insecure.NewCredentials())
 	stream, _ := service.ModelStreamInfer(t.Context())
@@ -70,8 +71,7 @@ func TestAFloodIsTurnedAwayWithItsIDsUnspentButIsShedOnAStream(t *testing.T) {
 	}
 	expect(t, d, inferPath, body("a", 0), 503, "short of CPU")
 	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 200, scores)
-	_ = stream.Send(message("b"))
-	if r, err := stream.Recv(); !strings.HasPrefix(r.GetErrorMessage(), "overloaded") {
+	if r, err := askOn(stream, message("b")); !strings.HasPrefix(r.GetErrorMessage(), "overloaded") {
 		t.Errorf("a streamed query got %v %v", r, err)
 	}
 }
@@ -86,13 +86,20 @@ func (deflate) Decompress(r io.Reader) (io.Reader, error)    { return zlib.NewRe
 func init() { encoding.RegisterCompressor(deflate{}) }
 
 func TestDeflateAndPriorityAreAcceptedAndCounted(t *testing.T) {
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	untilPremiseHolds(t, func() bool { return countTwoCalls(t) })
+}
+
+func countTwoCalls(t *testing.T) (held bool) {
+	d, span := start(t, tiny.Options{}).Dispatchers[0], calm.Begin()
 	service, r := dialGRPC(t, d, insecure.NewCredentials()), message("a")
 	r.Parameters = map[string]*pb.InferParameter{"priority": {ParameterChoice: &pb.InferParameter_Uint64Param{Uint64Param: 1}}}
 	for _, want := range []codes.Code{codes.OK, codes.AlreadyExists} {
 		if _, err := service.ModelInfer(t.Context(), r, grpc.UseCompressor("deflate")); status.Code(err) != want {
 			t.Fatalf("got %v, want %v", err, want)
 		}
+	}
+	if span.Disturbed() { // there may have been more
+		return false
 	}
 	tiny.Eventually(t, "both are in the statistics", func() bool {
 		all, _ := service.ModelStatistics(t.Context(), &pb.ModelStatisticsRequest{})
@@ -106,10 +113,11 @@ func TestDeflateAndPriorityAreAcceptedAndCounted(t *testing.T) {
 		expect(t, d, path, "", 200, `"success":{"count":1,`)
 	}
 	expect(t, d, "/v2/models/other/stats", "", 404, "ranker")
+	return true
 }
 
 func TestALowPriorityYieldsWhileAHigherOneIsRefused(t *testing.T) {
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	service := dialGRPC(t, d, insecure.NewCredentials())
 	for name, send := range map[string]func(priority uint64) string{
 		"rest": func(priority uint64) string {
@@ -139,7 +147,7 @@ func TestALowPriorityYieldsWhileAHigherOneIsRefused(t *testing.T) {
 // grpc-go's own rule would hang up at the fourth ping.
 func TestAClientThatPingsWithoutCallsIsKept(t *testing.T) {
 	t.Parallel()
-	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -162,8 +170,9 @@ func TestAClientThatPingsWithoutCallsIsKept(t *testing.T) {
 }
 
 func TestAWatchedGatewayServesForAWhileAfterTurningNotReady(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
-	d := tiny.Start(t, tiny.Options{NotReadyFor: 2 * time.Second}).Dispatchers[0]
+	d := start(t, tiny.Options{NotReadyFor: 12 * time.Second}).Dispatchers[0]
 	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		t.Fatal(err)

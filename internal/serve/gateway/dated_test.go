@@ -54,8 +54,7 @@ func daters(t *testing.T, d tiny.Dispatcher) map[string]func(id string, at time.
 			return status.Convert(err).Message()
 		},
 		"a stream": func(id string, at time.Time) string {
-			_ = stream.Send(datedMessage(id, at))
-			r, err := stream.Recv()
+			r, err := askOn(stream, datedMessage(id, at))
 			if err != nil {
 				return err.Error()
 			}
@@ -66,7 +65,7 @@ func daters(t *testing.T, d tiny.Dispatcher) map[string]func(id string, at time.
 
 func TestADatedRequestIsRememberedOrUnavailable(t *testing.T) {
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	var proxy tiny.Dispatcher
 	proxy.HTTP, proxy.GRPC = readyProxy(t, c)
 	for server, d := range map[string]tiny.Dispatcher{"a dispatcher": c.Dispatchers[0], "a proxy": proxy} {
@@ -98,7 +97,7 @@ func TestADatedRequestIsRememberedOrUnavailable(t *testing.T) {
 // Overloaded is a response, so shedding must not skip the date.
 func TestAQueryWhoseDateIsTooOldIsNotShedAsOverloaded(t *testing.T) {
 	t.Parallel()
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	defer d.Gateway.FillBacklog()()
 	for way, send := range daters(t, d) {
 		if got := send(way, time.Now().Add(-time.Hour)); !strings.Contains(got, "its date") {

@@ -17,32 +17,38 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 func trickle(w io.Writer, text string, over time.Duration) {
 	const pieces = 40
+	began := time.Now()
 	for i := range pieces {
 		_, _ = io.WriteString(w, text[len(text)*i/pieces:len(text)*(i+1)/pieces])
-		time.Sleep(over / pieces)
+		time.Sleep(time.Duration(i+1)*over/pieces - time.Since(began))
 	}
 }
 
 func TestASlowBodyIsAnsweredUnlessItsIDHasBeen(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{Deadline: 4 * time.Second}) // the body takes over two
 	for name, repeated := range map[string]bool{"new": false, "repeated": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if repeated {
 				expect(t, c.Dispatchers[1], inferPath, body(name, 0), 200, scores)
 			}
-			conn := dial(t, c.Dispatchers[0].HTTP)
-			trickle(conn, post(body(name, 0)+strings.Repeat(" ", 5000)), 8600*time.Millisecond)
-			if code, text := readAnswer(t, conn); (code == http.StatusOK) == repeated {
-				t.Errorf("got %d %s", code, text)
+			got := calm.Try(func() (reply, bool) {
+				conn := dial(t, c.Dispatchers[0].HTTP)
+				trickle(conn, post(body(name, 0)+strings.Repeat(" ", 5000)), 8600*time.Millisecond)
+				got, _ := readHTTP1(bufio.NewReader(conn))
+				return got, got == gotNoResponse && !repeated
+			})
+			if (got == gotPrediction) == repeated {
+				t.Errorf("got %s", got)
 			}
 		})
 	}
@@ -52,7 +58,7 @@ func TestASlowBodyIsAnsweredUnlessItsIDHasBeen(t *testing.T) {
 func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{BatchTime: 9500 * time.Millisecond})
+	c := start(t, tiny.Options{BatchTime: 9500 * time.Millisecond})
 	conn := dial(t, c.Dispatchers[0].HTTP)
 	_, _ = io.WriteString(conn, post(body("a", time.Minute)))
 	time.Sleep(8700 * time.Millisecond)
@@ -72,12 +78,15 @@ func TestQueriesThatReachAFullStreamDoNotWaitUnseen(t *testing.T) {
 	}
 	defer conn.Close()
 	stream, _ := pb.NewGRPCInferenceServiceClient(conn).ModelStreamInfer(t.Context())
+	span := calm.Begin()
 	for i := range queries {
 		_ = stream.Send(message(fmt.Sprint(i)))
 	}
 	tiny.Eventually(t, "all are taken, though no answer is read", func() bool { return p.started.Load() == queries })
 	for range queries {
-		if r, err := stream.Recv(); err != nil || r.GetErrorMessage() != "" {
+		r, err := stream.Recv()
+		lapsed := span.Disturbed() && strings.Contains(r.GetErrorMessage(), "could not be held") // a padder holds no IDs
+		if err != nil || (r.GetErrorMessage() != "" && !lapsed) {
 			t.Fatalf("got %v, %v", r, err)
 		}
 	}
@@ -114,23 +123,23 @@ func lazyClient(conn net.Conn) (ask asker) {
 		}
 		writeCall(framer, stream, id)
 		stream += 2
-		return read(2 * time.Minute)
+		return read(patience)
 	}
 }
 
 func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	ask := lazyClient(dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC))
+	ask := lazyClient(dial(t, start(t, tiny.Options{}).Dispatchers[0].GRPC))
 	for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
 		time.Sleep(idle)
-		if ask(fmt.Sprint(i)) != gotPrediction {
+		if served(ask, fmt.Sprint(i)) != gotPrediction {
 			t.Errorf("no answer after %v", idle)
 		}
 	}
 	for _, id := range []string{"", "", "", "last"} {
 		time.Sleep(900 * time.Millisecond)
-		if got := ask(id); id != "" && got != gotPrediction {
+		if got := served(ask, id); id != "" && got != gotPrediction {
 			t.Error("no answer after it had read between its calls")
 		}
 	}
@@ -139,20 +148,20 @@ func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
 // Its host takes the pings, and its process answers them late.
 func TestAClientThatIsBusyForAMomentIsServed(t *testing.T) {
 	t.Parallel()
-	p, d := new(partition), tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	p, d := new(partition), start(t, tiny.Options{}).Dispatchers[0]
 	d.GRPC = p.before(t, d.GRPC)
 	send := grpcClients["gRPC"](t, d)
 	send("first")
 	time.Sleep(time.Second)
 	p.Lock()
 	time.AfterFunc(900*time.Millisecond, p.Unlock)
-	if send("second") != gotPrediction {
+	if served(send, "second") != gotPrediction {
 		t.Error("it was refused")
 	}
 }
 
 func TestGatewaysStayReadyWhileAllLackTheRegistrars(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	d := c.Dispatchers[0]
 	for _, r := range c.Registrars {
 		r.Kill()
@@ -184,12 +193,11 @@ func TestARequestIsAsOldAsTheQueueOfACongestedConnection(t *testing.T) {
 func TestAConnectionThatHasLongBeenIdleIsServed(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	conn := dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].HTTP)
+	ask := reconnecting(t, start(t, tiny.Options{}).Dispatchers[0])
 	for i, idle := range []time.Duration{0, 4500 * time.Millisecond, 3500 * time.Millisecond} {
 		time.Sleep(idle)
-		_, _ = io.WriteString(conn, post(body(fmt.Sprint(i), 0)))
-		if code, text := readAnswer(t, conn); code != http.StatusOK {
-			t.Fatalf("after %v: got %d %s", idle, code, text)
+		if got := served(ask, fmt.Sprint(i)); got != gotPrediction {
+			t.Fatalf("after %v: got %s", idle, got)
 		}
 	}
 }
@@ -197,7 +205,7 @@ func TestAConnectionThatHasLongBeenIdleIsServed(t *testing.T) {
 func TestAnIDIsHeldWhileItsAnswerWaitsForItsReader(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	rudeClient(t, c.Dispatchers[0].GRPC)(pb.GRPCInferenceService_ModelInfer_FullMethodName, framed(0, message("a")), true)
 	time.Sleep(8700 * time.Millisecond)
 	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")

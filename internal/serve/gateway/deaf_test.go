@@ -11,7 +11,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -27,9 +29,13 @@ func liveBytes() int64 {
 // A stock client sends for as long as it can, and reads nothing.
 func TestClientThatStopsReadingCostsBoundedMemoryAndTime(t *testing.T) {
 	long.Test(t)
+	untilPremiseHolds(t, func() bool { return sendAndNeverRead(t) })
+}
+
+func sendAndNeverRead(t *testing.T) (held bool) {
 	const products, most = 2000, 48 << 20
 	const underWay = 256<<10/products + 1 // queries that the window has room for
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	// A fixed window keeps the client's own buffers out of the count.
 	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
 	if err != nil {
@@ -42,7 +48,7 @@ func TestClientThatStopsReadingCostsBoundedMemoryAndTime(t *testing.T) {
 	}
 	request := message("")
 	request.Inputs[1].Shape[0], request.Inputs[1].Contents.Uint64Contents = products, make([]uint64, products)
-	before := liveBytes()
+	before, began := liveBytes(), time.Now()
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		for stream.Send(request) == nil {
@@ -52,11 +58,15 @@ func TestClientThatStopsReadingCostsBoundedMemoryAndTime(t *testing.T) {
 
 	tiny.Eventually(t, "unread answers count as open", func() bool { open, _ := d.Gateway.Load(); return open >= 1024 })
 	time.Sleep(3 * time.Second)
-	if open, _ := d.Gateway.Load(); open < 1024 || open > 1024+underWay || liveBytes()-before > most {
+	open, _ := d.Gateway.Load()
+	if time.Since(began) >= gateway.TransferTimeout {
+		return false
+	}
+	if open < 1024 || open > 1024+underWay || liveBytes()-before > most {
 		t.Errorf("%d queries are open, and memory has grown by %d MiB", open, (liveBytes()-before)>>20)
 	}
 	expect(t, d, inferPath, body("", 0), 200, scores)
-	tiny.Eventually(t, "the answers are dropped", func() bool { open, held := d.Gateway.Load(); return open == 0 && held == 0 })
+	calm.Within(t, gateway.TransferTimeout, "the answers are dropped", func() bool { open, held := d.Gateway.Load(); return open == 0 && held == 0 })
 	for err == nil {
 		_, err = stream.Recv()
 	}
@@ -64,4 +74,5 @@ func TestClientThatStopsReadingCostsBoundedMemoryAndTime(t *testing.T) {
 	if status.Code(err) != codes.Unavailable {
 		t.Errorf("the stream ended with %v", err)
 	}
+	return true
 }

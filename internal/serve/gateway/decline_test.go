@@ -32,9 +32,9 @@ func (c countedConn) Write(b []byte) (int, error) {
 
 func TestLargeCallsThatAreShedAreNeverSentWhole(t *testing.T) {
 	const size, calls = 200 << 10, 20
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	d, written := c.Dispatchers[0], new(atomic.Int64)
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(
+	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), againAfterAStall, grpc.WithContextDialer(
 		func(context.Context, string) (net.Conn, error) { return countedConn{dial(t, d.GRPC), written}, nil }))
 	if err != nil {
 		t.Fatal(err)
@@ -85,7 +85,7 @@ func TestLargeCallsThatAreShedAreNeverSentWhole(t *testing.T) {
 
 func TestAConnectionThatIsLeftUnreadIsStillAnsweredAndRecovers(t *testing.T) {
 	t.Parallel()
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{Deadline: tiny.Deadline}).Dispatchers[0]
 	service := dialGRPC(t, d, insecure.NewCredentials())
 	release := d.Gateway.FillBacklog()
 	d.Gateway.OweForRefusals(10000 * time.Hour)
@@ -96,14 +96,14 @@ func TestAConnectionThatIsLeftUnreadIsStillAnsweredAndRecovers(t *testing.T) {
 	}
 	release()
 	d.Gateway.OweForRefusals(0)
-	if _, err := service.ModelInfer(t.Context(), message("after")); err != nil {
+	if _, err := service.ModelInfer(t.Context(), patient(message("after"))); err != nil {
 		t.Errorf("after it: %v", err)
 	}
 }
 
 func TestABacklogOfCancelledCallsCostsNoConnection(t *testing.T) {
 	t.Parallel()
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	defer d.Gateway.FillBacklog()()
 	d.Gateway.UseUpSheds()
 	conn := dial(t, d.GRPC)

@@ -18,7 +18,7 @@ import (
 func TestAGatewayThatLacksTheRegistrarsServesIDsThroughItsPeers(t *testing.T) {
 	tenants, web := config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: "web", Weight: 1}}, auth.NewTenantToken()
 	tenants[1].IssueSecretly(auth.Hash(web))
-	peer := tiny.Start(t, tiny.Options{Tenants: tenants}).Dispatchers[0]
+	peer := start(t, tiny.Options{Tenants: tenants}).Dispatchers[0]
 	loop, err := netloop.New(netloop.Options{Self: node.Peer{Role: node.Dispatcher, Name: "cut off"}})
 	if err != nil {
 		t.Fatal(err)
@@ -28,7 +28,7 @@ func TestAGatewayThatLacksTheRegistrarsServesIDsThroughItsPeers(t *testing.T) {
 		t.Fatal(err)
 	}
 	// To it, the registrars' address is that of a node which is none.
-	snapshot := &config.Snapshot{Registrars: []string{peer.Addr}, Tenants: tenants, Workload: catalog.Workload{Classes: []catalog.Class{{Deadline: tiny.Deadline}}}}
+	snapshot := &config.Snapshot{Registrars: []string{peer.Addr}, Tenants: tenants, Workload: catalog.Workload{Classes: []catalog.Class{{Deadline: longDeadline}}}}
 	g.Serve(loop, gateway.Dispatcher{
 		Addr: peer.Addr, ConfigSnapshot: func() *config.Snapshot { return snapshot },
 		Detour: func() gateway.Backend { return proxy.New(loop, []string{peer.Addr}, "") },

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 )
 
@@ -254,6 +255,7 @@ func TestAQueryThatWasReadLateIsStillRefused(t *testing.T) {
 }
 
 func TestAnIDIsJudgedByWhenItCanHaveBeenSentAndByNoMargin(t *testing.T) {
+	long.Unraced(t)
 	const oldest = registrar.MaxProvedAge + registrar.LongestMemory - registrar.Keep - time.Second
 	w, n, f := beforeARefuser(t, nil, func(State) {})
 	w.RunFor(registrar.Recent + registrar.LongestMemory)

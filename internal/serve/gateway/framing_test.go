@@ -62,7 +62,7 @@ func callByHand(t *testing.T, d tiny.Dispatcher, method string, body []byte, hea
 
 func TestMessagesMayBeCutIntoFramesAnywhere(t *testing.T) {
 	const queries = 3000 // more than may be open at once
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	var body []byte
 	for i := range queries {
 		body = append(body, framed(0, message(fmt.Sprint(i)))...)
@@ -88,7 +88,7 @@ func TestCallsThatBreakGRPCsRulesGetAStatus(t *testing.T) {
 		infer, stream = pb.GRPCInferenceService_ModelInfer_FullMethodName, pb.GRPCInferenceService_ModelStreamInfer_FullMethodName
 		live          = pb.GRPCInferenceService_ServerLive_FullMethodName
 	)
-	d, one := tiny.Start(t, tiny.Options{}).Dispatchers[0], framed(0, message(""))
+	d, one := start(t, tiny.Options{}).Dispatchers[0], framed(0, message(""))
 	for name, c := range map[string]struct {
 		method  string
 		body    []byte
@@ -117,7 +117,7 @@ func TestCallsThatBreakGRPCsRulesGetAStatus(t *testing.T) {
 
 func TestAStatusKeepsAnyText(t *testing.T) {
 	const id = "100% ünusual"
-	service := dialGRPC(t, tiny.Start(t, tiny.Options{}).Dispatchers[0], insecure.NewCredentials())
+	service := dialGRPC(t, start(t, tiny.Options{}).Dispatchers[0], insecure.NewCredentials())
 	_, _ = service.ModelInfer(t.Context(), message(id)) // it spends the ID, whatever it gets
 	if _, err := service.ModelInfer(t.Context(), message(id)); !strings.Contains(status.Convert(err).Message(), `query "`+id+`"`) {
 		t.Errorf("got %v", err)
@@ -133,7 +133,7 @@ func TestRESTByHTTP2(t *testing.T) {
 	transport := &http.Transport{TLSClientConfig: creds.ClientTLS(node.Dispatcher), Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP2(true)
 	defer transport.CloseIdleConnections()
-	d := tiny.Start(t, tiny.Options{Credentials: dir}).Dispatchers[0]
+	d := start(t, tiny.Options{Credentials: dir}).Dispatchers[0]
 	for _, c := range []struct{ path, body, want string }{
 		{inferPath, body("a", 0), scores}, {inferPath, body("a", 0), "duplicate ID"}, {inferPath, strings.Repeat(" ", 1<<20) + body("b", 0), scores},
 		{"/v2//health/live", "", "true"}, {"/nothing", "a body that isn't read", "not found"},

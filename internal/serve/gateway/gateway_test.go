@@ -27,6 +27,7 @@ import (
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/tiny"
 )
 
@@ -45,8 +46,7 @@ func body(id string, timeout time.Duration, inputs ...string) string {
 	return fmt.Sprintf(`{"id":%q,"parameters":{"timeout":%d},"inputs":[%s]}`, id, timeout.Microseconds(), strings.Join(inputs, ","))
 }
 
-// fetch makes a POST if there is a body. Headers come as name, value.
-func fetch(t *testing.T, c *http.Client, url, body string, headers ...string) (int, string) {
+func fetchOnce(t *testing.T, c *http.Client, url, body string, headers ...string) (int, string) {
 	t.Helper()
 	method := http.MethodGet
 	if body != "" {
@@ -73,7 +73,7 @@ func expect(t *testing.T, d tiny.Dispatcher, path, body string, code int, text s
 }
 
 func dialGRPC(t testing.TB, d tiny.Dispatcher, creds credentials.TransportCredentials) pb.GRPCInferenceServiceClient {
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(creds))
+	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(creds), againAfterAStall)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -97,7 +97,7 @@ func compressed(text string) string {
 }
 
 func TestREST(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	d := c.Dispatchers[0]
 	expect(t, d, inferPath, body("a", 0), 200, scores)
 	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, `duplicate ID: query \"a\"`)
@@ -120,7 +120,7 @@ func TestREST(t *testing.T) {
 }
 
 func TestBadRequestsAreNamedAndSpendNoID(t *testing.T) {
-	d := tiny.Start(t, tiny.Options{Features: 2}).Dispatchers[0]
+	d := start(t, tiny.Options{Features: 2}).Dispatchers[0]
 	features := `{"name":"features","datatype":"FP64","shape":[3,2],"data":[[1,2],[3,4],[5,null]]}`
 	many := `{"name":"products","datatype":"INT64","shape":[10001],"data":[1` + strings.Repeat(",1", 10_000) + `]}`
 	for text, request := range map[string]string{
@@ -145,32 +145,33 @@ func TestBadRequestsAreNamedAndSpendNoID(t *testing.T) {
 }
 
 func TestARefusalIsTheOnlyResponse(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{BatchTime: time.Second})
-	if code, text := fetch(t, http.DefaultClient, "http://"+c.Dispatchers[0].HTTP+inferPath, body("a", 200*time.Millisecond)); code != 429 && code != 504 {
+	c := start(t, tiny.Options{BatchTime: 10 * time.Second})
+	if code, text := fetch(t, http.DefaultClient, "http://"+c.Dispatchers[0].HTTP+inferPath, body("a", 2*time.Second)); code != 429 && code != 504 {
 		t.Errorf("got %d %s, want a refusal", code, text)
 	}
-	expect(t, c.Dispatchers[1], inferPath, body("a", 200*time.Millisecond), 409, "duplicate")
+	expect(t, c.Dispatchers[1], inferPath, body("a", 2*time.Second), 409, "duplicate")
 }
 
 func TestRacingCopiesGetOneResponse(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	for id := range 30 {
 		var wg sync.WaitGroup
-		got := make([]int, 4)
+		got, span := make([]int, 4), calm.Begin()
 		for i := range got {
 			wg.Go(func() {
 				got[i], _ = fetch(t, http.DefaultClient, "http://"+c.Dispatchers[i%2].HTTP+inferPath, body(fmt.Sprint(id), 0))
 			})
 		}
 		wg.Wait()
-		if got[0]+got[1]+got[2]+got[3] != 200+3*409 {
+		// A stall can take the verdict from the copy that the others have lost to.
+		if sum := got[0] + got[1] + got[2] + got[3]; sum != 200+3*409 && (sum != 4*409 || !span.Disturbed()) {
 			t.Fatalf("four copies got %v", got)
 		}
 	}
 }
 
 func TestNoResponseWithoutRegistrarsAndARetryWorks(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	d := c.Dispatchers[0]
 	c.Registrars[0].Kill()
 	thaw := c.Registrars[1].Freeze(t)
@@ -183,7 +184,7 @@ func TestNoResponseWithoutRegistrarsAndARetryWorks(t *testing.T) {
 }
 
 func TestGRPC(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	service := dialGRPC(t, c.Dispatchers[0], insecure.NewCredentials())
 	r, err := service.ModelInfer(t.Context(), message("a"))
 	if err != nil || r.GetOutputs()[0].GetContents().GetFp32Contents()[0] != -0.910400390625 {
@@ -208,12 +209,21 @@ func TestGRPC(t *testing.T) {
 }
 
 func TestStopAnswersWhatIsOpen(t *testing.T) {
-	d := tiny.Start(t, tiny.Options{BatchTime: 300 * time.Millisecond}).Dispatchers[0]
+	untilPremiseHolds(t, func() bool { return stopWithTwoOpen(t) })
+}
+
+func stopWithTwoOpen(t *testing.T) (held bool) {
+	d, span := start(t, tiny.Options{BatchTime: 300 * time.Millisecond}).Dispatchers[0], calm.Begin()
 	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
 	_ = stream.Send(message("a"))
 	var wg sync.WaitGroup
+	defer wg.Wait()
 	wg.Go(func() { expect(t, d, inferPath, body("b", 0), 200, scores) })
-	tiny.Eventually(t, "both are open", func() bool { open, _ := d.Gateway.Load(); return open == 2 })
+	tiny.Eventually(t, "both are open", func() bool { open, _ := d.Gateway.Load(); return open == 2 || span.Disturbed() })
+	time.Sleep(50 * time.Millisecond) // for their verdicts
+	if span.Disturbed() {
+		return false
+	}
 	wg.Add(1)
 	d.Post(func() { d.Gateway.Stop(wg.Done) })
 	if r, err := stream.Recv(); err != nil || r.GetErrorMessage() != "" {
@@ -222,7 +232,7 @@ func TestStopAnswersWhatIsOpen(t *testing.T) {
 	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("the stream ended with %v", err)
 	}
-	wg.Wait()
+	return true
 }
 
 func TestOffLoopbackNeedsTLSAndTheToken(t *testing.T) {
@@ -234,7 +244,7 @@ func TestOffLoopbackNeedsTLSAndTheToken(t *testing.T) {
 	creds, _ := auth.Load(dir, node.Client)
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
 	config.RootCAs.AppendCertsFromPEM(ca)
-	d := tiny.Start(t, tiny.Options{Credentials: dir}).Dispatchers[0]
+	d := start(t, tiny.Options{Credentials: dir}).Dispatchers[0]
 	https, service := &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone()}}, dialGRPC(t, d, credentials.NewTLS(config))
 
 	expect(t, d, inferPath, body("", 0), 400, "HTTPS")

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"larkspur/client"
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
+	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/registrar"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
@@ -57,15 +59,20 @@ func untilClosed(conn net.Conn, headers string) (_ asker, closed *bool) {
 	answers, closed := bufio.NewReader(conn), new(bool)
 	return func(id string) reply {
 		_, _ = io.WriteString(conn, strings.Replace(post(body(id, 0)), "Host:", headers+"Host:", 1))
-		r, err := http.ReadResponse(answers, nil)
-		if err != nil {
-			return gotNoResponse
-		}
-		defer r.Body.Close()
-		_, _ = io.Copy(io.Discard, r.Body)
-		*closed = r.Close
-		return replyByStatus(r.StatusCode)
+		got, ended := readHTTP1(answers)
+		*closed = ended
+		return got
 	}, closed
+}
+
+func readHTTP1(answers *bufio.Reader) (got reply, closes bool) {
+	r, err := http.ReadResponse(answers, nil)
+	if err != nil {
+		return gotNoResponse, false
+	}
+	defer r.Body.Close()
+	_, _ = io.Copy(io.Discard, r.Body)
+	return replyByStatus(r.StatusCode), r.Close
 }
 
 // stockClients each open a connection without TLS.
@@ -146,12 +153,12 @@ func TestAnUndatedRequestIsNeverTakenForANewOne(t *testing.T) {
 // grpc-js answers no ping while its event loop is busy, and then writes its request before it reads.
 func TestAClientThatHasStoodStillIsServed(t *testing.T) {
 	t.Parallel()
-	ask, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	ask, read := cCore(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	ask("first")
 	read(1000, 500*time.Millisecond)
 	time.Sleep(2200 * time.Millisecond)
 	for i := range 10 {
-		if ask(fmt.Sprint(i)) != gotPrediction {
+		if served(ask, fmt.Sprint(i)) != gotPrediction {
 			t.Fatalf("query %d got no prediction", i)
 		}
 	}
@@ -161,7 +168,7 @@ func TestAClientThatHasStoodStillIsServed(t *testing.T) {
 func TestACopyThatABalancerHeldUpForNineSecondsIsADuplicate(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 200, scores)
 	time.Sleep(9 * time.Second)
 	expect(t, c.Dispatchers[0], inferPath, body("a", 0), 409, "duplicate")
@@ -171,27 +178,55 @@ func TestACopyThatABalancerHeldUpForNineSecondsIsADuplicate(t *testing.T) {
 type lateFinish struct {
 	net.Conn
 	writes int
+	wait   func()
 }
 
 func (c *lateFinish) Write(b []byte) (int, error) {
 	c.writes++
 	if c.writes == 2 {
-		time.Sleep(9 * time.Second)
+		c.wait()
 	}
 	return c.Conn.Write(b)
+}
+
+// A handshake may take only 10 s. So the registrars restart, and are back in time to serve a request that passes for new.
+func TestACopyThatWaitsWithTheEndOfATLSHandshakeGetsNoSecondResponse(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	untilPremiseHolds(t, func() bool {
+		c, creds := withTLS(t, 0)
+		direct := func(id string) reply { return resending(t, c.Dispatchers[1].HTTP, creds)(id) }
+		if got := served(direct, "a"); got != gotPrediction {
+			t.Fatalf("the first attempt got %s", got)
+		}
+		c.RestartRegistrars()
+		addr, config, token := c.Dispatchers[0].HTTP, creds.ClientTLS(node.Dispatcher), "Authorization: Bearer "+creds.Token()+"\r\n"
+		began := time.Now()
+		late := &lateFinish{Conn: dial(t, addr), wait: func() {
+			tiny.Eventually(t, "a new request is served", func() bool {
+				time.Sleep(100 * time.Millisecond)
+				return byHTTP1(tls.Client(dial(t, addr), config), token)(time.Now().String()) == gotPrediction
+			})
+		}}
+		expectRefusedForItsAge(t, "a", byHTTP1(tls.Client(late, config), token)("a"), direct)
+		return time.Since(began) < gateway.TransferTimeout
+	})
 }
 
 // untilWhole is a wait after which registrars that have lost their memory vouch for any request that is under a minute old.
 const untilWhole = registrar.Recent + 2*time.Second
 
 func byGoClient(t *testing.T, d tiny.Dispatcher) asker {
-	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: tiny.Deadline})
+	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: longDeadline})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { c.Close() })
 	return func(id string) reply {
-		if _, err := c.Score(t.Context(), client.Query{ID: id, Products: []uint64{1}}); err != nil {
+		if _, err := c.Score(t.Context(), client.Query{ID: id, Products: []uint64{1}}); errors.Is(err, client.ErrUnavailable) {
+			return gotNoResponse
+		} else if err != nil {
+			t.Log(err)
 			return gotOther
 		}
 		return gotPrediction
@@ -201,11 +236,11 @@ func byGoClient(t *testing.T, d tiny.Dispatcher) asker {
 // heldCopy has an ID answered directly while a copy of it waits. The registrars must have forgotten the ID by the end of the wait.
 func heldCopy(t *testing.T, held, direct asker, wait time.Duration, lock func() (unlock func())) {
 	id := t.Name()[max(len(t.Name())-100, 0):]
-	if held("1"+id) != gotPrediction {
+	if served(held, "1"+id) != gotPrediction {
 		t.Fatal("no response before the wait")
 	}
 	time.Sleep(100 * time.Millisecond)
-	if direct(id) != gotPrediction {
+	if served(direct, id) != gotPrediction {
 		t.Fatal("the first attempt got no response")
 	}
 	unlock := lock()
@@ -221,7 +256,7 @@ func expectRefusedForItsAge(t *testing.T, id string, got reply, direct asker) {
 	t.Helper()
 	if got != gotNoResponse {
 		t.Errorf("the copy got %s", got)
-	} else if got := direct(id); got != gotPrediction {
+	} else if got := served(direct, id); got != gotPrediction {
 		t.Errorf("the case shows nothing, since a new query with the ID got %s", got)
 	}
 }
@@ -265,26 +300,15 @@ func (p *partition) cut() (heal func()) {
 // This is the whole of the rule for copies that are held up, at the limits that a gateway really has.
 func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testing.T) {
 	long.Test(t)
+	long.Unraced(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	d, other := c.Dispatchers[0], c.Dispatchers[1]
 	cases := map[string]func(*testing.T){
 		"REST by HTTP/2 in a TCP proxy": heldByHTTP2((*partition).cut),
 		"REST by HTTP/2 in a partition": heldByHTTP2((*partition).losePackets),
-		// A handshake may take only 10 s. So the registrars restart, and are back in time to serve a request that passes for new.
-		"with the end of a TLS handshake": func(t *testing.T) {
-			own, creds := withTLS(t, 0)
-			direct := func(id string) reply { return resending(t, own.Dispatchers[1].HTTP, creds)(id) }
-			if got := direct("handshake"); got != gotPrediction {
-				t.Fatalf("the first attempt got %s", got)
-			}
-			own.RestartRegistrars()
-			conn := tls.Client(&lateFinish{Conn: dial(t, own.Dispatchers[0].HTTP)}, creds.ClientTLS(node.Dispatcher))
-			held := byHTTP1(conn, "Authorization: Bearer "+creds.Token()+"\r\n")
-			expectRefusedForItsAge(t, "handshake", held("handshake"), direct)
-		},
 		"undated, in a balancer for 50 s": func(t *testing.T) {
-			if got := byGoClient(t, other)("undated"); got != gotPrediction {
+			if got := served(byGoClient(t, other), "undated"); got != gotPrediction {
 				t.Fatalf("the first attempt got %s", got)
 			}
 			time.Sleep(55 * time.Second) // it was sent at the end of the ID window
@@ -295,7 +319,7 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 		"dated, in a balancer": func(t *testing.T) {
 			request := dated(body("dated", 0), time.Now())
 			direct := byGoClient(t, other)
-			if got := direct("dated"); got != gotPrediction {
+			if got := served(direct, "dated"); got != gotPrediction {
 				t.Fatalf("the first attempt got %s", got)
 			}
 			time.Sleep(70 * time.Second)
@@ -315,29 +339,33 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 	}
 	for name, connect := range stockClients {
 		cases[name+" in a TCP proxy"] = func(t *testing.T) {
-			p, own := new(partition), tiny.Start(t, tiny.Options{})
+			p, own := new(partition), start(t, tiny.Options{})
 			heldCopy(t, connect(t, p.relay(t, own.Dispatchers[0])), byGoClient(t, own.Dispatchers[1]), untilWhole, afterALoss(own, p.cut))
 		}
 		cases[name+" before a paused gateway"] = func(t *testing.T) {
-			own := tiny.Start(t, tiny.Options{})
+			own := start(t, tiny.Options{})
 			d := own.Dispatchers[0]
 			heldCopy(t, connect(t, d), byGoClient(t, own.Dispatchers[1]), untilWhole, afterALoss(own, d.Gateway.FreezeFronts))
 		}
 		if name != "HTTP/1.1" { // whose connection ends first
 			cases[name+" stands still for two minutes"] = func(t *testing.T) {
-				ask := connect(t, d)
-				ask(name + " before")
-				time.Sleep(untilWhole)
-				if got := ask(name + " after"); got != gotPrediction {
-					t.Errorf("a new ID got %s", got)
-				}
+				untilPremiseHolds(t, func() bool {
+					ask, began := connect(t, d), time.Now()
+					ask(fmt.Sprint(name, " before ", began))
+					time.Sleep(untilWhole)
+					got, held := served(ask, fmt.Sprint(name, " after ", began)), time.Since(began) < gateway.IdleTimeout
+					if held && got != gotPrediction {
+						t.Errorf("a new ID got %s", got)
+					}
+					return held
+				})
 			}
 		}
 		cases[name+" stands still"] = func(t *testing.T) {
 			ask := connect(t, d)
 			for i, still := range []time.Duration{0, 38 * time.Second, 32 * time.Second} {
 				time.Sleep(still)
-				if ask(fmt.Sprint(name, " stands still ", i)) != gotPrediction {
+				if served(ask, fmt.Sprint(name, " stands still ", i)) != gotPrediction {
 					t.Fatalf("no prediction after %v", still)
 				}
 			}

@@ -19,7 +19,7 @@ type twoWaits struct {
 func (w twoWaits) play(t *testing.T, c *tiny.Cluster, connect func() asker, lock func() (unlock func())) {
 	direct := byGoClient(t, c.Dispatchers[1])
 	id := t.Name()[max(len(t.Name())-100, 0):]
-	if got := direct(id); got != gotPrediction {
+	if got := served(direct, id); got != gotPrediction {
 		t.Fatalf("the first attempt got %s", got)
 	}
 	time.Sleep(w.inBalancer / 2)
@@ -28,7 +28,7 @@ func (w twoWaits) play(t *testing.T, c *tiny.Cluster, connect func() asker, lock
 	}
 	time.Sleep(w.inBalancer / 2)
 	held := connect()
-	if got := held("1" + id); got != gotPrediction {
+	if got := served(held, "1"+id); got != gotPrediction {
 		t.Fatalf("a new query got %s", got)
 	}
 	time.Sleep(100 * time.Millisecond)
@@ -42,8 +42,9 @@ func (w twoWaits) play(t *testing.T, c *tiny.Cluster, connect func() asker, lock
 
 func TestACopyThatWaitsInABalancerAndThenBehindAPartitionOrAPauseGetsNoSecondResponse(t *testing.T) {
 	long.Test(t)
+	long.Unraced(t)
 	t.Parallel()
-	shared := tiny.Start(t, tiny.Options{})
+	shared := start(t, tiny.Options{})
 	cases := map[string]func(*testing.T){}
 	for _, w := range []twoWaits{
 		{50 * time.Second, 20 * time.Second, false},
@@ -55,12 +56,12 @@ func TestACopyThatWaitsInABalancerAndThenBehindAPartitionOrAPauseGetsNoSecondRes
 			cases[name+" in a partition"] = func(t *testing.T) {
 				p, c := new(partition), shared
 				if w.forgotten {
-					c = tiny.Start(t, tiny.Options{})
+					c = start(t, tiny.Options{})
 				}
 				w.play(t, c, func() asker { return connect(t, p.relay(t, c.Dispatchers[0])) }, p.cut)
 			}
 			cases[name+" in a pause"] = func(t *testing.T) {
-				own := tiny.Start(t, tiny.Options{})
+				own := start(t, tiny.Options{})
 				w.play(t, own, func() asker { return connect(t, own.Dispatchers[0]) }, own.Dispatchers[0].Gateway.FreezeFronts)
 			}
 		}

@@ -39,7 +39,7 @@ func cCore(t *testing.T, addr string) (ask asker, read func(frames int, within t
 		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
 		_ = framer.WriteData(stream, true, framed(0, message(id)))
 		stream += 2
-		return read(1000, 2*time.Minute)
+		return read(1000, patience)
 	}, read
 }
 
@@ -55,14 +55,14 @@ func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTimeIfItGivesNoIDs(t *te
 
 func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
 	t.Parallel()
-	ask, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	ask, read := cCore(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	for i, polls := range []int{0, 0, 3} {
 		for range polls {
 			time.Sleep(1500 * time.Millisecond)
 			read(2, 50*time.Millisecond) // the pings that have waited
 		}
 		time.Sleep(2500 * time.Millisecond)
-		if ask(id(i)) != gotPrediction {
+		if served(ask, id(i)) != gotPrediction {
 			t.Fatalf("query %d got no prediction", i)
 		}
 	}
@@ -73,7 +73,7 @@ func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testi
 	t.Parallel()
 	for name, connect := range map[string]func(t *testing.T, ask asker, read func(int, time.Duration) reply){
 		"after a call": func(t *testing.T, ask asker, _ func(int, time.Duration) reply) {
-			if ask("first") != gotPrediction {
+			if served(ask, "first") != gotPrediction {
 				t.Fatal("no prediction before the partition")
 			}
 		},
@@ -99,10 +99,10 @@ func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testi
 
 func TestAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *testing.T) {
 	t.Parallel()
-	ask, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	ask, read := cCore(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	read(1, 10*time.Second) // the settings
 	time.Sleep(2500 * time.Millisecond)
-	if ask("first") != gotPrediction {
+	if served(ask, "first") != gotPrediction {
 		t.Error("it got no prediction")
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"testing"
@@ -25,18 +24,19 @@ import (
 
 func TestAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
 	t.Parallel()
-	conn := dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	conn := dial(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	_, _ = io.WriteString(conn, http2.ClientPreface)
-	framer := http2.NewFramer(conn, conn)
+	framer, stream := http2.NewFramer(conn, conn), uint32(1)
 	_ = framer.WriteSettings()
 	time.Sleep(3 * time.Second)
-	writeCall(framer, 1, "a")
-	for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
-		if frame.Header().Type == http2.FrameData {
-			return
-		}
+	ask := func(id string) reply {
+		writeCall(framer, stream, id)
+		stream += 2
+		return readReply(framer, 1000)
 	}
-	t.Error("it got no prediction")
+	if got := served(ask, "a"); got != gotPrediction {
+		t.Errorf("it got %s", got)
+	}
 }
 
 // restByHTTP2 returns what posts a query and reads until its answer has ended, as httpx does, and what tells whether the
@@ -52,7 +52,7 @@ func restByHTTP2(t *testing.T, addr string, creds *auth.Credentials) (ask asker,
 	return func(id string) reply {
 		writePost(framer, stream, id, creds)
 		stream += 2
-		_ = conn.SetReadDeadline(time.Now().Add(2 * time.Minute))
+		_ = conn.SetReadDeadline(time.Now().Add(patience))
 		return readReply(framer, 1000)
 	}, broken
 }
@@ -74,7 +74,7 @@ func withTLS(t *testing.T, batchTime time.Duration) (*tiny.Cluster, *auth.Creden
 		t.Fatal(err)
 	}
 	creds, _ := auth.Load(dir, node.Client)
-	return tiny.Start(t, tiny.Options{Credentials: dir, BatchTime: batchTime, Deadline: 10 * time.Second}), creds
+	return start(t, tiny.Options{Credentials: dir, BatchTime: batchTime, Deadline: 10 * time.Second}), creds
 }
 
 func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.T) {
@@ -84,7 +84,7 @@ func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.
 	ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
 	for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
 		time.Sleep(idle)
-		if ask(fmt.Sprint(i)) != gotPrediction {
+		if served(ask, fmt.Sprint(i)) != gotPrediction {
 			t.Fatalf("query %d got no prediction after %v", i, idle)
 		}
 	}
@@ -97,7 +97,7 @@ func TestAnsweringPingsDuringASlowCallShowsNothingOfAnIdleClient(t *testing.T) {
 	ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
 	for i, idle := range []time.Duration{0, 2500 * time.Millisecond} {
 		time.Sleep(idle)
-		if ask(fmt.Sprint(i)) != gotPrediction {
+		if served(ask, fmt.Sprint(i)) != gotPrediction {
 			t.Fatalf("query %d got no prediction after %v", i, idle)
 		}
 	}
@@ -113,30 +113,32 @@ func dropped(fd uintptr) uint32 {
 
 func TestALostPacketOfAnAnswerIsSentAgainWithinTwoDeadlines(t *testing.T) {
 	const shortestRetry = 45
-	conn := dial(t, tiny.Start(t, tiny.Options{Deadline: shortDeadline}).Dispatchers[0].HTTP)
-	raw, _ := conn.SyscallConn()
+	addr := start(t, tiny.Options{Deadline: shortDeadline}).Dispatchers[0].HTTP
+	raw, _ := dial(t, addr).SyscallConn()
 	var err error
 	_ = raw.Control(func(fd uintptr) { _, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, shortestRetry) })
 	if err != nil {
 		t.Skip("the kernel is older than Linux 6.15:", err)
 	}
-	resendsSoon(t, conn)
+	resendsSoon(t, addr)
 }
 
 // A gateway whose usual deadline is long leaves TCP's least wait alone, as an older kernel makes every gateway do.
 func TestKnownIssueALostPacketIsSentAgainInTimeWithTCPsOwnLeastWait(t *testing.T) {
 	known.Issue(t, "TCP waits 0.2 s before it sends a lone packet again")
-	resendsSoon(t, dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].HTTP))
+	resendsSoon(t, start(t, tiny.Options{}).Dispatchers[0].HTTP)
 }
 
 const shortDeadline = 60 * time.Millisecond
 
 // resendsSoon drops an answer's packet, and expects it again within two short deadlines.
-func resendsSoon(t *testing.T, conn *net.TCPConn) {
-	raw, _ := conn.SyscallConn()
-	// A busy host can only add to the time, so the quickest of several shows TCP's own.
+func resendsSoon(t *testing.T, addr string) {
+	// A busy host can only add to the time, so the quickest of several shows TCP's own. Each has a new connection: a client
+	// that is held up acknowledges late, and TCP adds that to all of the connection's later waits.
 	quickest := time.Hour
 	for try := 0; try < 20 && quickest > 2*shortDeadline; try++ {
+		conn := dial(t, addr)
+		raw, _ := conn.SyscallConn()
 		_, _ = io.WriteString(conn, post(body("", time.Minute)))
 		readAnswer(t, conn)
 		var sent time.Time

@@ -22,7 +22,7 @@ import (
 
 func TestExplanationsWaitTheirTurnsAndCancelledOnesAreNeverSearchedFor(t *testing.T) {
 	const calls = 200
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	var searches atomic.Int64
 	var wg sync.WaitGroup
 	wg.Add(1)
@@ -59,7 +59,7 @@ func TestOnceDefaultIsRevokedTheOperatorsTokenAsksAboutQueriesAndSendsNone(t *te
 	}
 	list[1].Issue("w")
 	creds := orPanic(auth.Load(dir, node.Operator))
-	d, token := tiny.Start(t, tiny.Options{Credentials: dir, Tenants: list}).Dispatchers[0], "Bearer "+creds.Token()
+	d, token := start(t, tiny.Options{Credentials: dir, Tenants: list}).Dispatchers[0], "Bearer "+creds.Token()
 	https := &http.Client{Transport: &http.Transport{TLSClientConfig: creds.ClientTLS(node.Dispatcher)}}
 	if code, text := fetch(t, https, "https://"+d.HTTP+gateway.ExplainPath+"?id=a&tenant=web", "", "Authorization", token); code != http.StatusOK {
 		t.Errorf("asking got %d %s", code, text)

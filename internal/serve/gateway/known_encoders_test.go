@@ -44,7 +44,7 @@ func TestKnownIssueAPredictionThatCannotBeEncodedIsNotCountedInTime(t *testing.T
 	known.Issue(t, "the dispatcher has counted it by then, and the gateway can only add a refusal")
 	var inTime, refused atomic.Uint64
 	curve := catalog.Curve{{Products: 1, Time: 20 * time.Millisecond}, {Products: 2, Time: 40 * time.Millisecond}}
-	c := tiny.Start(t, tiny.Options{RealModel: true, ServerCurve: curve, Summarized: func(s *config.Summary) {
+	c := start(t, tiny.Options{RealModel: true, ServerCurve: curve, Summarized: func(s *config.Summary) {
 		inTime.Add(s.Outcomes[wire.Predicted] - s.Late)
 		refused.Add(s.Outcomes[wire.Overloaded] + s.Outcomes[wire.DeadlineExceeded])
 	}})

@@ -103,7 +103,7 @@ func TestConnectionPastTheLimitTakesOnlyAnIdleOnesPlace(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = c.Close() })
-		_ = c.SetDeadline(time.Now().Add(10 * time.Second))
+		_ = c.SetDeadline(time.Now().Add(time.Minute))
 		return c
 	}
 	firstClient := dial()
@@ -148,5 +148,5 @@ func TestAGRPCSocketGivesUpOnASilentPeerOnlyAfterThePeersKernelWould(t *testing.
 	}
 }
 
-// TransferTimeout is for tests that wait it out.
-const TransferTimeout = transferTimeout
+// These are for tests that wait them out.
+const TransferTimeout, IdleTimeout = transferTimeout, idleTimeout

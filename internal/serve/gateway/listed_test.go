@@ -13,7 +13,7 @@ import (
 )
 
 func TestEveryProtocolRoutesByModelAndVersion(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{Models: true})
+	c := start(t, tiny.Options{Models: true})
 	var proxy tiny.Dispatcher
 	proxy.HTTP, proxy.GRPC = c.AddProxy()
 	fronts := append([]tiny.Dispatcher{proxy}, c.Dispatchers...)

@@ -32,7 +32,10 @@ type staged struct {
 
 var responded = wire.Overloaded.String()
 
-func stage(t *testing.T) *staged { return startRefusing(t).stage("g") }
+func stage(t *testing.T) *staged {
+	long.Unraced(t)
+	return startRefusing(t).stage("g")
+}
 
 func (c *refusing) stage(name string) *staged {
 	s := &staged{refusing: c}

@@ -17,8 +17,10 @@ import (
 	"golang.org/x/net/http2"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/registrar"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -26,7 +28,7 @@ import (
 func TestAProxyHoldsAnIDWhileItsAnswerWaitsForItsReader(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	rest, grpc := readyProxy(t, c)
 	conn := askAndLeaveInTheKernel(t, rest, "b", 0)
 	rudeClient(t, grpc)(pb.GRPCInferenceService_ModelInfer_FullMethodName, framed(0, message("a")), true)
@@ -68,7 +70,7 @@ func askAndLeaveInTheKernel(t *testing.T, addr, id string, deadline time.Duratio
 func TestAnIDIsHeldUntilTheCallersHostHasItsAnswer(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	conn := askAndLeaveInTheKernel(t, c.Dispatchers[0].HTTP, "a", 0)
 	time.Sleep(8700 * time.Millisecond)
 	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
@@ -80,7 +82,7 @@ func TestAnIDIsHeldUntilTheCallersHostHasItsAnswer(t *testing.T) {
 func TestAnAnswerWhoseHoldLapsesAsItWaitsIsDropped(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	rest, grpc := readyProxy(t, c)
 	var inKernel []net.Conn
 	var windowless []*http2.Framer
@@ -127,27 +129,37 @@ func TestAnAnswerWhoseHoldLapsesAsItWaitsIsDropped(t *testing.T) {
 func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{BatchTime: 100 * time.Millisecond})
+	c := start(t, tiny.Options{BatchTime: 100 * time.Millisecond})
 	proxy, _ := readyProxy(t, c)
 	// An answer may stand still for only 10 s, so no caller may wait for another's turn.
 	var callers sync.WaitGroup
 	for name, addr := range map[string]string{"gateway": c.Dispatchers[0].HTTP, "proxy": proxy} {
 		for _, when := range []string{"before", "after"} { // its answer is written
 			for _, deadline := range []time.Duration{20 * time.Second, 2 * time.Second} {
-				id := fmt.Sprint(name, " ", when, " ", deadline)
-				call := func(t *testing.T) {
+				call := func(t *testing.T) (held bool) {
+					span, began := calm.Begin(), time.Now()
+					id := fmt.Sprint(t.Name(), began)
 					conn := askAndLeaveInTheKernel(t, addr, id, deadline)
 					if when == "after" {
 						_, _ = conn.Read(make([]byte, 1))
 					}
 					_ = conn.(*net.TCPConn).CloseWrite()
-					time.Sleep(9 * time.Second)
+					time.Sleep(200 * time.Millisecond)
+					if span.Disturbed() {
+						return false
+					}
+					time.Sleep(9*time.Second - time.Since(began))
 					expect(t, c.Dispatchers[1], inferPath, body(id, 0), 409, "duplicate")
-					if rest, err := io.ReadAll(conn); err != nil || !strings.Contains(string(rest), "outputs") {
+					rest, err := io.ReadAll(conn)
+					held = time.Since(began) < gateway.TransferTimeout
+					if held && (err != nil || !strings.Contains(string(rest), "outputs")) {
 						t.Errorf("its answer has been dropped: %v", err)
 					}
+					return held
 				}
-				callers.Go(func() { t.Run(id, call) })
+				callers.Go(func() {
+					t.Run(fmt.Sprint(name, " ", when, " ", deadline), func(t *testing.T) { untilPremiseHolds(t, func() bool { return call(t) }) })
+				})
 			}
 		}
 	}
@@ -158,7 +170,7 @@ func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
 func TestAnAnswerWhoseHoldLapsedInAPauseIsDroppedOnWaking(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	d := c.Dispatchers[0]
 	conn := askAndLeaveInTheKernel(t, d.HTTP, "a", 0)
 	if _, err := conn.Read(make([]byte, 1)); err != nil {

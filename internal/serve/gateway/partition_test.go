@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/tiny"
 )
 
@@ -78,7 +80,9 @@ func (p *partition) losePackets() (heal func()) {
 // grpcClients each open a connection.
 var grpcClients = map[string]func(*testing.T, tiny.Dispatcher) asker{
 	"gRPC": func(t *testing.T, d tiny.Dispatcher) asker {
-		service := dialGRPC(t, d, insecure.NewCredentials())
+		conn := orPanic(grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))) // it sends nothing again
+		t.Cleanup(func() { _ = conn.Close() })
+		service := pb.NewGRPCInferenceServiceClient(conn)
 		return func(id string) reply {
 			_, err := service.ModelInfer(t.Context(), message(id))
 			return replyByCode(status.Code(err))
@@ -102,7 +106,7 @@ var grpcClients = map[string]func(*testing.T, tiny.Dispatcher) asker{
 
 func TestTheRequestAfterASlowAnswerIsServed(t *testing.T) {
 	t.Parallel()
-	d := tiny.Start(t, tiny.Options{BatchTime: 2 * time.Second}).Dispatchers[0]
+	d := start(t, tiny.Options{BatchTime: 2 * time.Second}).Dispatchers[0]
 	c := &http.Client{Transport: &http.Transport{}}
 	for _, id := range []string{"a", "b"} {
 		if code, text := fetch(t, c, "http://"+d.HTTP+inferPath, body(id, 20*time.Second)); code != http.StatusOK {
@@ -112,7 +116,7 @@ func TestTheRequestAfterASlowAnswerIsServed(t *testing.T) {
 }
 
 func TestGeneratedIDsNeedNoRegistrarAndCannotBeSentBack(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	d := c.Dispatchers[0]
 	for _, r := range c.Registrars {
 		r.Kill()

@@ -25,7 +25,7 @@ func TestAConnectionWithALongQueryOpenIsServedAfterAPause(t *testing.T) {
 
 func servedAfterAPause(t *testing.T, protocol string) {
 	t.Parallel()
-	const patience = time.Minute
+	const deadline = time.Minute
 	dir := t.TempDir()
 	if err := auth.Generate(dir, "127.0.0.1"); err != nil {
 		t.Fatal(err)
@@ -37,7 +37,7 @@ func servedAfterAPause(t *testing.T, protocol string) {
 			service := dialGRPC(t, d, credentials.NewTLS(creds.ClientTLS(node.Dispatcher)))
 			return func(id string) error {
 				m := message(id)
-				m.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: patience.Microseconds()}}}
+				m.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: deadline.Microseconds()}}}
 				_, err := service.ModelInfer(metadata.AppendToOutgoingContext(t.Context(), "authorization", token), m)
 				return err
 			}
@@ -46,14 +46,14 @@ func servedAfterAPause(t *testing.T, protocol string) {
 			transport := &http.Transport{TLSClientConfig: creds.ClientTLS(node.Dispatcher), Protocols: new(http.Protocols)}
 			transport.Protocols.SetHTTP2(true)
 			return func(id string) error {
-				if code, text := fetch(t, &http.Client{Transport: transport}, "https://"+d.HTTP+inferPath, body(id, patience), "Authorization", token); code != http.StatusOK {
+				if code, text := fetch(t, &http.Client{Transport: transport}, "https://"+d.HTTP+inferPath, body(id, deadline), "Authorization", token); code != http.StatusOK {
 					return fmt.Errorf("%d %s", code, text)
 				}
 				return nil
 			}
 		},
 	}[protocol]
-	d := tiny.Start(t, tiny.Options{BatchTime: 8 * time.Second, Deadline: patience, Credentials: dir}).Dispatchers[0]
+	d := start(t, tiny.Options{BatchTime: 8 * time.Second, Deadline: deadline, Credentials: dir}).Dispatchers[0]
 	ask, first := dial(t, d), make(chan error, 1)
 	go func() { first <- ask("long") }()
 	tiny.Eventually(t, "it is open", func() bool { open, _ := d.Gateway.Load(); return open == 1 })

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -23,13 +22,19 @@ import (
 
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 func awaitIdle(t *testing.T, g *gateway.Gateway) {
 	t.Helper()
-	tiny.Eventually(t, "nothing is held", func() bool { open, held := g.Load(); return open == 0 && held == 0 && g.CallBytes() == 0 })
+	calm.Within(t, gateway.TransferTimeout, "nothing is held", func() bool { return holdsNothing(g) })
+}
+
+func holdsNothing(g *gateway.Gateway) bool {
+	open, held := g.Load()
+	return open == 0 && held == 0 && g.CallBytes() == 0
 }
 
 // encoded sends a request's bytes as they are.
@@ -49,7 +54,7 @@ func TestMessagesOfEverySizeAndEncoding(t *testing.T) {
 		b, _ := proto.Marshal(r)
 		messages[padding] = protowire.AppendBytes(protowire.AppendTag(b, 99, protowire.BytesType), make([]byte, padding))
 	}
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(encoded{encoding.GetCodecV2("proto")})))
 	if err != nil {
@@ -68,12 +73,11 @@ func TestMessagesOfEverySizeAndEncoding(t *testing.T) {
 }
 
 func TestStreamGoesOnAfterAMessageThatIsNotDecoded(t *testing.T) {
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
 	exchange := func(r *pb.ModelInferRequest, want string) {
 		t.Helper()
-		_ = stream.Send(r)
-		got, err := stream.Recv()
+		got, err := askOn(stream, r)
 		if cause, _, _ := strings.Cut(got.GetErrorMessage(), ":"); err != nil || cause != want || got.GetInferResponse().GetId() != r.GetId() {
 			t.Errorf("%s: got %v, %v", r.GetId(), got, err)
 		}
@@ -88,7 +92,7 @@ func TestStreamGoesOnAfterAMessageThatIsNotDecoded(t *testing.T) {
 }
 
 func TestIdleStreamsLeaveRoomForOtherCalls(t *testing.T) {
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	service := dialGRPC(t, d, insecure.NewCredentials())
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -143,7 +147,7 @@ func rudeClient(t *testing.T, addr string) (call func(method string, data []byte
 func TestHalfSentMessagesAreDropped(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	call := rudeClient(t, d.GRPC)
 	for _, method := range []string{pb.GRPCInferenceService_ModelInfer_FullMethodName, pb.GRPCInferenceService_ModelStreamInfer_FullMethodName} {
 		call(method, binary.BigEndian.AppendUint32([]byte{0}, gateway.MaxBodyBytes), false)
@@ -153,14 +157,13 @@ func TestHalfSentMessagesAreDropped(t *testing.T) {
 	if _, held := d.Gateway.Load(); held > 64<<10 {
 		t.Errorf("two declared lengths hold %d bytes", held)
 	}
-	time.Sleep(gateway.TransferTimeout / 2) // awaitIdle alone waits no longer than the timeout itself
-	awaitIdle(t, d.Gateway)
+	awaitDropped(t, "nothing is held", func() bool { return holdsNothing(d.Gateway) })
 }
 
 func TestUnreadUnaryAnswersCountUntilTheyAreDropped(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	for d.Gateway.CallBytes() < gateway.MaxCallBytes*3/4 {
 		call, before := rudeClient(t, d.GRPC), d.Gateway.CallBytes()
 		for range 1000 {
@@ -168,6 +171,5 @@ func TestUnreadUnaryAnswersCountUntilTheyAreDropped(t *testing.T) {
 		}
 		tiny.Eventually(t, "the answers count", func() bool { return d.Gateway.CallBytes() >= min(before+10<<20, gateway.MaxCallBytes*3/4) })
 	}
-	time.Sleep(gateway.TransferTimeout / 2) // as above
-	tiny.Eventually(t, "there is room again", func() bool { return d.Gateway.CallBytes() <= gateway.MaxCallBytes/2 })
+	awaitDropped(t, "there is room again", func() bool { return d.Gateway.CallBytes() <= gateway.MaxCallBytes/2 })
 }

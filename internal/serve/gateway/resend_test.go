@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/registrar"
+	"larkspur/lab/calm"
 	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
@@ -33,16 +34,21 @@ func TestAnIdleRESTConnectionsFirstFrameIsAGOAWAYThatDisownsNoRequest(t *testing
 	t.Parallel()
 	c, creds := withTLS(t, 0)
 	_, framer := dialHTTP2(t, c.Dispatchers[0].HTTP, creds)
-	writePost(framer, 1, "a", creds)
-	if got := readReply(framer, 1000); got != gotPrediction {
+	asked, stream := time.Now(), uint32(1)
+	ask := func(id string) reply {
+		writePost(framer, stream, id, creds)
+		stream += 2
+		return readReply(framer, 1000)
+	}
+	if got := served(ask, "a"); got != gotPrediction {
 		t.Fatalf("got %s", got)
 	}
-	answered := time.Now()
+	answered := calm.Begin()
 	frame, err := framer.ReadFrame()
 	if goAway, ok := frame.(*http2.GoAwayFrame); !ok || goAway.LastStreamID != math.MaxInt32 {
 		t.Fatalf("got %v, %v", frame, err)
 	}
-	if idle := time.Since(answered); idle < 40*time.Second || idle > 55*time.Second {
+	if idle := time.Since(asked); idle < 40*time.Second || answered.Ran() > 55*time.Second {
 		t.Errorf("it came after %v", idle)
 	}
 }
@@ -70,7 +76,7 @@ func copyBehindAnAnswer(t *testing.T, fault func(*tiny.Cluster)) {
 	p := new(partition)
 	addr := p.before(t, c.Dispatchers[0].HTTP)
 	_, framer := dialHTTP2(t, addr, creds)
-	if got := resending(t, c.Dispatchers[1].HTTP, creds)("a"); got != gotPrediction {
+	if got := served(resending(t, c.Dispatchers[1].HTTP, creds), "a"); got != gotPrediction {
 		t.Fatalf("the first attempt got %s", got)
 	}
 	writePost(framer, 1, "ahead", creds)

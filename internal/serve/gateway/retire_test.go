@@ -17,7 +17,7 @@ func TestAStoppingGatewayEndsAConnectionInUseByAnAnswer(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	const notice = 18 * time.Second // the last 3 s are slack, for a busy host
-	d := tiny.Start(t, tiny.Options{NotReadyFor: notice}).Dispatchers[0]
+	d := start(t, tiny.Options{NotReadyFor: notice}).Dispatchers[0]
 	fetch(t, http.DefaultClient, "http://"+d.HTTP+"/v2/health/ready", "")
 	stopped, began := make(chan struct{}), time.Now()
 	d.Post(func() { d.Gateway.Stop(func() { close(stopped) }) })

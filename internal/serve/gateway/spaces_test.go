@@ -26,7 +26,7 @@ func TestAnEarlierReleasesTenantCannotReachDefaultsKeys(t *testing.T) {
 	creds, _ := auth.Load(dir, "client")
 	tls := https(creds.ClientTLS("dispatcher"))
 	for _, route := range []string{"gateway", "proxy"} {
-		c := tiny.Start(t, tiny.Options{Credentials: dir, Tenants: list})
+		c := start(t, tiny.Options{Credentials: dir, Tenants: list})
 		direct := "https://" + c.Dispatchers[0].HTTP
 		url := direct
 		if route == "proxy" {

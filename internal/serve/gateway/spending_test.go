@@ -25,6 +25,14 @@ func newCrowd(limit int) *crowd {
 	}
 }
 
+// inAnInstant plays a test with the clock stopped, so that no connection turns idle by itself.
+func inAnInstant(t *testing.T, play func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(epoch) + time.Hour)
+		play(t)
+	})
+}
+
 // connect returns nil if there is no place.
 func (l *crowd) connect(host uint32) *conn {
 	socket, _ := net.Pipe()
@@ -36,63 +44,69 @@ func (l *crowd) connect(host uint32) *conn {
 }
 
 func TestStrangersTakeNoTenantsShareOfConnectionsAndNoOtherHostsPlace(t *testing.T) {
-	g, _, _ := withTenants()
-	weightless, l := g.tenants.all[0], newCrowd(1024)
-	discovery := l.connect(1)
-	for range 3 * l.limit {
-		l.connect(2)
-	}
-	for i := range 300 {
-		if c := l.connect(3); c == nil || c.bind(weightless) != nil {
-			t.Fatalf("a tenant's connection %d is refused", i)
+	inAnInstant(t, func(t *testing.T) {
+		g, _, _ := withTenants()
+		weightless, l := g.tenants.all[0], newCrowd(1024)
+		discovery := l.connect(1)
+		for range 3 * l.limit {
+			l.connect(2)
 		}
-		l.connect(2)
-	}
-	if _, listed := l.conns[discovery]; !listed {
-		t.Error("another host's only connection has made way")
-	}
+		for i := range 300 {
+			if c := l.connect(3); c == nil || c.bind(weightless) != nil {
+				t.Fatalf("a tenant's connection %d is refused", i)
+			}
+			l.connect(2)
+		}
+		if _, listed := l.conns[discovery]; !listed {
+			t.Error("another host's only connection has made way")
+		}
+	})
 }
 
 func TestBusyConnectionsLeavePlacesForAnotherHostAndForProbes(t *testing.T) {
-	g, web, _ := withTenants()
-	for _, owner := range []*tenant{&g.tenants.groups[0], web} {
-		l := newCrowd(256)
-		hold := func(host uint32) bool {
-			c := l.connect(host)
-			if c == nil || c.bind(owner) != nil {
-				return false
+	inAnInstant(t, func(t *testing.T) {
+		g, web, _ := withTenants()
+		for _, owner := range []*tenant{&g.tenants.groups[0], web} {
+			l := newCrowd(256)
+			hold := func(host uint32) bool {
+				c := l.connect(host)
+				if c == nil || c.bind(owner) != nil {
+					return false
+				}
+				c.open.Add(1)
+				return true
 			}
-			c.open.Add(1)
-			return true
+			for range 2 * l.limit {
+				hold(1)
+			}
+			if !hold(2) {
+				t.Errorf("tenant %q: another host is refused", owner.Name)
+			}
+			for host := range uint32(2 * l.limit) {
+				hold(3 + host)
+			}
+			if l.connect(0) == nil {
+				t.Errorf("tenant %q: a probe finds no place", owner.Name)
+			}
 		}
-		for range 2 * l.limit {
-			hold(1)
-		}
-		if !hold(2) {
-			t.Errorf("tenant %q: another host is refused", owner.Name)
-		}
-		for host := range uint32(2 * l.limit) {
-			hold(3 + host)
-		}
-		if l.connect(0) == nil {
-			t.Errorf("tenant %q: a probe finds no place", owner.Name)
-		}
-	}
+	})
 }
 
 func TestATenantsConnectionsToOnePortDoNotCountAtTheOther(t *testing.T) {
-	_, web, partner := withTenants()
-	rest, grpc := newCrowd(1024), newCrowd(1024)
-	rest.resource = restConns
-	for host := range uint32(1024) {
-		_ = grpc.connect(host).bind([]*tenant{web, {Tenant: config.Tenant{Name: "other"}}}[host%2])
-	}
-	for host := range uint32(300) {
-		_ = rest.connect(host).bind(partner)
-	}
-	if f := grpc.connect(5000).bind(partner); f != nil {
-		t.Error(f)
-	}
+	inAnInstant(t, func(t *testing.T) {
+		_, web, partner := withTenants()
+		rest, grpc := newCrowd(1024), newCrowd(1024)
+		rest.resource = restConns
+		for host := range uint32(1024) {
+			_ = grpc.connect(host).bind([]*tenant{web, {Tenant: config.Tenant{Name: "other"}}}[host%2])
+		}
+		for host := range uint32(300) {
+			_ = rest.connect(host).bind(partner)
+		}
+		if f := grpc.connect(5000).bind(partner); f != nil {
+			t.Error(f)
+		}
+	})
 }
 
 func TestOthersCallsKeepNoTenantsStreamOut(t *testing.T) {
@@ -267,17 +281,19 @@ func (g *Gateway) Served() int64 {
 }
 
 func TestIdleConnectionsKeepNoNewCallerOut(t *testing.T) {
-	for _, tenants := range [][2]int{{-1, -1}, {1, 1}, {1, 0}} {
-		g, _, _ := withTenants()
-		owners, l := append([]*tenant{&g.tenants.groups[0]}, g.tenants.all...), newCrowd(256)
-		for host := range uint32(525) {
-			c := l.connect(host)
-			if c == nil || c.bind(owners[1+tenants[host/500]]) != nil {
-				t.Fatalf("tenants %v: host %d is refused", tenants, host)
+	inAnInstant(t, func(t *testing.T) {
+		for _, tenants := range [][2]int{{-1, -1}, {1, 1}, {1, 0}} {
+			g, _, _ := withTenants()
+			owners, l := append([]*tenant{&g.tenants.groups[0]}, g.tenants.all...), newCrowd(256)
+			for host := range uint32(525) {
+				c := l.connect(host)
+				if c == nil || c.bind(owners[1+tenants[host/500]]) != nil {
+					t.Fatalf("tenants %v: host %d is refused", tenants, host)
+				}
+				c.used.Add(-int64(2 * minIdle))
 			}
-			c.used.Add(-int64(2 * minIdle))
 		}
-	}
+	})
 }
 
 func TestManyStrangersMakeNoTenantsOverheadDearer(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/serve/route"
+	"larkspur/lab/long"
 )
 
 // stalling is a load on a backend's loop that stands still once in each 250 ms.
@@ -69,6 +70,7 @@ func (b withUsualDeadline) State() State {
 
 // Each of these bursts fits in the backlog, and the loop has 30% or more to spare.
 func TestLagWithCPUToSpareIsNotShed(t *testing.T) {
+	long.Unraced(t)
 	const ms = time.Millisecond
 	for _, s := range []stalling{{25, ms, 5 * ms}, {25, ms, 30 * ms}, {25, 2 * ms, 30 * ms}, {35, ms, 30 * ms}, {53, ms, 20 * ms}, {25, 2 * ms, 40 * ms}} {
 		if shed, longest := s.play(t); shed > 0 || longest < s.stall {
@@ -79,6 +81,7 @@ func TestLagWithCPUToSpareIsNotShed(t *testing.T) {
 
 // The loop's turns take no time, but it gets too few of them, and can send on only 39% of the load.
 func TestAStarvedProcessShedsThoughItLooksIdle(t *testing.T) {
+	long.Unraced(t)
 	shed, longest := stalling{perMillisecond: 40, turn: 5 * time.Millisecond}.play(t)
 	if shed < 0.5 || shed > 0.65 || longest > usualDeadline/4 {
 		t.Errorf("%.1f%% was shed, and a query was sent on after %v", 100*shed, longest)

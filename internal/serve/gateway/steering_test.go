@@ -25,6 +25,7 @@ import (
 	"larkspur/internal/base/node"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/xds"
+	"larkspur/lab/calm"
 	"larkspur/lab/tiny"
 )
 
@@ -36,7 +37,7 @@ func orPanic[T any](value T, err error) T {
 }
 
 func openChannel(t *testing.T, target string, options ...grpc.DialOption) *grpc.ClientConn {
-	conn := orPanic(grpc.NewClient(target, options...))
+	conn := orPanic(grpc.NewClient(target, append(options, againAfterAStall)...))
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
 }
@@ -48,7 +49,7 @@ func startSecured(t *testing.T) (*tiny.Cluster, string, grpc.DialOption) {
 		t.Fatal(err)
 	}
 	security := orPanic(credentials.NewClientTLSFromFile(filepath.Join(dir, auth.CAFile), ""))
-	return tiny.Start(t, tiny.Options{Credentials: dir}), dir, grpc.WithTransportCredentials(security)
+	return start(t, tiny.Options{Credentials: dir}), dir, grpc.WithTransportCredentials(security)
 }
 
 func TestACallerWhoseEveryCallFailsEjectsNoGateway(t *testing.T) {
@@ -73,6 +74,7 @@ func TestACallerWhoseEveryCallFailsEjectsNoGateway(t *testing.T) {
 	reached := 0
 	for range calls {
 		time.Sleep(3 * time.Millisecond)
+		calm.Await() // a server that wakes has yet to hear the other gateway
 		if reachesServer() {
 			reached++
 		}
@@ -83,7 +85,7 @@ func TestACallerWhoseEveryCallFailsEjectsNoGateway(t *testing.T) {
 }
 
 func TestANewChannelsFirstCallIsAnswered(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{})
+	c := start(t, tiny.Options{})
 	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.Plaintext(), c.Dispatchers[0].GRPC)))
 	for range 100 {
 		steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
@@ -96,7 +98,7 @@ func TestANewChannelsFirstCallIsAnswered(t *testing.T) {
 
 // A dispatcher that stood by is not ready between the death of the only cell and the arrival of its machines.
 func TestACallerReachesAServerThatIsNotReadyOnceTheOthersAreDead(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{RealModel: true}) // so it has no machines
+	c := start(t, tiny.Options{RealModel: true}) // so it has no machines
 	server, dead := c.Dispatchers[0], c.Dispatchers[1]
 	dead.Kill()
 	dead.Gateway.Close()
@@ -112,7 +114,7 @@ func TestACallerReachesAServerThatIsNotReadyOnceTheOthersAreDead(t *testing.T) {
 }
 
 func TestTheLoadTrailerSteersWeightedRoundRobinAwayFromAStoppingGateway(t *testing.T) {
-	c := tiny.Start(t, tiny.Options{NotReadyFor: time.Minute})
+	c := start(t, tiny.Options{NotReadyFor: time.Minute})
 	stopping := c.Dispatchers[0]
 	both := manual.NewBuilderWithScheme("both")
 	both.InitialState(resolver.State{Addresses: []resolver.Address{{Addr: stopping.GRPC}, {Addr: c.Dispatchers[1].GRPC}}})

@@ -84,20 +84,20 @@ func TestOnAStreamNoQueryWaitsBehindOneWithALongerDeadline(t *testing.T) {
 	t.Parallel()
 	h := &hoarder{jobs: make(chan *gateway.Job, 1)}
 	d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	stream, err := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(ctx)
 	if err != nil {
 		t.Fatal(err)
 	}
 	patient := h.send(t, stream, 1, time.Minute)
-	h.end(h.send(t, stream, 2, time.Second))
+	h.end(h.send(t, stream, 2, 10*time.Second))
 	receiveSize(t, stream, 2)
 	h.end(patient)
 	receiveSize(t, stream, 1)
 
-	first := h.send(t, stream, 3, time.Second) // the order holds again
-	h.end(h.send(t, stream, 4, time.Second))
+	first := h.send(t, stream, 3, 10*time.Second) // the order holds again
+	h.end(h.send(t, stream, 4, 10*time.Second))
 	h.end(first)
 	receiveSize(t, stream, 3)
 	receiveSize(t, stream, 4)

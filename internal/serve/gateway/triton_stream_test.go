@@ -12,7 +12,7 @@ import (
 )
 
 func TestAStreamsErrorIsAsTritonsClientsExpectIt(t *testing.T) {
-	service := dialGRPC(t, tiny.Start(t, tiny.Options{}).Dispatchers[0], insecure.NewCredentials())
+	service := dialGRPC(t, start(t, tiny.Options{}).Dispatchers[0], insecure.NewCredentials())
 	stream, _ := service.ModelStreamInfer(metadata.AppendToOutgoingContext(t.Context(), "triton_grpc_error", "true"))
 	query := message("a")
 	query.ModelName, query.Inputs = "two-tower", nil

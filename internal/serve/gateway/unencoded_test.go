@@ -11,16 +11,21 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 func TestPredictionsThatCannotBeEncodedAreTakenOffLaterSummaries(t *testing.T) {
 	long.Test(t)
+	untilPremiseHolds(t, func() bool { return askWithNoEncoder(t) })
+}
+
+func askWithNoEncoder(t *testing.T) (held bool) {
 	const queries = 5
 	var inTime, refused atomic.Uint64
 	curve := catalog.Curve{{Products: 1, Time: 20 * time.Millisecond}, {Products: 2, Time: 40 * time.Millisecond}}
-	c := tiny.Start(t, tiny.Options{RealModel: true, ServerCurve: curve, Summarized: func(s *config.Summary) {
+	c := start(t, tiny.Options{RealModel: true, ServerCurve: curve, Summarized: func(s *config.Summary) {
 		inTime.Add(s.Outcomes[wire.Predicted] - s.Late)
 		refused.Add(s.Outcomes[wire.Overloaded] + s.Outcomes[wire.DeadlineExceeded])
 	}})
@@ -32,7 +37,12 @@ func TestPredictionsThatCannotBeEncodedAreTakenOffLaterSummaries(t *testing.T) {
 	d.Gateway.HoldEncoders()
 	query := body("", time.Second, `{"name":"ids","datatype":"UINT32","shape":[1],"data":[1]}`)
 	for i := range uint64(queries) {
+		calm.Await()
+		span := calm.Begin()
 		if code, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+"/v2/models/wide/infer", query); !strings.Contains(text, "no CPU to encode") {
+			if span.Disturbed() && code != http.StatusOK { // it never came to be encoded
+				return false
+			}
 			t.Fatalf("got %d %.200s", code, text)
 		}
 		tiny.Eventually(t, "the refusal is reported", func() bool { return refused.Load() > i })
@@ -40,4 +50,5 @@ func TestPredictionsThatCannotBeEncodedAreTakenOffLaterSummaries(t *testing.T) {
 	if inTime.Load() > 1 {
 		t.Errorf("all %d queries were refused, and the controllers were told of %d in time", queries, inTime.Load())
 	}
+	return true
 }

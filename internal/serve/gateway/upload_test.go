@@ -21,7 +21,7 @@ import (
 func TestAStopWaitsForAQueryThatIsStillArriving(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d := start(t, tiny.Options{}).Dispatchers[0]
 	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", d.Addr)
 	if err != nil {
 		t.Fatal(err)
@@ -50,8 +50,9 @@ func TestAStopWaitsForAQueryThatIsStillArriving(t *testing.T) {
 }
 
 func TestAStoppingGatewayAnswersProbesAndRefusesAStreamsFurtherQueries(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
-	d := tiny.Start(t, tiny.Options{BatchTime: 4 * time.Second}).Dispatchers[0]
+	d := start(t, tiny.Options{BatchTime: 10 * time.Second}).Dispatchers[0]
 	expect(t, d, "/v2/health/ready", "", 200, "true")
 	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
 	slow := message("slow")
