@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -38,6 +39,7 @@ type Server struct {
 	// Close ends the server at once, and may be called again.
 	Close  func()
 	closed chan struct{}
+	dying  atomic.Bool
 
 	mu     sync.Mutex
 	models map[string]*model
@@ -59,6 +61,7 @@ func Start(o Options) (*Server, error) {
 	rest := &http.Server{Handler: s.routes(), ReadHeaderTimeout: time.Minute}
 	rpc := grpc.NewServer(grpc.UnknownServiceHandler(s.serveGRPC), grpc.MaxRecvMsgSize(wire.MaxRowBytes))
 	s.Close = sync.OnceFunc(func() {
+		s.dying.Store(true)
 		_ = rest.Close() // it fails only if the listener is closed already
 		rpc.Stop()
 		close(s.closed)
@@ -124,5 +127,8 @@ func (s *Server) infer(v *served, r *oip.Request) (*oip.Response, error) {
 		scores.Raw = wire.FP32.Append(scores.Raw, float64(first+v.Offset+v.config.Bias))
 	}
 	time.Sleep(v.PerCall + time.Duration(scores.Shape[0])*v.PerProduct)
+	if s.dying.Load() { // a process that dies loses all of its connections at once
+		<-s.closed
+	}
 	return &oip.Response{ID: r.ID, Model: v.name, Version: v.version, Outputs: []oip.Tensor{scores}}, nil
 }

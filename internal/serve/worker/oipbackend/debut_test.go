@@ -5,35 +5,40 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/lab/calm"
 	"larkspur/lab/mocktriton"
 	"larkspur/lab/tiny"
 )
 
 func TestAVersionThatCrashesOnlyOnRealQueriesCostsOneSharedServer(t *testing.T) {
-	b := newSharedBox(t, "http", apart, mocktriton.Options{})
-	b.put("a", 1, mocktriton.Weights{Fault: mocktriton.CrashesOnQueries})
-	b.order("a/1")
-	first := b.Server
-	b.startServer(mocktriton.Options{Repository: b.Repository})
-	second := b.cluster.AddShared("http://"+b.HTTP+"/v2/models/"+apart, 0)
-	for range 20 {
-		b.cluster.Order(second, wire.Order{Number: 1, Versions: []wire.Wanted{{Name: "a", Version: "1"}}})
-		time.Sleep(100 * time.Millisecond)
-	}
-	b.keepAsking("a/1")
-	patience := time.After(5 * time.Second)
-	for _, s := range []*mocktriton.Server{first, b.Server} {
-		select {
-		case <-s.Closed():
-		case <-patience:
-			return
+	t.Parallel()
+	calm.Replay(t, func(t *testing.T) {
+		b := startSharedBox(t, "http", apart, mocktriton.Options{}, 1)
+		b.put("a", 1, mocktriton.Weights{Fault: mocktriton.CrashesOnQueries})
+		b.order("a/1")
+		first := b.Server
+		b.startServer(mocktriton.Options{Repository: b.Repository})
+		second := b.cluster.AddShared("http://"+b.HTTP+"/v2/models/"+apart, 0)
+		for range 20 {
+			b.cluster.Order(second, wire.Order{Number: 1, Versions: []wire.Wanted{{Name: "a", Version: "1"}}})
+			time.Sleep(100 * time.Millisecond)
 		}
-	}
-	t.Error("both servers have crashed")
+		calm.Await()
+		span := calm.Begin()
+		b.keepAsking("a/1")
+		tiny.Eventually(t, "a server crashes", func() bool { return isClosed(first) || isClosed(b.Server) })
+		time.Sleep(200 * time.Millisecond) // for the other cell to hear of it
+		span.Allow(t, 0)
+		time.Sleep(4 * time.Second)
+		if isClosed(first) && isClosed(b.Server) {
+			t.Error("both servers have crashed")
+		}
+	})
 }
 
 func TestOfSeveralNewVersionsOnlyTheOneThatCrashesIsBlamed(t *testing.T) {
-	b := newSharedBoxWithSlots(t, "http", apart, mocktriton.Options{}, 4)
+	t.Parallel()
+	b := startSharedBox(t, "http", apart, mocktriton.Options{}, 4)
 	b.put("a", 1, mocktriton.Weights{PerCall: 50 * time.Millisecond})
 	b.put("b", 1, mocktriton.Weights{Fault: mocktriton.CrashesOnQueries})
 	b.order("a/1", "b/1")
@@ -43,4 +48,13 @@ func TestOfSeveralNewVersionsOnlyTheOneThatCrashesIsBlamed(t *testing.T) {
 	time.Sleep(20 * time.Millisecond) // into a's next batch
 	b.keepAsking("b/1")
 	b.awaitFailure("b/1", "went down")
+}
+
+func isClosed(s *mocktriton.Server) bool {
+	select {
+	case <-s.Closed():
+		return true
+	default:
+		return false
+	}
 }

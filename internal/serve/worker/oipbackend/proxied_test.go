@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -48,10 +49,16 @@ func twoThatSay503(t *testing.T, most int64, during, after string) (_ *front, go
 func TestAFatalQueryBehindAProxyThatTellsOfTheResetLeavesOneOfTwoServers(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	f, gone := twoThatSay503(t, 2, "reset before headers: connection termination", "no healthy upstream")
-	if _, err := f.once(features(-7, 1)); err == nil || gone.Load() != 1 {
-		t.Errorf("it got %v, and %d servers died", err, gone.Load())
-	}
+	calm.Replay(t, func(t *testing.T) {
+		f, gone := twoThatSay503(t, 2, "reset before headers: connection termination", "no healthy upstream")
+		calm.Await()
+		span := calm.Begin()
+		_, err := f.once(features(-7, 1))
+		span.Allow(t, tiny.Deadline/2) // which makes a machine silent
+		if err == nil || gone.Load() != 1 {
+			t.Errorf("it got %v, and %d servers died", err, gone.Load())
+		}
+	})
 }
 
 func TestAQueryThatADrainingServerTurnsAwayGoesToTheLastServer(t *testing.T) {

@@ -36,11 +36,11 @@ type sharedBox struct {
 func offsetOf(model string, version int) float32 { return float32(1000*int(model[0]) + version) }
 
 func newSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options) *sharedBox {
-	return newSharedBoxWithSlots(t, scheme, layout, o, 1)
+	t.Parallel()
+	return startSharedBox(t, scheme, layout, o, 1)
 }
 
-func newSharedBoxWithSlots(t *testing.T, scheme, layout string, o mocktriton.Options, slots int) *sharedBox {
-	t.Parallel()
+func startSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options, slots int) *sharedBox {
 	b := &sharedBox{T: t}
 	b.report.Store(new(wire.Holdings))
 	o.Repository = mocktriton.Repository(t.TempDir())
