@@ -20,7 +20,7 @@ const (
 	// maxPods is the most that one request gets, which keeps its receipt under 100 KB. The controller asks for the rest again.
 	maxPods = 500
 	// decideWithin is how long after its start a call may write a receipt. A new epoch waits this out before it counts the Pods.
-	// A call that takes longer over its Pods leaves the receipt to its repeat, which finds them made.
+	// A call that takes longer over its Pods leaves the receipt to its repeat (late.go).
 	decideWithin = 3 * time.Second
 )
 
@@ -50,6 +50,7 @@ func (p *Provider) Launch(r provider.Request, expires time.Duration, done func(p
 // Withdraw implements provider.Provider.
 func (p *Provider) Withdraw(r provider.Request, done func(provider.Outcome, error)) {
 	decideBy := time.Now().Add(decideWithin)
+	p.late.take(r.Token, p.env.Now()) // which would launch
 	none := func(context.Context, provider.Request, *object) ([]pod, error) {
 		return nil, refusal{provider.ErrWithdrawn, errors.New("it is no longer wanted")}
 	}
@@ -61,10 +62,7 @@ type maker func(ctx context.Context, r provider.Request, owner *object) ([]pod, 
 
 // settle returns a request's outcome, once it has a receipt and none of that receipt's Pods is gated.
 func (p *Provider) settle(ctx context.Context, r provider.Request, decideBy time.Time, fill maker) (provider.Outcome, error) {
-	c, err := p.getReceipt(ctx, r.Token)
-	if apierrors.IsNotFound(err) {
-		c, err = p.decide(ctx, r, decideBy, fill)
-	}
+	c, err := p.decide(ctx, r, decideBy, fill)
 	if err != nil {
 		return provider.Outcome{}, err
 	}
@@ -79,8 +77,15 @@ func (p *Provider) settle(ctx context.Context, r provider.Request, decideBy time
 	return c.outcome(), nil
 }
 
-// decide gets a receipt for a request that had none a moment ago.
+// decide returns a request's receipt, after writing one if it has none.
 func (p *Provider) decide(ctx context.Context, r provider.Request, decideBy time.Time, fill maker) (*receipt, error) {
+	defer p.table.seek(p.receiptName(r.Token))()
+	if late, found := p.late.take(r.Token, p.env.Now()); found {
+		return p.putReceiptBy(ctx, decideBy, late.receipt, late.owner)
+	}
+	if c, err := p.getReceipt(ctx, r.Token); !apierrors.IsNotFound(err) {
+		return c, err
+	}
 	owner, err := p.api.configMaps.Get(ctx, p.opts.Owner, meta.GetOptions{})
 	if err != nil {
 		return nil, err
@@ -88,7 +93,6 @@ func (p *Provider) decide(ctx context.Context, r provider.Request, decideBy time
 	if owner.GetDeletionTimestamp() != nil { // or the leader would replace the Pods as fast as an uninstall removes them
 		return nil, fmt.Errorf("%w: the ConfigMap %s is being deleted", provider.ErrRejected, p.opts.Owner)
 	}
-	defer p.table.seek(p.receiptName(r.Token))()
 	made, err := fill(ctx, r, owner)
 	refused, final := errors.AsType[refusal](err)
 	switch {
@@ -97,12 +101,21 @@ func (p *Provider) decide(ctx context.Context, r provider.Request, decideBy time
 	case err != nil:
 		return nil, err
 	}
+	ready := newReceipt(r, made, refused.kind)
+	c, err := p.putReceiptBy(ctx, decideBy, ready, owner)
+	if err != nil && !time.Now().Before(decideBy) {
+		p.late.keep(ready, owner, p.env.Now())
+	}
+	return c, err
+}
+
+func (p *Provider) putReceiptBy(ctx context.Context, decideBy time.Time, c *receipt, owner *object) (*receipt, error) {
 	if time.Now().After(decideBy) {
 		return nil, errLate
 	}
 	ctx, cancel := context.WithDeadline(ctx, decideBy)
 	defer cancel()
-	return p.putReceipt(ctx, newReceipt(r, made, refused.kind), owner)
+	return p.putReceipt(ctx, c, owner)
 }
 
 // makePods is the maker of a launch.

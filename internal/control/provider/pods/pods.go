@@ -66,6 +66,7 @@ type Provider struct {
 	api   api
 	terms provider.Terms
 	table *table
+	late  lateReceipts
 	// ownName matches the names of this cluster's Pods.
 	ownName *regexp.Regexp
 	// Releases have lanes of their own, so that no launch can hold up a budget cut.
