@@ -119,6 +119,9 @@ func (d *MemoryDisk) Copy() *MemoryDisk {
 	return &c
 }
 
+// Committed returns the log without the entries that aren't known to be.
+func (s *State) Committed() *State { return new(s.upTo(min(max(s.Commit, s.start()), s.end().Index))) }
+
 // Replay gives a machine the snapshot and every entry, those not known to be committed too. It is for the last
 // survivor of a cluster, who can no longer learn which of them were.
 func (s *State) Replay(machine StateMachine) error {

@@ -19,6 +19,7 @@ func (k keeper) Saved() ledger.Saved {
 		Requests: c.Requests, Counted: c.Counted(), Rebuilding: c.Rebuilding, Whole: c.HoldsWholeBill(),
 		Empty: c.Version.Machines == 0, Rated: c.Rating.LimitQPS > 0, Predecessors: c.Predecessors, Debts: c.Debts,
 		Founding: c.Founding, Unused: c.Founding && c.CountedEpoch == 0 && !c.Rebuilding && len(k.l.state.Eras) == 1,
+		Unseen: k.l.opts.NewTag && c.InStage(store.Booting)+c.InStage(store.Serving) == 0,
 	}
 }
 
@@ -91,6 +92,7 @@ func (k keeper) Changed(id string) bool {
 func (l *leader) callCloud() {
 	if !l.resigned && l.state.Version.Number > 0 {
 		l.fleet.ReleaseEvicted(l.env.Now())
+		l.fleet.ReleaseStandIns()
 		l.ledger.Call()
 	}
 }

@@ -5,23 +5,9 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/internal/base/node"
 	"larkspur/internal/control/edits"
-	"larkspur/internal/control/provider"
 	"larkspur/lab/known"
 )
-
-// The rig fails at a rent over the budget.
-func TestKnownIssueAFoundingUnderANewTagCountsALostClusterThatIsNotListedYet(t *testing.T) {
-	known.Issue(t, "it rents at once if its first listing is empty")
-	r := onEC2(t, quick(10, 0))
-	listedAt := r.Now() + 30*time.Second
-	r.newTag, r.wrap = true, func(env node.Env, p provider.Provider) provider.Provider {
-		return unlisting{ec2Like{p, env, r}, listedAt}
-	}
-	r.foundAnew()
-	r.RunFor(2 * time.Minute)
-}
 
 func TestKnownIssueARestoreWithNoInformantKeepsTheTypeOfTheOperatorsWorkers(t *testing.T) {
 	known.Issue(t, "only an informant or the cloud tells of a type that the backup lacks")

@@ -59,3 +59,37 @@ func TestACloudThatEndsNothingDoesNotCostTheWholePool(t *testing.T) {
 	failing.RunFor(5 * time.Minute)
 	failing.expect(failing.leader().Config().InStage(store.Serving) == 6, "the cloud's errors cost a machine")
 }
+
+// protecting is a cloud that names the machines which it refuses to end, as EC2 does.
+type protecting struct{ lostNodes }
+
+func (p protecting) Release(ids []string, done func([]string, error)) {
+	p.lostNodes.Release(ids, func(ended []string, err error) {
+		if left := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(ended, id) }); err == nil && len(left) > 0 {
+			err = &provider.ProtectedError{IDs: left, Err: errServer}
+		}
+		done(ended, err)
+	})
+}
+
+func TestACutIsMetBesideAnyProtectedMachinesThatFitItsBudget(t *testing.T) {
+	for protected := 1; protected <= 7; protected++ {
+		names := new([]string)
+		r := newRigOn(t, 1, settings(7, 0), nil, func(r *rig) {
+			r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return protecting{lostNodes{p, names}} }
+		})
+		r.await("the first pool", time.Minute, r.steady)
+		c := r.leader()
+		for _, m := range c.leader.fleet.Victims(c.state.Pool(), c.state.Membership.CellCount())[:protected] {
+			*names = append(*names, m.Name)
+		}
+		r.change(edits.Edit{Budget: new(5 * catalog.Dollar)})
+		least := catalog.Money(max(5, protected)) * catalog.Dollar
+		r.await("the least bill", 10*time.Second, func() bool { return r.billed == least && r.cutPending == (protected > 5) })
+		r.RunFor(3 * time.Minute)
+		serving := catalog.Money(c.state.InStage(store.Serving)+min(2, protected)) * catalog.Dollar
+		r.expect(r.billed == least && serving == least, "with %d protected, a machine that is billed has stopped serving", protected)
+		*names = nil
+		r.await("the budget's pool", 2*time.Minute, func() bool { return r.steady() && r.billed == 5*catalog.Dollar })
+	}
+}

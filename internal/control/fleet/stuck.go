@@ -8,9 +8,9 @@ import (
 	"larkspur/internal/control/store"
 )
 
-// An evicted machine that won't end, such as a Pod on a lost node, saves a cut nothing, so others must go in its place. Errors of
-// the cloud say nothing of one machine, and count for none. If the others won't end either, more evictions would only stop the
-// service, so at most half of the budget is written off.
+// An evicted machine that the cloud has agreed to end may still not end, as with a Pod on a lost node. It saves a cut nothing, so
+// others must go in its place. Only time tells it from one that is slow. If the others won't end either, more evictions would only
+// stop the service, so at most half of the budget is written off. standins.go has the machines that the cloud refuses to end.
 
 // stuckAfter is how long, beyond the cloud's lag, a cut may make no progress before its machines are written off.
 const stuckAfter = 20 * time.Second

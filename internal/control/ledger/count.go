@@ -11,8 +11,8 @@ import (
 // To a listing that lags, a first start looks just like one beside a cluster that was lost a moment ago. So an epoch rents
 // nothing until it has counted the cloud: until it has read a whole listing that began Terms.Lag after the epoch did.
 //
-// A founding under a tag that is new has no machines of its own. It needn't wait unless its first listing shows a predecessor,
-// though it goes on looking for one for as long.
+// A founding under a tag that is new has no machines of its own. It needn't wait if its listings show no predecessor, and
+// the cloud takes its claim (claim.go). It goes on looking for one for as long.
 
 // wait returns how long after the start of an epoch a listing shows all that is billed from before it.
 func (l *Ledger) wait() time.Duration {
@@ -28,16 +28,12 @@ func (l *Ledger) wait() time.Duration {
 func (l *Ledger) Waited() bool { return l.listed && l.listedFrom >= max(0, l.countingSince+l.wait()) }
 
 // Counted reports whether it has the proof. Its keeper then saves that, and it holds for later leaders.
-func (l *Ledger) Counted() bool {
-	saved := l.keeper.Saved()
-	isAlone := l.listedFrom >= 0 && len(l.foreigners.predecessors)+len(saved.Predecessors.Clusters) == 0
-	return l.Waited() || (saved.Unused && isAlone)
-}
+func (l *Ledger) Counted() bool { return l.Waited() || (l.seemsAlone() && l.holdsClaim()) }
 
 // CountsIn returns how long it is until a listing can give the proof. At 0, only the cloud's answer is lacking.
 func (l *Ledger) CountsIn() time.Duration {
 	saved := l.keeper.Saved()
-	if l.terms == nil || saved.Counted || (saved.Unused && len(saved.Predecessors.Clusters) == 0) {
+	if l.terms == nil || saved.Counted || (saved.Unused && len(saved.Predecessors.Clusters) == 0 && !l.claims.lost) {
 		return 0
 	}
 	return max(0, l.countingSince+l.wait()-l.env.Now())

@@ -11,9 +11,9 @@ import (
 )
 
 // CheckRequests returns why a version may not save new requests, or nil. The bill is the most that the cloud could bill with them.
-func CheckRequests(counted bool, bill, budget catalog.Money) error {
-	if !counted {
-		return errors.New("nothing may be requested until the cloud has been counted")
+func CheckRequests(requests []provider.Request, counted bool, bill, budget catalog.Money) error {
+	if isClaim := len(requests) == 1 && requests[0].Claim; !counted && !isClaim {
+		return errors.New("nothing but a claim may be requested until the cloud has been counted")
 	}
 	if bill > budget {
 		return fmt.Errorf("with these requests the cloud could bill $%.2f an hour, on a budget of $%.2f", bill.USD(), budget.USD())
@@ -33,8 +33,10 @@ type Saved struct {
 	Predecessors Predecessors
 	Debts        []Debt
 	// Founding says that the cluster was founded under a tag that is new, and that no listing has begun a lag after that.
-	// Unused adds that it is in its first epoch and has yet to be counted, so that it has rented nothing.
+	// Unused adds that it is in its first epoch and has yet to be counted, so that it has requested nothing but claims.
 	Founding, Unused bool
+	// Unseen says that its tag is its own, and that its pool has no instance by which a later cluster would find it.
+	Unseen bool
 }
 
 // Keeper is whoever saves the versions.
@@ -84,6 +86,7 @@ type Ledger struct {
 	releases   releases
 	foreigners foreigners
 	marks      marks
+	claims     claims
 	debts      map[string]*owing // by token
 	// countingSince is a time by which all was asked for that the saved epoch may not know of.
 	countingSince time.Duration

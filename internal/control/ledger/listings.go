@@ -42,10 +42,11 @@ type listings struct {
 type instance struct {
 	launchedBy time.Duration // no earlier than the start of its bill; Never while that may be to come
 	// ended says that the cloud has confirmed its end, and warned that it has had a notice.
-	ended, warned bool
-	endedBy       time.Duration // if ended
-	reclaimAt     time.Duration // if warned
-	listing       int           // the number of the listing that was latest when the cloud last spoke of it
+	ended, warned  bool
+	endedBy        time.Duration // if ended
+	reclaimAt      time.Duration // if warned
+	protectedUntil time.Duration // see Protected
+	listing        int           // the number of the listing that was latest when the cloud last spoke of it
 }
 
 func (l *Ledger) setTerms(terms *provider.Terms) {
@@ -202,6 +203,9 @@ func (l *Ledger) readOwn(saved *Saved, got provider.Instance) {
 	switch {
 	case request >= 0:
 		l.attempt(saved.Requests[request]).listed[got.ID] = struct{}{}
+		if saved.Requests[request].Claim {
+			l.winClaim()
+		}
 		if l.keeper.Wants(saved.Requests[request]) {
 			return
 		}

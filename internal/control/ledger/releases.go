@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	maxRelease = 1000
 	// maxReleaseGap bounds releases.gap. EC2 allows five calls a second, which others in the account share.
 	maxReleaseGap = 500 * time.Millisecond
+	// protectedFor is how long a refusal to end an instance is believed. An operator can lift the protection at any time.
+	protectedFor = time.Minute
 )
 
 // releases is the state of the calls that end instances.
@@ -43,13 +46,44 @@ type release struct {
 	// company is the most instances in its next call. It is 0 until one has failed.
 	company int
 	lingers bool // the cloud took the latest call with no error
+	standIn bool // see SetStandIns
 }
 
 // Release has an instance ended.
 // It may be called again and again. The ledger goes on trying until the cloud confirms the end.
 func (l *Ledger) Release(id, machineType string, price catalog.Money) {
-	if _, known := l.releases.waiting[id]; !known && !l.instances[id].ended {
+	if w, known := l.releases.waiting[id]; (!known || w.standIn) && !l.instances[id].ended {
 		l.releases.waiting[id] = release{id: id, price: price, kind: machineType}
+	}
+}
+
+// SetStandIns has some instances ended, and stops trying to end those of the previous call.
+func (l *Ledger) SetStandIns(ids []string) {
+	r := &l.releases
+	ids = slices.Sorted(slices.Values(ids))
+	maps.DeleteFunc(r.waiting, func(id string, w release) bool {
+		_, stays := slices.BinarySearch(ids, id)
+		return w.standIn && !stays
+	})
+	for _, id := range ids {
+		if _, known := r.waiting[id]; !known {
+			r.waiting[id], r.backoff = release{id: id, standIn: true}, backoff{}
+		}
+	}
+}
+
+// Protected reports whether the cloud has lately refused to end an instance.
+func (l *Ledger) Protected(id string) bool { return l.env.Now() < l.instances[id].protectedUntil }
+
+// noteProtected learns from the error of a release.
+func (l *Ledger) noteProtected(err error) {
+	if refusal, refused := errors.AsType[*provider.ProtectedError](err); refused {
+		for _, id := range refusal.IDs {
+			l.learn(provider.Instance{ID: id, Pending: true})
+			i := l.instances[id]
+			i.protectedUntil = l.env.Now() + protectedFor
+			l.instances[id] = i
+		}
 	}
 }
 
@@ -116,6 +150,7 @@ func (l *Ledger) callReleases(now time.Duration) {
 		l.begin().Release(ids, func(ended []string, err error) {
 			finish()
 			l.end("release", err)
+			l.noteProtected(err)
 			for _, id := range ended {
 				l.learn(provider.Instance{ID: id, Ended: true})
 			}

@@ -143,6 +143,18 @@ func (l *Limits) Merge(other Limits) {
 	}
 }
 
+// LoosenNothing takes back each word that raises the budget of some earlier limits, or lets in a tenant that they had revoked.
+func (l *Limits) LoosenNothing(earlier Limits) {
+	if l.Budget.Amount > earlier.Budget.Amount {
+		l.Budget = earlier.Budget
+	}
+	for name, word := range earlier.Tenants {
+		if word.Revoked && !l.Tenants[name].Revoked {
+			l.set(name, word)
+		}
+	}
+}
+
 // Enforce returns a list of tenants without the access that the limits have ended, and a note on each change. It lets nobody in.
 func (l *Limits) Enforce(list config.Tenants) (allowed config.Tenants, notes []string) {
 	if len(list) == 0 {

@@ -26,7 +26,7 @@ type Provider interface {
 	// cancel a token makes that outcome ErrWithdrawn. On any other cloud, Withdraw is the same as Launch.
 	Withdraw(r Request, done func(Outcome, error))
 	// Release ends instances, and returns the IDs of those that are sure to have ended, now or earlier. It leaves out
-	// an ID that the cloud may merely not have heard of yet.
+	// an ID that the cloud may merely not have heard of yet. The error may be a *ProtectedError.
 	Release(ids []string, done func(ended []string, err error))
 	// Sign sets the mark that later releases leave on their instances, on a cloud that can keep one. It has the form of a token,
 	// and so names the cluster. A controller signs each version, and makes no call before the first.
@@ -80,7 +80,10 @@ type Request struct {
 	// Version is the version of the configuration that saved it.
 	Version uint64 `json:"version"`
 	// First is set only in requests of stored format 5. EC2 filed those under another token, which a repeat must use too.
-	First bool   `json:"first,omitempty"`
+	First bool `json:"first,omitempty"`
+	// Claim has it sent under the token that all clusters share whose tags have one pattern. If another request has taken that,
+	// the call fails with ErrTokenReused. An outcome means that this one has.
+	Claim bool   `json:"claim,omitempty"`
 	Type  string `json:"type"`
 	// InstanceTypes and Zone are the type's, for a cloud that has no catalog of its own. See Terms.ByInstanceType.
 	InstanceTypes []string `json:"instance_types,omitempty"`
@@ -218,6 +221,15 @@ const (
 	// ErrTokenReused means that another request has this token.
 	ErrTokenReused Error = "the token belongs to a different request"
 )
+
+// ProtectedError is the error of a release that the cloud has refused for some instances' own sake, as under termination protection.
+type ProtectedError struct {
+	IDs []string
+	Err error
+}
+
+func (e *ProtectedError) Error() string { return e.Err.Error() }
+func (e *ProtectedError) Unwrap() error { return e.Err }
 
 // The refusals in an Outcome.
 const (

@@ -25,6 +25,19 @@ func StateOf(log *consensus.State) (*State, error) {
 	return &a.State, a.err
 }
 
+// Witness returns the state that a folder's log tells a restore of. Its last entries may or may not have been saved, so they count
+// where they cut the budget or revoke a tenant, and not where they undo that.
+func Witness(log *consensus.State) *State {
+	s, _ := StateOf(log) // the caller has audited it
+	committed := log.Committed()
+	if len(committed.Entries) < len(log.Entries) {
+		if sure, _ := StateOf(committed); sure.Version.Number > 0 {
+			s.Limits.LoosenNothing(sure.Limits)
+		}
+	}
+	return s
+}
+
 // auditor is a state that is replayed to be checked. A log of format 1 is unverified, since it has no checksums.
 type auditor struct {
 	State

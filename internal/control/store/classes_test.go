@@ -29,7 +29,7 @@ const (
 
 	// bookkeeping describes the log and its restores, and nothing outside them.
 	bookkeeping = `
-		snapshot.Format snapshot.Patch Config.Founding Config.Rebuilding Config.Gathering Config.CutUnmet State.ByRestore
+		snapshot.Format snapshot.Patch Config.Founding Config.Rebuilding Config.Gathering Config.CutUnmet Config.CutFrom State.ByRestore
 		annals.History annals.Edits annals.SetIn annals.Restored annals.Loss annals.Key
 		restoration.Epoch restoration.Version restoration.Unheard restoration.Restores restoration.Replaces restoration.Unnamed
 		restoration.Source restoration.Informed`
@@ -42,7 +42,7 @@ var facts = map[string]string{
 	"Predecessors.Later": "Later", "restoration.Inherits": "Inherits", "Settings.RealModel": "RealModel", "Model.Name": "DefaultModel",
 	"Settings.Registrars": "Registrars", "State.Handover": "Registrars", "State.PastRegistrars": "Registrars", "State.Dismissed": "Registrars",
 	"restoration.Lineup": "Registrars", "restoration.Voters": "Registrars", "State.Succession": "Generation", "Model.TakenBack": "TakenBack",
-	"Settings.DroppedPrices": "DroppedPrices",
+	"Settings.DroppedPrices": "Prices",
 }
 
 func TestEverySavedFieldHasAClass(t *testing.T) {

@@ -103,6 +103,8 @@ type Config struct {
 	// Gathering is set by a restore too, until the workers have had time to say which model versions they run.
 	Gathering bool `json:"gathering,omitempty"`
 	// CutUnmet says, while it is Rebuilding, that machines which the pool still lacks may be over a budget cut.
+	// CutFrom is the most that they are known to have cost, so a budget that is raised to it ends the cut. 0 if that isn't known.
+	CutFrom      catalog.Money       `json:"cut_from,omitempty"`
 	CutUnmet     bool                `json:"cut_unmet,omitempty"`
 	Predecessors ledger.Predecessors `json:"predecessors,omitzero"`
 	Limits       limits.Limits       `json:"limits,omitzero"`

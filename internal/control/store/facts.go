@@ -53,12 +53,19 @@ func (s *Settings) takenBack() (ids []catalog.ModelID) {
 	return ids
 }
 
-// keepTakenBack keeps an informant's rollbacks, so that an old file starts none of those rollouts again.
+// keepTakenBack keeps an informant's rollbacks, so that an old file starts none of those rollouts again. A version that the backup
+// itself wants is the operator's intent, and returns.
 func (d *Draft) keepTakenBack(ids []catalog.ModelID) {
 	for _, id := range slices.Backward(ids) {
-		if m := d.Settings().Model(id.Model); m != nil && !slices.Contains(m.AllTakenBack(), id.Version) {
-			m = d.EditModel(m.Name)
-			m.TakenBack = append(slices.Clip(m.TakenBack), id.Version)
+		m := cmp.Or(d.Settings().Model(id.Model), d.Settings().Keeps(id.Model))
+		if m == nil || slices.Contains(m.AllTakenBack(), id.Version) {
+			continue
+		}
+		m = d.EditModel(m.Name)
+		m.TakenBack = append(slices.Clip(m.TakenBack), id.Version)
+		if m.Aims()[id.Version] > 0 {
+			d.Note("%v was rolled back after the backup, which wants it: roll it back again if it must not serve", id)
+		} else {
 			d.Note("%v was rolled back, so no old file brings it back", id)
 		}
 	}
@@ -112,15 +119,21 @@ func (d *Draft) keepDebts(left *legacy) {
 // keepBill has the restored budget shown as a pending cut if the machines that ran cost more.
 func (d *Draft) keepBill(bill catalog.Money) {
 	budget := min(d.Settings().Budget, cmp.Or(d.Change.Limits, &d.Base.Limits).Budget.Amount)
-	if bill > budget && !d.Base.CutUnmet && !d.Change.CutUnmet {
-		d.Change.CutUnmet = true
+	if bill > budget && bill > max(d.Base.CutFrom, d.Change.CutFrom) {
+		d.Change.CutUnmet, d.Change.CutFrom = true, bill
 		d.Note("the machines cost $%.2f an hour, so some will be released", bill.USD())
 	}
 }
 
 // uncappedPrices returns the prices that a cloud doesn't enforce, by offer.
 func uncappedPrices(types []catalog.Type) map[string]catalog.Money {
-	return catalog.Prices(slices.DeleteFunc(slices.Clone(types), func(t catalog.Type) bool { return t.Preemptible || len(t.InstanceTypes) == 0 }))
+	prices := map[string]catalog.Money{}
+	for i := range types {
+		if t := &types[i]; !t.Preemptible && len(t.InstanceTypes) > 0 {
+			prices[t.Offer()] = t.Price
+		}
+	}
+	return prices
 }
 
 // maxDroppedPrices bounds Settings.DroppedPrices, which goes out with every version.
@@ -147,9 +160,14 @@ func (d *Draft) rememberPrices(prices map[string]catalog.Money) {
 }
 
 // keepPrices raises each uncapped price to an informant's. The budget holds only at what the cloud now charges.
-func (d *Draft) keepPrices(types []catalog.Type, dropped map[string]catalog.Money) {
-	heard, own, raised := uncappedPrices(types), uncappedPrices(d.Settings().Catalog.Types), map[string]catalog.Money{}
-	maps.Copy(heard, dropped)
+// A price that the operator has set since the restore is the later word.
+func (s *State) keepPrices(d *Draft, heard map[string]catalog.Money) {
+	own, raised := uncappedPrices(d.Settings().Catalog.Types), map[string]catalog.Money{}
+	for _, t := range d.Settings().Catalog.Types {
+		if s.SetIn[PriceSetting+PlainType(t.Name)] > s.Restored {
+			delete(own, t.Offer())
+		}
+	}
 	for _, offer := range sets.Sorted(own) {
 		if heard[offer] > own[offer] {
 			raised[offer] = heard[offer]

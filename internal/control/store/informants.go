@@ -37,8 +37,9 @@ type legacy struct {
 	// Bill is the most that its machines and requests could cost.
 	Bill catalog.Money `json:"bill,omitempty"`
 	// TakenBack has the latest model versions that were rolled back.
-	TakenBack     []catalog.ModelID        `json:"taken_back,omitempty"`
-	DroppedPrices map[string]catalog.Money `json:"dropped_prices,omitempty"`
+	TakenBack []catalog.ModelID `json:"taken_back,omitempty"`
+	// Prices are those that a cloud doesn't enforce, by offer, of its catalog and of the types that it has dropped.
+	Prices map[string]catalog.Money `json:"prices,omitempty"`
 	// Eras say which versions it descends from.
 	Eras eras `json:"eras,omitempty"`
 }
@@ -48,8 +49,9 @@ func (s *State) legacy() legacy {
 		Limits: &s.Limits, Later: s.Predecessors.Later, Inherits: s.Restoration.Inherits,
 		Registrars: s.Settings.MemberLists().Keepers(), Generation: s.Settings.Members.Generation(),
 		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Bill: s.Liability(),
-		TakenBack: s.Settings.takenBack(), DroppedPrices: s.Settings.DroppedPrices, Eras: s.Eras.latest(legacyEras),
+		TakenBack: s.Settings.takenBack(), Prices: uncappedPrices(s.Settings.Catalog.Types), Eras: s.Eras.latest(legacyEras),
 	}
+	maps.Copy(l.Prices, s.Settings.DroppedPrices)
 	if m := s.Settings.Model(""); m != nil && l.RealModel {
 		l.DefaultModel = m.Name
 	}
@@ -157,6 +159,9 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 		return
 	}
 	if r := s.EditRestoration(d); !r.Billed.has(used.Epoch, used.Version) {
+		if !r.Billed.passes(used.Epoch) {
+			s.keepPrices(d, left.Prices)
+		}
 		r.Billed = r.Billed.with(left.Eras)
 		d.keepDebts(left)
 		d.keepTakenBack(left.TakenBack)
@@ -169,10 +174,9 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	if s.Gathering || s.Rebuilding {
 		d.ListRunning(sightings(used.Limits, types))
 	}
-	isLatest := !slices.ContainsFunc(heard, func(e era) bool { return e.Epoch > used.Epoch })
-	if s.Restoration.Unheard && isLatest {
+	if s.Restoration.Unheard && !heard.passes(used.Epoch) {
 		s.EditRestoration(d).Informed = true
-		d.keepPrices(types, left.DroppedPrices)
+		s.keepPrices(d, uncappedPrices(types)) // a legacy of format 6 has none
 		d.keepBill(left.Bill)
 		d.startFrom(used.Limits.Running)
 	}

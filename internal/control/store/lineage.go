@@ -147,3 +147,8 @@ func (s *State) Halted() string {
 	return fmt.Sprintf("saved versions were lost: %s that the controllers don't have, and their latest is %d. "+
 		"Stop them all, and run 'larkspur restore' with the latest folder or backup", evidence, s.Version.Number)
 }
+
+// passes reports whether any era is of a later epoch than that.
+func (all eras) passes(epoch uint64) bool {
+	return slices.ContainsFunc(all, func(e era) bool { return e.Epoch > epoch })
+}

@@ -68,7 +68,7 @@ func (s *Settings) Runs(machineType string) *provider.Runs {
 		return nil
 	}
 	describedByCatalog := v.Tag == "" && !v.Profiled && !s.SharesMachines
-	if describedByCatalog {
+	if describedByCatalog && (m.Open() || !s.loadsByName(m, v, s.Catalog.Find(machineType))) {
 		return nil
 	}
 	r := &provider.Runs{ModelID: catalog.ModelID{Model: m.Name, Version: v.Version}, Features: m.Features}

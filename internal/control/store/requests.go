@@ -19,6 +19,16 @@ func (c *Config) Liability() catalog.Money { return c.LiabilityAfter(&Change{}) 
 // CutPending reports whether the budget was cut, and the cloud may still bill more than the new one.
 func (c *Config) CutPending() bool { return c.Spare() < 0 || c.CutUnmet }
 
+// noteUnmetCut follows the latest change, which has its version by now.
+func (c *Config) noteUnmetCut(ch *Change) {
+	c.CutFrom = max(c.CutFrom, ch.CutFrom)
+	isUndone := c.CutFrom > 0 && c.Version.Budget >= c.CutFrom && slices.Contains(ch.Set, BudgetSetting) && !ch.CutUnmet
+	c.CutUnmet = c.Rebuilding && (c.CutUnmet || ch.CutUnmet) && !isUndone
+	if !c.CutUnmet {
+		c.CutFrom = 0
+	}
+}
+
 // Spare returns how far the most that can be billed is under the budget. It is negative while a cut is being met.
 func (c *Config) Spare() catalog.Money {
 	return c.Settings.Budget - c.Predecessors.Bill - c.Liability()

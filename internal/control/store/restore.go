@@ -85,11 +85,15 @@ func Open(snapshot []byte) (*State, error) {
 
 // Renumber saves the version of a restore. It has no rented machines, its requests become debts, and a halt ends.
 func (s *State) Renumber(version, id uint64) error {
+	mended := NewDraft(&s.Config)
+	mended.RenameFirstVersion()
+	s.Settings, s.Membership = *mended.Settings(), *mended.Membership()
 	version = max(version, s.Version.Number+1)
 	ch := Change{
 		Format: LatestFormat, Base: s.Version.Number, Skip: version - s.Version.Number - 1, Lineage: s.NamedLineage(),
 		Reason: fmt.Sprintf("restored from version %d", s.Version.Number), Membership: &s.Membership, Retired: s.Retired, CutUnmet: s.CutPending(),
-		Set: []string{BudgetSetting, DemandSetting, InTimeSetting, ProtocolSetting, CatalogSetting, WorkloadSetting},
+		CutFrom: s.Liability() + s.Predecessors.Bill,
+		Set:     []string{BudgetSetting, DemandSetting, InTimeSetting, ProtocolSetting, CatalogSetting, WorkloadSetting},
 	}
 	for _, m := range s.Settings.Models {
 		if m.Open() {

@@ -61,6 +61,8 @@ type Change struct {
 	Gathered bool `json:"gathered,omitempty"`
 	Rebuilt  bool `json:"counted,omitempty"`
 	CutUnmet bool `json:"cut_unmet,omitempty"`
+	// CutFrom raises Config.CutFrom.
+	CutFrom catalog.Money `json:"cut_from,omitempty"`
 	// These set the Config's fields of the same names. Limits come from a restore's informants.
 	Limits       *limits.Limits       `json:"limits,omitempty"`
 	CountedEpoch uint64               `json:"counted_epoch,omitempty"`
@@ -159,7 +161,7 @@ func (c *Config) After(ch *Change) (Version, error) {
 		return v, nil
 	}
 	counted := c.Counted() || ch.CountedEpoch != 0 || ch.Format <= oldformat.Latest // which saved no proof
-	return v, ledger.CheckRequests(counted, c.LiabilityAfter(ch)+cmp.Or(ch.Predecessors, &c.Predecessors).Bill, v.Budget)
+	return v, ledger.CheckRequests(ch.Requests, counted, c.LiabilityAfter(ch)+cmp.Or(ch.Predecessors, &c.Predecessors).Bill, v.Budget)
 }
 
 // Apply implements consensus.StateMachine. It returns an error or nil.
@@ -212,7 +214,7 @@ func (s *State) Apply(command []byte) any {
 	s.Rebuilding, s.Tag = s.Rebuilding && !ch.Rebuilt, cmp.Or(ch.Tag, s.Tag)
 	s.Gathering = s.Gathering && !ch.Gathered
 	s.OtherTags, s.Debts = *cmp.Or(ch.OtherTags, &s.OtherTags), *cmp.Or(ch.Debts, &s.Debts)
-	s.CutUnmet = s.Rebuilding && (s.CutUnmet || ch.CutUnmet)
+	s.noteUnmetCut(&ch)
 	s.Predecessors, s.CountedEpoch = *cmp.Or(ch.Predecessors, &s.Predecessors), cmp.Or(ch.CountedEpoch, s.CountedEpoch)
 	s.Limits, s.Orphaned = *cmp.Or(ch.Limits, &s.Limits), *cmp.Or(ch.Orphaned, &s.Orphaned)
 	if ch.Format <= oldformat.Latest {
@@ -247,7 +249,7 @@ func (s *State) Apply(command []byte) any {
 		s.setRequests(s.RequestsAfter(&ch))
 	}
 	s.History = append(s.History[max(0, len(s.History)+1-HistoryLength):], v)
-	if len(ch.Set) > 0 {
+	if repeatsFile := ch.Applied == nil && slices.Contains(ch.Set, FileSetting); len(ch.Set) > 0 && !repeatsFile {
 		s.Edits = append(s.Edits[max(0, len(s.Edits)+1-HistoryLength):], v)
 	}
 	if ch.Format <= oldformat.Latest {

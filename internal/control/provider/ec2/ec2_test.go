@@ -160,6 +160,10 @@ func TestBeyondTheContract(t *testing.T) {
 		if !slices.Equal(ended, []string{other}) || err == nil || !strings.Contains(err.Error(), protected) {
 			t.Errorf("%v ended: %v", ended, err)
 		}
+		_, err = result(func(done func([]string, error)) { p.Release([]string{protected}, done) })
+		if refusal, refused := errors.AsType[*provider.ProtectedError](err); !refused || !slices.Equal(refusal.IDs, []string{protected}) {
+			t.Errorf("its release ended with %#v", err)
+		}
 
 		proxy.Warn(protected)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -106,6 +106,8 @@ func (p *Provider) createFleet(ctx context.Context, r provider.Request) (provide
 	switch {
 	case len(r.InstanceTypes) == 0:
 		return provider.Outcome{}, fmt.Errorf("%w: type %s has no instance_types at the saved price", provider.ErrRejected, r.Type)
+	case r.Spot && r.MaxPrice <= minSpotCap && r.Claim: // only EC2 may give a claim an outcome
+		return provider.Outcome{}, fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrPrice)
 	case r.Spot && r.MaxPrice <= minSpotCap:
 		return provider.Outcome{Refusal: provider.ErrPrice}, nil
 	}
@@ -165,6 +167,17 @@ func (p *Provider) describeFleet(ctx context.Context, id string, asked int) (ids
 	return ids, failures, nil
 }
 
+// clientToken returns a hash, which has the 64 characters that a client token may have.
+func (p *Provider) clientToken(r provider.Request) string {
+	token := p.clusterTag() + " " + r.Token
+	if r.First {
+		token = p.clusterTag() + " first"
+	} else if r.Claim {
+		token = p.opts.Cluster + " claim"
+	}
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(token)))
+}
+
 func (p *Provider) fleetInput(r provider.Request) *ec2.CreateFleetInput {
 	machineType := r.Type
 	if r.Runs != nil {
@@ -174,14 +187,8 @@ func (p *Provider) fleetInput(r provider.Request) *ec2.CreateFleetInput {
 		tag(tagCluster, p.clusterTag()), tag(tagToken, r.Token), tag(tagType, machineType),
 		tag(tagMaxPrice, strconv.FormatInt(int64(r.MaxPrice), 10)), tag(tagDispatchers, addresses(r.Membership)),
 	}
-	token := r.Token
-	if r.First {
-		token = "first"
-	}
 	in := &ec2.CreateFleetInput{
-		Type: types.FleetTypeInstant,
-		// The hash has the 64 characters that a client token may have.
-		ClientToken: new(fmt.Sprintf("%x", sha256.Sum256([]byte(p.clusterTag()+" "+token)))),
+		Type: types.FleetTypeInstant, ClientToken: new(p.clientToken(r)),
 		TargetCapacitySpecification: &types.TargetCapacitySpecificationRequest{
 			TotalTargetCapacity: new(int32(min(len(r.Machines), maxFleet))), DefaultTargetCapacityType: types.DefaultTargetCapacityTypeOnDemand,
 		},

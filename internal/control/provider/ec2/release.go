@@ -27,12 +27,26 @@ func (p *Provider) Release(ids []string, done func([]string, error)) {
 		}
 		return isName
 	})
+	var protected []string
+	terminate := func(ctx context.Context, ids []string) ([]string, error) {
+		ended, err := p.terminate(ctx, ids)
+		if answer, answered := errors.AsType[smithy.APIError](err); answered && answer.ErrorCode() == "OperationNotPermitted" {
+			named, _ := namedIn(answer, ids)
+			protected = append(protected, named...)
+		}
+		return ended, err
+	}
 	call(p, callTimeout, func(ctx context.Context) ([]string, error) {
 		found, unsure := p.forEach(ctx, p.where(ids, false), p.lookUp)
 		p.leaveMark(p.where(ids, true))
-		ended, err := p.forEach(ctx, p.where(ids, true), p.terminate)
+		ended, err := p.forEach(ctx, p.where(ids, true), terminate)
 		return slices.Concat(unlaunched, found, ended), cmp.Or(err, unsure)
-	}, done)
+	}, func(ended []string, err error) {
+		if len(protected) > 0 && err != nil {
+			err = &provider.ProtectedError{IDs: protected, Err: err}
+		}
+		done(ended, err)
+	})
 }
 
 // Sign implements provider.Provider. EC2 keeps nothing of a release, so the mark becomes a tag.
@@ -98,14 +112,7 @@ func (p *Provider) forEach(ctx context.Context, ids []string, call func(context.
 	if !answered || isThrottle(answer.ErrorCode()) {
 		return ended, err
 	}
-	var named, rest []string
-	for _, id := range ids {
-		if len(ids) == 1 || strings.Contains(answer.ErrorMessage(), id) {
-			named = append(named, id)
-		} else {
-			rest = append(rest, id)
-		}
-	}
+	named, rest := namedIn(answer, ids)
 	if len(named) == 0 {
 		return nil, err
 	}
@@ -120,6 +127,18 @@ func (p *Provider) forEach(ctx context.Context, ids []string, call func(context.
 		delete(p.ours, id)
 	}
 	return ended, cmp.Or(later, err)
+}
+
+// namedIn splits a call's IDs into those that its error is about, and the rest.
+func namedIn(answer smithy.APIError, ids []string) (named, rest []string) {
+	for _, id := range ids {
+		if len(ids) == 1 || strings.Contains(answer.ErrorMessage(), id) {
+			named = append(named, id)
+		} else {
+			rest = append(rest, id)
+		}
+	}
+	return named, rest
 }
 
 // lookUp learns whose some instances are, and returns those that have ended. It names them, since a

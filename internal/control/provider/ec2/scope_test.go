@@ -117,3 +117,19 @@ func TestAReleaseMarksAnInstanceThatStays(t *testing.T) {
 		t.Errorf("it marked %v", got)
 	}
 }
+
+func TestOnlyClaimsUnderOnePatternShareAClientToken(t *testing.T) {
+	tokenOf := func(pattern, cluster string, claim bool) string {
+		p := stubbed(t)
+		p.opts.Cluster = pattern
+		p.Sign(cluster + ":v3")
+		return p.clientToken(provider.Request{Token: cluster + ":v3-0", Claim: claim})
+	}
+	claim := tokenOf("shop-{id}", ownName, true)
+	if claim != tokenOf("shop-{id}", lostName, true) {
+		t.Error("two clusters' claims have different tokens")
+	}
+	if claim == tokenOf("eu-{id}", ownName, true) || claim == tokenOf("shop-{id}", ownName, false) {
+		t.Error("another request has the claim's token")
+	}
+}

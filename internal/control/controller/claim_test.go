@@ -1,0 +1,55 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/node"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/provider"
+	"larkspur/lab/known"
+)
+
+// foundBesideUnlisted loses the cluster, and founds another under a new tag before the cloud lists anything. The rig fails at a rent
+// over the budget.
+func (e *ec2Rig) foundBesideUnlisted() {
+	listedAt, bill := e.Now()+30*time.Second, e.billed
+	e.newTag, e.wrap = true, func(env node.Env, p provider.Provider) provider.Provider {
+		return unlisting{ec2Like{p, env, e}, listedAt}
+	}
+	e.foundAnew()
+	e.RunFor(2 * time.Minute)
+	c := e.leader().Config()
+	e.expect(c.Predecessors.Bill == bill && len(c.Requests) == 0, "it counts %+v, and has asked for %+v", c.Predecessors, c.Requests)
+}
+
+// launchFromNothing empties the pool for a while, and then fills it.
+func (e *ec2Rig) launchFromNothing() {
+	e.change(edits.Edit{Budget: new(catalog.Money(0))})
+	e.RunFor(2 * time.Minute)
+	e.change(edits.Edit{Budget: &e.initial.Budget})
+	e.await("the launches", 2*time.Second, func() bool { return e.billed == e.initial.Budget })
+}
+
+func TestAFoundingUnderANewTagCountsALostClusterThatIsNotListedYet(t *testing.T) {
+	for name, before := range map[string]func(*ec2Rig){
+		"after its first launch":  func(*ec2Rig) {},
+		"with a claim in doubt":   func(e *ec2Rig) { e.outage(false) },
+		"after a forgotten claim": func(e *ec2Rig) { e.claim = ""; e.launchFromNothing() },
+		"after a second claim":    (*ec2Rig).launchFromNothing,
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := onEC2(t, quick(10, 0))
+			before(e)
+			e.foundBesideUnlisted()
+		})
+	}
+}
+
+func TestKnownIssueAFoundingCountsAnUnlistedClusterWhoseClaimIsForgotten(t *testing.T) {
+	known.Issue(t, "it rents at once if its first listing is empty and the shared token is free")
+	e := onEC2(t, quick(10, 0))
+	e.claim = ""
+	e.foundBesideUnlisted()
+}
