@@ -40,6 +40,9 @@ func Solve(r Request) (Plan, error) {
 	if err := r.check(); err != nil {
 		return Plan{}, err
 	}
+	if r.Budget == 0 && r.Pool == nil { // as for most of a thousand models, under a short budget
+		return r.describe(candidate{})
+	}
 	r.placeDispatchers()
 	if r.Pool != nil {
 		n := r.Pool.counts(r.Catalog)

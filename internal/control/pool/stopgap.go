@@ -11,6 +11,9 @@ import (
 // stopgap returns moves that only rent: enough to meet the demand at an efficiency, from the types that boot in time
 // if they can. It takes the cheapest first, or the largest if that would exceed the ration of launches.
 func stopgap(s *Situation, efficiency float64) *Moves {
+	if efficiency == 0 || s.Settings.DemandQPS == 0 || len(s.Settings.Pool) > 0 {
+		return newMoves(s, plan.Plan{})
+	}
 	order, limitOf := s.DearFirst(), plan.Limiter(&s.Settings.Catalog, &s.Settings.Workload)
 	m := stopgapFrom(s, efficiency, order, limitOf)
 	if !s.exceeds(s.Count(func(i int, k Stock) int { return k.Held() + m.Rent[i] })) {
@@ -35,9 +38,6 @@ func (m *Moves) within(previous *Moves) *Moves {
 // stopgapFrom takes the types from the last of an order to its first.
 func stopgapFrom(s *Situation, efficiency float64, order []int, limitOf func(plan.Pool) float64) *Moves {
 	m := newMoves(s, plan.Plan{})
-	if efficiency == 0 || s.Settings.DemandQPS == 0 || len(s.Settings.Pool) > 0 {
-		return m
-	}
 	limit := func() float64 {
 		return limitOf(s.Count(func(i int, k Stock) int { return k.Held() + k.Own + m.Rent[i] }))
 	}
