@@ -161,7 +161,7 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 	case opts.File == "":
 		source = newBackup(log.Members(), own.Number, state)
 	}
-	start, err := store.Restore(source.State, state, opts.Now)
+	start, err := store.Restore(source.State, store.Witness(&log).Snapshot(), opts.Now)
 	r = Restored{From: source.Version, Version: start.Version.Number, Members: cmp.Or(opts.Members, source.Members), Kept: start.Kept}
 	switch {
 	case err != nil:

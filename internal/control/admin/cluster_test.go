@@ -67,6 +67,14 @@ func freeAddr() string {
 	return l.Addr().String()
 }
 
+func firstSettings() store.Settings {
+	class := catalog.Class{Name: "all", Share: 1, Deadline: 60 * time.Millisecond, Sizes: []catalog.Size{{Products: 100, Weight: 1}}}
+	return store.Settings{
+		Budget: 4 * catalog.Dollar, Catalog: *must(catalog.Parse("test", []byte(testCatalog))), Policy: "kairos-guarded",
+		Traffic: store.Traffic{Workload: catalog.Workload{Classes: []catalog.Class{class}, GapCV: 1}},
+	}
+}
+
 func startCluster(t *testing.T) *cluster {
 	t.Parallel()
 	c := &cluster{
@@ -74,11 +82,7 @@ func startCluster(t *testing.T) *cluster {
 		admins: make([]string, 3), faults: make([]*inject.Injector, 3), stops: make([]func(), 3),
 	}
 	must(0, auth.Generate(c.credentials))
-	class := catalog.Class{Name: "all", Share: 1, Deadline: 60 * time.Millisecond, Sizes: []catalog.Size{{Products: 100, Weight: 1}}}
-	c.initial = store.Settings{
-		Budget: 4 * catalog.Dollar, Catalog: *must(catalog.Parse("test", []byte(testCatalog))), Policy: "kairos-guarded",
-		Traffic: store.Traffic{Workload: catalog.Workload{Classes: []catalog.Class{class}, GapCV: 1}},
-	}
+	c.initial = firstSettings()
 	for range 3 {
 		c.peers, c.dirs = append(c.peers, freeAddr()), append(c.dirs, t.TempDir())
 	}

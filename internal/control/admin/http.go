@@ -164,7 +164,7 @@ func (s *Server) change(w http.ResponseWriter, r *http.Request) {
 	} else if _, err := change.Edit(); err != nil { // here, so that a bad catalog takes none of a controller's time
 		write(w, reply{Error: errorf(http.StatusBadRequest, "%v: %v", edits.ErrInvalid, err)})
 	} else {
-		s.pass(w, request{Path: changesPath, Change: change, Resent: r.Header.Get(resentHeader) != "", Ticket: r.Header.Get(ticketHeader)})
+		s.pass(w, request{Path: changesPath, Change: change, Resent: r.Header.Get(resentHeader) != "", Ticket: r.Header.Get(ticketHeader), callerErr: r.Context().Err})
 	}
 }
 

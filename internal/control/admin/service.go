@@ -38,6 +38,8 @@ type request struct {
 	Slowest telemetry.SlowFilter   `json:"slowest,omitzero"`
 	Resent  bool                   `json:"resent,omitempty"` // see resentHeader
 	Ticket  string                 `json:"ticket,omitempty"`
+	// callerErr, if set, returns an error once the caller has hung up.
+	callerErr func() error
 }
 
 type reply struct {

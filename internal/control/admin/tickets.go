@@ -88,16 +88,20 @@ func (t *tickets) settleUpTo(last uint64, done func()) {
 	done()
 }
 
-// passWithTicket gets a ticket for a change, and then has the leader answer it.
+// passWithTicket gets a ticket for a change, and then has the leader answer it. A caller that has hung up by then may have listed
+// the versions already, so its change is dropped.
 func (s *Service) passWithTicket(q request, done func(reply)) {
 	s.pass(request{Path: ticketPath}, func(r reply) {
 		var t ticket
-		if r.Error == nil && json.Unmarshal(r.Value, &t) == nil && t.Ticket != "" {
+		switch {
+		case q.callerErr != nil && q.callerErr() != nil:
+			done(s.failure(errVoidTicket))
+		case r.Error == nil && json.Unmarshal(r.Value, &t) == nil && t.Ticket != "":
 			q.Ticket = t.Ticket
 			s.pass(q, done)
-		} else if r.Error != nil && r.Error.Code == http.StatusServiceUnavailable {
+		case r.Error != nil && r.Error.Code == http.StatusServiceUnavailable:
 			done(r)
-		} else {
+		default:
 			done(s.failure(consensus.ErrNotLeader)) // the change itself was never sent
 		}
 	})

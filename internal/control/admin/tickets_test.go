@@ -59,6 +59,26 @@ func TestAChangeThatTheVersionsLackIsNeverSaved(t *testing.T) {
 	}
 }
 
+func TestAChangeWithoutATicketIsDroppedIfItsCallerHasHungUp(t *testing.T) {
+	world := virtual.NewWorld(1)
+	s := must(NewService(world.Start(node.Peer{Role: node.Controller, Name: "c"}), controller.Options{
+		Consensus: consensus.Options{Peers: []string{"c"}, Disk: new(consensus.MemoryDisk), NewCluster: true}, Initial: firstSettings(),
+	}))
+	world.RunFor(10 * time.Second)
+	for _, hangsUp := range []bool{true, false} {
+		ctx, hangUp := context.WithCancel(t.Context())
+		s.pass(request{Path: changesPath, Change: Change{BudgetUSD: new(9.0)}, callerErr: ctx.Err}, func(reply) {})
+		if hangsUp {
+			hangUp()
+		}
+		world.RunFor(10 * time.Second)
+		if saved := s.Config().Settings.Budget == 9*catalog.Dollar; saved == hangsUp {
+			t.Errorf("hung up: %v, saved: %v", hangsUp, saved)
+		}
+		hangUp()
+	}
+}
+
 func TestACommandWhoseTicketIsVoidedSendsItsChangeAgain(t *testing.T) {
 	c := startCluster(t)
 	r, err := c.clientWhoseFirstChange(func(next http.RoundTripper, r *http.Request) (*http.Response, error) {

@@ -35,7 +35,7 @@ func (r *recovery) electorate(cluster string, ours survey) (e electorate) {
 	}
 	if !e.rosters[0].saved() {
 		e.rosters[0] = r.m.given
-		e.leftOut = told.saved() && !otherCluster(told.Cluster, cluster) && !r.inRestore
+		e.leftOut = told.saved() && !otherCluster(told.Cluster, cluster) && !r.inRestore && !r.sharesFlags(ours, best.end())
 	}
 	for _, roster := range e.rosters {
 		var voters survey
@@ -45,6 +45,12 @@ func (r *recovery) electorate(cluster string, ours survey) (e electorate) {
 		e.voters = append(e.voters, voters)
 	}
 	return e
+}
+
+// sharesFlags reports whether a member that takes part, with the log that ends there, has the same list as this one. That list is then
+// the restored cluster's, and this member only has a disk from before.
+func (r *recovery) sharesFlags(ours survey, end position) bool {
+	return ours.count(func(a *answer) bool { return !a.Recovering && a.End == end && slices.Equal(a.Flags, r.m.opts.Peers) }) > 0
 }
 
 // include makes sure that an address is asked, and returns its place among the answers.

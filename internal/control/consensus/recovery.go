@@ -145,7 +145,7 @@ func (m *Member) answer(q ask) answer {
 		Round: q.Round, Settled: q.Settled, Term: s.Term, Lacks: lacks,
 		Recovering: m.recovery != nil || m.astray != "", Leading: m.status.Leading && !lacks,
 		Empty: s.Empty(), Damaged: s.Damaged, Unverified: s.Unverified, Founding: s.Founding, LossTerm: m.lossTerm,
-		Restoring: s.Restoring, Rostered: m.latest.saved(), End: s.end(), Identity: id,
+		Restoring: s.Restoring, Rostered: m.latest.saved(), End: s.end(), Identity: id, Flags: m.opts.Peers,
 		Idle: m.env.Now() - m.loadedSince, IdleEnd: m.loadedEnd,
 	}
 	if q.Compare || a.mayBeCopied() && s.end().after(q.Have) {

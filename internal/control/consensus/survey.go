@@ -28,6 +28,8 @@ type answer struct {
 	Rostered  bool   `json:"rostered,omitempty"` // it knows of a saved roster
 	// Lacks says that its log lacks the latest committed roster that it has heard of. The asker has told it its own.
 	Lacks bool `json:"lacks,omitempty"`
+	// Flags are its Options.Peers.
+	Flags []string `json:"flags,omitempty"`
 	// End is where its log ends, whether or not Log is sent.
 	End position `json:"end"`
 	// Idle is how long its disk has had the log up to IdleEnd, at the least.

@@ -424,7 +424,7 @@ func BenchmarkApply(b *testing.B) {
 			e := c.r.applying(c.file)
 			b.Run(fmt.Sprintf("shared=%v/%s", footprint != "", c.name), func(b *testing.B) {
 				for b.Loop() {
-					if _, err := c.r.leader().leader.copy(false).draftOf(&request{edit: &e}); err != nil && !errors.Is(err, edits.ErrApplied) {
+					if _, err := c.r.leader().leader.copy(false).draftOf(&request{edit: &e}); err != nil {
 						b.Fatal(err)
 					}
 				}

@@ -132,8 +132,7 @@ func (c *Controller) identify(log *consensus.State) consensus.Identity {
 	if log == nil {
 		return c.state.Identity()
 	}
-	s, _ := store.StateOf(log) // which has been audited
-	return s.Identity()
+	return store.Witness(log).Identity()
 }
 
 // Addr is where the controller listens.
@@ -165,7 +164,7 @@ func (c *Controller) Status() Status {
 	}
 	if l := c.leader; l != nil {
 		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.ledger.OrphansPrice()+l.ledger.Predecessors().Bill, l.ledger.Answers()
-		if knowsBill := c.state.Counted() && l.ledger.Listed(); c.opts.Provider != nil && !knowsBill {
+		if mayRent := l.ledger.MayClaim() || (c.state.Counted() && l.ledger.Listed()); c.opts.Provider != nil && !mayRent {
 			s.CountsIn = new(l.ledger.CountsIn())
 		}
 		s.Dispatchers = map[string]uint64{}

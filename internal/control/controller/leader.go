@@ -221,7 +221,9 @@ func (l *leader) conclude(d *store.Draft, r *request, p plan.Plan) {
 	l.notePastMemberships(d)
 	d.NoteDroppedPrices()
 	ch, cut := d.Finish(), l.cutting()
-	ch.CutUnmet = l.fleet.AwaitsMachines() && d.Settings().Budget < d.Base.Settings.Budget
+	if l.fleet.AwaitsMachines() && d.Settings().Budget < d.Base.Settings.Budget {
+		ch.CutUnmet, ch.CutFrom = true, d.Base.Settings.Budget
+	}
 	l.propose(ch, func(result any, err error) {
 		l.endRound()
 		if err == nil {

@@ -107,7 +107,7 @@ func (l *leader) nextRequest(now time.Duration) *request {
 		if l.edited || (l.cutting() && l.ledger.Launching()) {
 			break // a cut is simpler to meet once that launch has landed, or expired on a cloud that lets it
 		}
-		d, err := l.copy(false).draftOf(r)
+		_, err := l.copy(false).draftOf(r)
 		if err == nil {
 			return r
 		}
@@ -115,7 +115,7 @@ func (l *leader) nextRequest(now time.Duration) *request {
 		if v, saved := edits.SavedAs(&l.state, r.edit); saved {
 			l.answer(edits.Outcome{Version: v, Plan: l.state.HeldPlan()}, nil)
 		} else {
-			l.answer(edits.Unsaved(d, err))
+			l.answer(edits.Outcome{}, err)
 		}
 	}
 	return nil
@@ -150,6 +150,10 @@ func (l *leader) draftOf(r *request) (*store.Draft, error) {
 		return d, nil
 	}
 	err := l.editor().Write(d, *r.edit)
+	if errors.Is(err, edits.ErrApplied) {
+		edits.WriteRepeat(d)
+		return d, nil
+	}
 	if err == nil {
 		err = l.checkRoom(d)
 	}
@@ -200,7 +204,7 @@ func (l *leader) startDryRun(now time.Duration) {
 	}
 	d, err := other.draftOf(r)
 	if err != nil {
-		finish(edits.Unsaved(d, err))
+		finish(edits.Outcome{}, err)
 		return
 	}
 	other.plan(d, true, func(p plan.Plan) {

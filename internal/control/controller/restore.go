@@ -32,13 +32,13 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 	return s.Snapshot(), err
 }
 
-// afterRestore makes operators' requests wait until a restore has its final budget, or until that is overdue.
+// afterRestore makes operators' requests wait until a roll call has ended and a restore has its final budget, or until that is overdue.
 func (c *Controller) afterRestore(serve func(json.RawMessage, func(json.RawMessage))) func(json.RawMessage, func(json.RawMessage)) {
 	return func(request json.RawMessage, reply func(json.RawMessage)) {
 		overdue := c.env.Now() + rollCallFor + rebuild.AdoptWithin
 		var try func()
 		try = func() {
-			unsettled := c.inOffice() && (c.state.OwesCut() || c.state.Restoration.Unheard)
+			unsettled := c.rollCall != nil || (c.leader != nil && c.state.OwesCut())
 			if unsettled && c.env.Now() < overdue {
 				c.env.NewTimer(try).Set(c.env.Now() + roundEvery/5)
 				return

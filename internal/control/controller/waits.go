@@ -28,12 +28,17 @@ func (l *leader) resumeWaits() {
 }
 
 func (l *leader) shareWaits(now time.Duration) {
-	if now < l.sharedWaits+missingEvery || l.state.Version.Number == 0 {
+	pause := missingEvery
+	countIsNews := l.state.Waits.Epoch != l.state.Epoch && l.ledger.CountsIn() > 0
+	if countIsNews { // or leaders that each last a moment would all start it again
+		pause = roundEvery
+	}
+	if now < l.sharedWaits+pause || l.state.Version.Number == 0 {
 		return
 	}
 	was, is := l.state.Waits, store.Waits{Waits: l.ledger.Waits(l.state.Epoch), Missing: l.presence.Missing()}
 	due := now >= l.sharedWaits+waitsEvery && !bytes.Equal(store.Encode(is.Waits), store.Encode(was.Waits))
-	if due || !slices.Equal(sets.Sorted(is.Missing), sets.Sorted(was.Missing)) {
+	if due || countIsNews || !slices.Equal(sets.Sorted(is.Missing), sets.Sorted(was.Missing)) {
 		l.sharedWaits = now
 		l.propose(&store.Change{Waits: &is}, func(any, error) {})
 	}

@@ -25,15 +25,14 @@ type Refusal struct{ manifest.Report }
 func (r *Refusal) Error() string { return fmt.Sprintf("%v:\n%s", ErrConflict, r.Explain()) }
 func (*Refusal) Unwrap() error   { return ErrConflict }
 
-// ErrApplied says that a file has been applied already. That is a success, and saves no version.
+// ErrApplied says that a file has been applied already. That is a success: see WriteRepeat.
 var ErrApplied = errors.New("the file is the one that was applied last")
 
-// Unsaved returns the answer to an edit whose draft ended with an error.
-func Unsaved(d *store.Draft, err error) (Outcome, error) {
-	if errors.Is(err, ErrApplied) {
-		return Outcome{d.Base.Version, d.Base.HeldPlan(), d.Report}, nil
-	}
-	return Outcome{}, err
+// WriteRepeat completes a draft that ended with ErrApplied. It changes no setting. But it needs a version, or another file that was
+// sent earlier, and held up, could still follow it.
+func WriteRepeat(d *store.Draft) {
+	d.Change.Set = []string{store.FileSetting}
+	d.Note("the last file applied again")
 }
 
 // apply writes into a draft what a file changes, and the file itself.
@@ -62,10 +61,11 @@ func (ed Editor) apply(d *store.Draft, e *ApplyEdit, base *uint64) error {
 	}
 	d.Change.Applied, d.EditSettings().Revision = &patch, file.Revision
 	d.Note("a file applied")
+	a := applier{Editor: ed, d: d, target: target, file: file.ModelsByName(), was: live.ModelsByName()}
 	if len(report.Changed) == 0 {
+		a.dropOffers() // which no field shows
 		return nil
 	}
-	a := applier{Editor: ed, d: d, target: target, file: file.ModelsByName(), was: live.ModelsByName()}
 	if err := a.run(); err != nil {
 		return err
 	}
@@ -144,10 +144,13 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 		}
 	}
 	inFile := file.ModelsByName()
+	if first := &s.Settings.Models[0]; first.Open() && len(file.Models) > 0 {
+		inFile[first.Name] = &file.Models[0]
+	}
 	for i := range s.Settings.Models {
 		m := &s.Settings.Models[i]
 		if asked := inFile[m.Name]; asked != nil && m.Revives(asked.Weights) {
-			refuse(versionField(m.Name), "it has been rolled back", 0)
+			refuse(versionField(asked.Name), "it has been rolled back", 0)
 		}
 		if asked := inFile[m.Name]; asked != nil && maps.Equal(asked.Weights, m.Abandoned()) {
 			r.RolledBack = append(r.RolledBack, m.Name+"/"+m.Rollout.Version)

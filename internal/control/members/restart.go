@@ -30,6 +30,7 @@ type Restart struct {
 	// blankSince is when each registrar was first found to be stopped, or to have restarted too.
 	blankSince  map[string]time.Duration
 	dispatchers map[string]sighting
+	led         span // in which registrars have told a founder of a leader
 }
 
 // sighting is the number of the lineup that a dispatcher used at a time.
@@ -41,7 +42,7 @@ type sighting struct {
 // NewRestart returns one that asks nothing until Obstacle is called.
 func NewRestart(env node.Env) *Restart {
 	return &Restart{
-		env: env, registrars: newCanvass(env, func() {}),
+		env: env, registrars: newCanvass(env, func() {}), led: span{first: node.Never},
 		later: map[string]uint64{}, blankSince: map[string]time.Duration{}, dispatchers: map[string]sighting{},
 	}
 }

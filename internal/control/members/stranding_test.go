@@ -81,12 +81,19 @@ func TestNoClusterIsFoundedWhileItsRegistrarsHaveALeader(t *testing.T) {
 	c := newCluster(t, 1, 3, 1)
 	opts := c.controllerOptions("c3")
 	opts.Consensus.NewCluster = true
-	stray, err := controller.New(c.Start(peer("c3")), opts)
+	c.nodes["c3"] = c.Start(peer("c3"))
+	stray, err := controller.New(c.nodes["c3"], opts)
 	c.must(err)
 	founded := func() bool { return stray.Member().Status().Recovering == "" }
-	if c.RunUntil(30*time.Second, founded) {
+	if c.RunUntil(c.Now()+30*time.Second, founded) {
 		t.Fatal("it founded a cluster beside the running one")
 	}
 	c.kill(firstControllers...)
+	if c.RunUntil(c.Now()+30*time.Second, founded) {
+		t.Fatal("it founded a cluster while the other's controllers were down")
+	}
+	c.kill("c3")
+	stray, err = controller.New(c.Start(peer("c3")), opts)
+	c.must(err)
 	c.await("founded", 30*time.Second, founded)
 }

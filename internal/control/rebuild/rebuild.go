@@ -67,7 +67,7 @@ func (r *rebuilder) weighed(d *store.Draft) bool {
 	for name, m := range d.Base.Machines() {
 		v := versions[catalog.TagOf(m.Type)]
 		found := v != nil && (m.Stage == store.Serving || (m.Stage == store.Booting && v.Goal == 0))
-		if found && (!r.presence.Attached(name) || len(d.Base.PoolRating(v).Healthy) == 0) {
+		if found && (!r.presence.Attached(name) || len(d.Base.PoolRating(v).Healthy) == 0 || d.Base.PoolRating(v).Provisional) {
 			return false
 		}
 	}
