@@ -1,0 +1,12 @@
+# An update of the chart stopped a second member while one was down
+
+- **Found by:** an independent tester, against a real control plane.
+- **How it showed:** With one node lost, `helm upgrade` stopped a second controller and registrar. 98% of queries failed, and no cut could be saved. With no fault, a rollback during an upgrade lost 10 s of queries.
+- **Cause:** A StatefulSet whose pods start together waits only for those with higher numbers, and heeds no disruption budget.
+- **Fix:** Two admission policies refuse the StatefulSet's deletion of a serving pod while another of its role isn't serving. An upgrade whose settings are unchanged also runs no `apply`, so it needs no leader.
+- **Cost:** The chart makes cluster-wide objects, as it already did to watch the nodes. An update waits for a lost node, and each step can leave a `FailedDelete` event.
+- **Not chosen,** by reasoning:
+  - Pods that start in order. The first can't turn ready alone, and a lost first node would keep the others from being made again.
+  - A role that delays its own stop. The grace period ends that, and a whole cluster could no longer be stopped one node at a time.
+  - A check while the chart is rendered. It covers neither a rollback nor a node that is lost during the update.
+- **Test:** `TestNoUpdateOrRollbackStopsAPodWhileAnotherOfItsRoleIsDown`.
