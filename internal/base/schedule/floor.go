@@ -27,6 +27,8 @@ type Floor struct {
 	Until time.Time `json:"until"`
 	// EverySeconds repeats the floor for good, or is 0.
 	EverySeconds int64 `json:"every_s,omitempty"`
+	// Common says that it is for the demand that several models have in common, each on machines of its own.
+	Common bool `json:"common,omitempty"`
 }
 
 // ParseStart reads the time at which a floor starts: RFC 3339, also with a space for the T, without the seconds, or without

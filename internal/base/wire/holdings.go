@@ -76,6 +76,8 @@ type Holdings struct {
 	Order   Order   `json:"order,omitzero"`   // in force; zero until it has had one
 	Held    []Model `json:"held,omitempty"`   // ready for batches
 	Loading Wanted  `json:"loading,omitzero"` // zero if no load is under way
+	// MemoryGB is the room that it has for versions, whatever the cluster's catalog now says of its type. 0 means that it can't tell.
+	MemoryGB float64 `json:"memory_gb,omitempty"`
 	// OneServer says that the versions share a server, so that one's crash costs the machine all of them.
 	OneServer bool `json:"one_server,omitempty"`
 	// Overdue lists the versions whose loads have taken so long that the machine has gone on to others. They may yet end well.

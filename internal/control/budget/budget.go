@@ -140,12 +140,9 @@ func protect(all []*Stake, budget catalog.Money, suspect func(*Stake) bool) {
 
 // entitle divides the budget in proportion to the work, between each stake's floor and its ceiling.
 func entitle(all []*Stake, budget catalog.Money) {
-	left, most := budget, 0.0
-	for _, k := range slices.SortedStableFunc(slices.Values(all), func(a, b *Stake) int { return a.Rank - b.Rank }) {
-		if k.Floor > left {
-			k.Floor = 0
-		}
-		left -= k.Floor
+	fitFloors(all, budget)
+	most := 0.0
+	for _, k := range all {
 		if k.Work > 0 {
 			most = max(most, float64(k.Ceiling)/k.Work)
 		}
@@ -166,4 +163,21 @@ func entitle(all []*Stake, budget catalog.Money) {
 		}
 	}
 	at(fits)
+}
+
+// fitFloors lowers the floors that the budget has no room for. Every stake gets its cheapest machine before any keeps a dearer one.
+func fitFloors(all []*Stake, left catalog.Money) {
+	ranked := slices.SortedStableFunc(slices.Values(all), func(a, b *Stake) int { return a.Rank - b.Rank })
+	least := make([]catalog.Money, len(ranked))
+	for i, k := range ranked {
+		if cheapest := min(k.Floor, cmp.Or(k.Unit, k.Floor)); cheapest <= left {
+			least[i], left = cheapest, left-cheapest
+		}
+	}
+	for i, k := range ranked {
+		if k.Floor-least[i] > left {
+			k.Floor = least[i]
+		}
+		left -= k.Floor - least[i]
+	}
 }

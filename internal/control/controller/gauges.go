@@ -28,6 +28,10 @@ type gauges struct {
 	boots       boots
 	// shares follows each model's part of a common demand.
 	shares watch.Shares
+	// loads has the queries a second of each model's latest sample.
+	loads map[string]float64
+	// granted has as much of each model's demand as a shared pool has been rented for. See loads.go.
+	granted map[string]float64
 	// flooded names the models whose queries a shared pool's watcher doesn't hear, so that they can't move its mix or its reserve.
 	flooded map[string]bool
 	// InUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
@@ -128,6 +132,10 @@ func (l *leader) readGauges(d *store.Draft, now time.Duration) {
 	g.next = max(g.next+observe.Every, now+observe.Every/2)
 	parts := l.takeSamples(d.Settings().Models)
 	pooled := parts
+	g.loads = make(map[string]float64, len(parts))
+	for i := range parts {
+		g.loads[d.Settings().Models[i].Name] = parts[i].Queries
+	}
 	if d.Settings().SharesMachines {
 		pooled = l.takeSamples(d.Settings().Pooled())
 		g.flooded = flooded(d, parts)
@@ -144,9 +152,14 @@ func (l *leader) readGauges(d *store.Draft, now time.Duration) {
 	for i := range parts {
 		parts[i].Heard = sample.Heard
 		l.followSpread(d, &d.Settings().Models[i], &parts[i])
+		l.followSharer(d, &d.Settings().Models[i], &parts[i])
 	}
 	if !l.presence.Blind() && !g.linkLost {
 		l.followShares(d, parts)
+	}
+	if s := d.Settings(); s.SumOfDemands() != s.DemandQPS {
+		d.EditSettings().SumDemands()
+		d.Note("the models' mixes call for %.0f queries a second", d.Settings().DemandQPS)
 	}
 	g.linkLost = false
 	l.followSpeeds(d, sample)
@@ -178,7 +191,7 @@ func floodedBySize(d *store.Draft, samples []observe.Sample) map[string]bool {
 	s, names, usual := d.Settings(), map[string]bool{}, 0
 	for i := range s.Models {
 		m, sample := &s.Models[i], &samples[i]
-		switch worth := sample.Products / m.Traffic.Workload.MeanSize(); {
+		switch worth := sample.Products / m.Traffic.PlannedWorkload().MeanSize(); {
 		case sample.Queries == 0:
 		case worth < muchLarger*sample.Queries:
 			usual++
@@ -205,6 +218,7 @@ func (l *leader) followModel(d *store.Draft, c *fleet.Census, m *store.Model, sa
 	}
 	if settings.Auto {
 		v.Lead, v.Learnt = l.leadTime(d, c, settings.Catalog.Types), l.state.Learnt[store.Stream(m)]
+		v.Floors, v.Fixed, v.FixedLoad = d.Settings().FloorsOf(m), d.Settings().OwnQPS()*settings.PlannedWorkload().MeanSize(), l.fixedLoad(d.Settings())
 	}
 	state.watcher.Follow(v)
 	if v.Unsaved != nil { // An update that is lost leaves a gap, which the scaler bridges.
@@ -213,6 +227,21 @@ func (l *leader) followModel(d *store.Draft, c *fleet.Census, m *store.Model, sa
 	for _, note := range v.Notes {
 		d.NoteFor(m, nil, note)
 		*d.EditTraffic(m) = v.Settings.Traffic
+	}
+}
+
+// followSharer writes into a draft the mix of a model on shared machines, if that has changed.
+func (l *leader) followSharer(d *store.Draft, m *store.Model, sample *observe.Sample) {
+	s := d.Settings()
+	if !s.SharesMachines {
+		return
+	}
+	v := &watch.Sharer{
+		Traffic: *m.Traffic, Pool: &s.Traffic, Sample: sample, Blind: l.presence.Blind(), Flooded: l.gauges.flooded[m.Name], Auto: s.Auto && m.Share > 0,
+	}
+	for _, note := range l.stateOf(m).watcher.FollowSharer(v) {
+		d.NoteFor(m, nil, note)
+		*d.EditTraffic(m) = v.Traffic
 	}
 }
 

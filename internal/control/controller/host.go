@@ -9,7 +9,11 @@ import (
 	"larkspur/internal/control/store"
 )
 
-func (l *leader) editor() edits.Editor { return edits.NewEditor(&l.state, host{l}) }
+func (l *leader) editor() edits.Editor {
+	ed := edits.NewEditor(&l.state, host{l})
+	ed.Loads = l.gauges.loads
+	return ed
+}
 
 // host is all that a leader's editor sees of it. It implements edits.Host.
 type host struct{ l *leader }

@@ -24,6 +24,8 @@ type link struct {
 	confirmed     bool
 	closed        bool
 	sent, version uint64 // the latest version sent, and the one in use
+	// relays names the dispatchers whose latest summary came through this one.
+	relays []string
 }
 
 func (*link) Opened(node.Conn) {}
@@ -74,9 +76,11 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 	case kind == uplink.KindSummary && k.sent > 0 && uplink.ReadSummary(body, &s) == nil:
 		k.version = s.Version
 		k.conn.Reserve(uplink.KindAck, 0, 0)
+		l.route(k.join.Name, k)
 		l.hear(k.join.Name, &s)
 	case kind == uplink.KindRelayed && k.sent > 0 && checked.ReadJSON(kind, body, &relayed) == nil:
 		if c := k.controller; c.vetClaim(relayed.Dispatcher, relayed.Used) && c.vetClaim(relayed.Dispatcher, relayed.Passed) && !l.resigned {
+			l.route(relayed.Dispatcher, k)
 			l.hearRelayed(&relayed)
 		}
 	default:
@@ -198,6 +202,16 @@ func (p *published) since(version uint64) []byte {
 // maxBacklog bounds the bytes of config snapshots that pile up for a frozen dispatcher. It gets the latest when it joins
 // again.
 const maxBacklog = 4 << 20
+
+// route notes the link that a dispatcher's summary has come by, which its orders then take.
+func (l *leader) route(dispatcher string, by *link) {
+	for _, k := range l.links {
+		k.relays = slices.DeleteFunc(k.relays, func(name string) bool { return name == dispatcher })
+	}
+	if by.join.Name != dispatcher {
+		by.relays = append(by.relays, dispatcher)
+	}
+}
 
 // hear takes one dispatcher's summary, by whichever path it came.
 func (l *leader) hear(dispatcher string, s *config.Summary) {

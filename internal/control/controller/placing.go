@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -31,14 +32,14 @@ func (l *leader) placeVersions(d *store.Draft, p *poolRound, rerated bool) map[s
 	}
 	due := l.holdings.Due(now) || rerated || !d.Empty()
 	if due {
-		l.holdings.Place(l.versionsToPlace(d), l.describeMachines(d, now), d.Settings().TagOfDeclared, now)
+		l.holdings.Place(l.versionsToPlace(d, p, l.holdings.Stocking()), l.describeMachines(d, now), d.Settings().TagOfDeclared, now)
 	}
 	l.advanceInPlace(d)
 	l.dropOldLayouts(d)
 	if !due && d.Empty() {
 		return nil
 	}
-	orders, parts := l.holdings.Orders(l.versionsToPlace(d), now)
+	orders, parts := l.holdings.Orders(l.versionsToPlace(d, p, false), now)
 	l.sendOrders(orders)
 	return rateVersions(d, parts, &p.rating, l.holdings.Growing())
 }
@@ -55,37 +56,6 @@ func (l *leader) ableToPlace(d *store.Draft, now time.Duration) bool {
 	}
 	coming := d.Base.InStage(store.Requested)+d.Base.InStage(store.Booting) > 0
 	return !coming || !l.holdings.Gathering(gatherFor, now)
-}
-
-// versionsToPlace returns the versions that want machines, with their loads in products a second. A copy takes time to load, so a
-// model whose share is climbing is placed for where that is heading.
-func (l *leader) versionsToPlace(d *store.Draft) (versions []place.Version) {
-	swell, common := commonWorkload(d.Settings())
-	d.Settings().EachVersion(func(m *store.Model, v *store.ModelVersion) {
-		if m.WantsMachines(v) {
-			size := swell * store.WorkOf(m, v)
-			growth := max(1, l.gauges.shares.Rising[m.Name]/max(1, m.Traffic.DemandQPS))
-			versions = append(versions, place.Version{
-				ID: v.Tag, Model: m.Name, MemoryGB: v.MemoryGB, MinZones: m.MinZones,
-				Queries: place.QueriesOf(cmp.Or(common, &m.Traffic.Workload)).Costing(cmp.Or(v.Cost, 1)),
-				Load:    size * m.Needs(m.Traffic, v), Planned: growth * size * m.Planned(m.Traffic, v),
-			})
-		}
-	})
-	return versions
-}
-
-// commonWorkload returns the pool's measured workload if every model has declared the same as the pool, and how many times as large
-// as declared its queries are. Otherwise it returns 1 and nil, since the pool's says little of any one model.
-func commonWorkload(s *store.Settings) (swell float64, _ *catalog.Workload) {
-	declared := s.DeclaredWorkload()
-	size, deadline := declared.MeanSize(), declared.ShortestDeadline()
-	for i := range s.Models {
-		if w := &s.Models[i].Traffic.Workload; w.MeanSize() != size || w.ShortestDeadline() != deadline {
-			return 1, nil
-		}
-	}
-	return s.Workload.MeanSize() / size, &s.Workload
 }
 
 // unready returns the pool.Rating.Unready of some machines, given the saved one.
@@ -129,6 +99,17 @@ func describeTypes(s *store.Settings) map[string]place.Machine {
 	return types
 }
 
+// withRealMemory returns some types with no more memory than their running machines have.
+func (l *leader) withRealMemory(types []catalog.Type) []catalog.Type {
+	for i := range types {
+		if has := l.holdings.LeastMemory(types[i].Name); has > 0 && has < types[i].MemoryGB {
+			types = slices.Clone(types)
+			types[i].MemoryGB = has
+		}
+	}
+	return types
+}
+
 func (l *leader) describeMachines(d *store.Draft, now time.Duration) holdings.Describe {
 	types := describeTypes(d.Settings())
 	return func(name, machineType string) (place.Machine, bool) {
@@ -143,15 +124,22 @@ func (l *leader) describeMachines(d *store.Draft, now time.Duration) holdings.De
 
 func (l *leader) sendOrders(byDispatcher map[string][]config.Order) {
 	for _, k := range l.links {
-		if orders := byDispatcher[k.join.Name]; len(orders) > 0 && k.sent > 0 && k.conn.Pending() <= maxBacklog {
+		if k.sent == 0 || k.conn.Pending() > maxBacklog {
+			continue
+		}
+		if orders := byDispatcher[k.join.Name]; len(orders) > 0 {
 			uplink.SendOrders(k.conn, orders)
+		}
+		for _, peer := range k.relays {
+			if orders := byDispatcher[peer]; len(orders) > 0 {
+				uplink.RelayOrders(k.conn, peer, orders)
+			}
 		}
 	}
 }
 
 // advanceInPlace moves each model's weights as far as its versions' copies allow, and unlists the versions that are retired.
 func (l *leader) advanceInPlace(d *store.Draft) {
-	swell, _ := commonWorkload(d.Settings())
 	for i := range d.Settings().Models {
 		m := l.rollBackIfFailed(d, &d.Settings().Models[i])
 		if m.AtRest() {
@@ -161,7 +149,7 @@ func (l *leader) advanceInPlace(d *store.Draft) {
 		for j := range m.Versions {
 			v := &m.Versions[j]
 			const rounding = 1 + 1e-9
-			ready := pool.Rating{QPS: rounding * l.holdings.Ready(v.Tag) / swell / store.WorkOf(m, v), Healthy: d.Base.VersionRating(v).Healthy}
+			ready := pool.Rating{QPS: rounding * l.holdings.Ready(v.Tag) / plannedWork(m, v), Healthy: d.Base.VersionRating(v).Healthy}
 			// A version that lacks copies gets them back within a load, so that is no reason to move its weight.
 			facts.Capacities = append(facts.Capacities, rollout.Capacity{Rating: ready, Dormant: d.Base.Dormant(m, v), Growing: true, Away: len(ready.Healthy) > 0})
 		}
@@ -199,15 +187,14 @@ func (l *leader) rollBackIfFailed(d *store.Draft, m *store.Model) *store.Model {
 // rateVersions gives each version its part of the pool's rating, in queries of its own size. It returns nil if the saved ratings stand.
 func rateVersions(d *store.Draft, parts map[string]holdings.Part, whole *pool.Rating, growing bool) map[string]pool.Rating {
 	s, saved := d.Settings(), d.Base.Rating.Versions
-	swell, _ := commonWorkload(s)
 	ratings, products, changed := make(map[string]pool.Rating, len(parts)), whole.QPS*s.Workload.MeanSize()*s.MeanCost(), false
 	s.EachVersion(func(m *store.Model, v *store.ModelVersion) {
 		part, held := parts[v.Tag]
 		if !held {
 			return
 		}
-		r, qps := saved[v.Tag], part.Share*products/swell/store.WorkOf(m, v)
-		switch sure := part.Sure / swell / store.WorkOf(m, v); {
+		r, qps := saved[v.Tag], part.Share*products/store.WorkOf(m, v)
+		switch sure := part.Sure / store.WorkOf(m, v); {
 		case whole.Unready > 0: // the pool's rating may then be more than it holds, since that has a floor
 			qps = min(qps, sure)
 		case growing: // new machines take nothing from it, but it can't count on all that they add

@@ -68,7 +68,11 @@ type poolRound struct {
 
 	// allowance is the pool's part of the budget, and spent the price of its machines as the round began.
 	allowance, spent catalog.Money
-	situation        *pool.Situation
+	// awaited is the price of its first machine, which the others must leave while it has none. downsized says that a cut leaves it
+	// too little for any machine that it has, but enough for a cheaper one.
+	awaited   catalog.Money
+	downsized bool
+	situation *pool.Situation
 	// target is the pool that it is on its way to.
 	target plan.Plan
 	rating pool.Rating // the saved one, until the round has a newer
@@ -94,6 +98,9 @@ func (p *poolRound) growing() bool { return p.version.Goal > p.version.Weight }
 // A pool that is only over its allowance shrinks without evictions.
 func (p *poolRound) free(d *store.Draft) catalog.Money {
 	spare, left := d.Free(), p.allowance-p.spent
+	if p.downsized { // though the others' evictions may have met the cut, they have left no money for their own next machines
+		return left
+	}
 	if spare < 0 {
 		return min(0, max(spare, left))
 	}
@@ -148,6 +155,7 @@ func (l *leader) situate(d *store.Draft, c *fleet.Census, p *poolRound) {
 	if sharesBudget := p.allowance > 0 && p.allowance < d.Spendable(); sharesBudget && d.Free() >= 0 {
 		settings.Budget = p.SteadyBudget(p.allowance, p.spent, p.demandQPS)
 	}
+	settings.Catalog.Types = l.withRealMemory(settings.Catalog.Types)
 	s := l.fleet.Survey(d, c, settings)
 	s.Free, s.MeetsDemand = p.free(d), p.rating.QPS >= p.demandQPS
 	s.Shifting, s.Growing = p.model.Rollout.Active(), p.growing()
@@ -179,10 +187,14 @@ func (l *leader) steer(d *store.Draft, pools []*poolRound, edited bool, next fun
 	}
 	l.planner.Await(func() {
 		var moved []*poolRound
-		taken := pool.Taken{ByType: map[string]int{}}
+		taken, awaited := pool.Taken{ByType: map[string]int{}}, catalog.Money(0)
+		for _, p := range awake {
+			awaited += p.awaited
+		}
 		for i, p := range awake {
 			l.member.ShowLife()
 			choice := choices[i]()
+			awaited -= p.awaited
 			if choice.Moves == nil && p.free(d) >= 0 {
 				p.target = choice.Target
 				continue
@@ -191,12 +203,12 @@ func (l *leader) steer(d *store.Draft, pools []*poolRound, edited bool, next fun
 			l.evict(d, p, choice)
 			switch {
 			case !able || choice.Moves == nil:
-			case taken.Take(choice.Moves, d.Free()):
+			case taken.Take(choice.Moves, d.Free()-awaited):
 				l.carryOut(d, p, choice.Moves)
 				p.Adopt(choice, edited)
 			default:
 				p.Adopt(choice, edited)
-				l.deferred = true
+				l.deferred, awaited = true, awaited+p.awaited
 			}
 		}
 		next(moved)

@@ -20,7 +20,7 @@ func (l *leader) followShares(d *store.Draft, samples []observe.Sample) {
 	var changed []watch.Part
 	switch rating := &d.Base.Rating; {
 	case s.SharesMachines && s.Auto: // a model that floods gets its part only once the pool has grown for it
-		demand = max(s.DemandQPS, watch.Load(parts))
+		demand = max(s.CommonDemand().QPS, watch.Load(parts))
 		changed = shares.FollowLate(demand, max(rating.QPS, rating.UnreservedQPS), parts)
 	case s.SharesMachines && len(floodedBySize(d, samples)) > 0:
 		changed = shares.FollowLate(demand, 0, parts)

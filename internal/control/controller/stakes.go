@@ -28,8 +28,11 @@ func (l *leader) divideBudget(d *store.Draft, c *fleet.Census, pools []*poolRoun
 		}
 	}
 	for i, allowance := range budget.Divide(stakes, d.Spendable()) {
-		p := pools[i]
-		p.spent = stakes[i].Spent
+		p, k := pools[i], stakes[i]
+		p.spent, p.downsized = k.Spent, d.Free() < 0 && k.Floor > 0 && allowance < k.Each
+		if k.Kept == 0 {
+			p.awaited = min(k.Floor, k.Unit)
+		}
 		if p.model.WantsMachines(p.version) {
 			p.allowance = allowance
 		}

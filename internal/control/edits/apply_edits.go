@@ -190,7 +190,7 @@ func (a *applier) setDemands() {
 	case s.FirstSharer() == nil && !s.SharesMachines:
 		a.do(common)
 	default:
-		editSharedDemand(a.d, &common)
+		a.editSharedDemand(a.d, &common)
 		a.d.Change.Set = append(a.d.Change.Set, common.settings(s)...)
 	}
 }
@@ -341,7 +341,7 @@ func (a *applier) dropOffers() {
 		if was == nil || heir == nil {
 			return
 		}
-		change := succession{dropped: notAmong(offered, before.CatalogOf(was, was.Heaviest()).Types), heirs: a.d.Settings().CatalogOf(m, heir).Types}
+		change := succession{dropped: notAmong(offered, typesOf(before, was)), heirs: a.d.Settings().CatalogOf(m, heir).Types}
 		for _, v := range m.Versions {
 			changes[v.Tag] = change
 		}

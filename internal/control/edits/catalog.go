@@ -41,7 +41,9 @@ func (ed Editor) replaceCatalog(d *store.Draft, m *store.Model, tag string, c ca
 			s.AddRetiring(t)
 		}
 	}
-	if !s.SharesMachines {
+	if s.SharesMachines {
+		shareCatalog(d, &old, &c)
+	} else {
 		m = d.EditModel(m.Name)
 	}
 	m.Features, m.Bytes = c.Features, c.Bytes
@@ -64,6 +66,24 @@ func (ed Editor) replaceCatalog(d *store.Draft, m *store.Model, tag string, c ca
 		d.Note("%s to be replaced, as the budget has room", strings.Join(fresh.Retiring, ", "))
 	}
 	return nil
+}
+
+// shareCatalog gives every model of a shared pool a new catalog's inputs. A machine keeps the memory that it was rented with, so it
+// is replaced if its type now has more.
+func shareCatalog(d *store.Draft, old, c *catalog.Catalog) {
+	for _, m := range d.Settings().Models {
+		if m.Features != c.Features || m.Bytes != c.Bytes {
+			edited := d.EditModel(m.Name)
+			edited.Features, edited.Bytes = c.Features, c.Bytes
+		}
+	}
+	for _, m := range d.Find(func(m store.Machine) bool {
+		was, is := old.Type(m.Type), c.Type(m.Type)
+		return m.Lasting() && !m.Own && was != nil && is != nil && is.MemoryGB > was.MemoryGB
+	}) {
+		m.Stray = true
+		d.Move(m, m.Stage, "to be replaced by machines with more memory")
+	}
 }
 
 // checkSuccession fails unless a new catalog lets machines serve both now, and once the retiring ones have gone.

@@ -100,6 +100,7 @@ func (ed Editor) Write(d *store.Draft, e Edit) error {
 	if err := ed.write(d, e); err != nil {
 		return err
 	}
+	d.KeepOwnDemands()
 	s := d.Settings()
 	if err := d.NewFault(); err != nil {
 		return err

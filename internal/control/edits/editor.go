@@ -12,6 +12,8 @@ import (
 type Editor struct {
 	saved *store.State
 	Host
+	// Loads has the queries a second that each model has lately been sent, as far as that is known.
+	Loads map[string]float64
 }
 
 // Host is all that an edit needs of the leader.
@@ -35,4 +37,4 @@ type Host interface {
 }
 
 // NewEditor returns an editor for drafts of a state's next version.
-func NewEditor(saved *store.State, h Host) Editor { return Editor{saved, h} }
+func NewEditor(saved *store.State, h Host) Editor { return Editor{saved: saved, Host: h} }

@@ -139,6 +139,7 @@ func (ed Editor) nameOpenModel(d *store.Draft, next catalog.ModelID) error {
 			m.Aliases = append(m.Aliases, name)
 		}
 	}
+	m.TakenBack = s.Models[0].TakenBack // which a restore may have kept
 	s.Models = []store.Model{m}
 	d.SetLayout(&m, first.Version, config.Layout{Cells: d.Membership().Cells, Homes: d.Membership().Homes})
 	d.EditMembership().Homes = nil
@@ -321,9 +322,16 @@ func (ed Editor) editOneModel(d *store.Draft, e *Edit) error {
 	if forPool {
 		m = &d.Settings().Pooled()[0]
 	}
+	if forPool && e.Workload != nil && e.Workload.AcceptMix {
+		acceptMixes(d)
+	}
+	if e.Floor != nil {
+		own.Floor = new(*e.Floor)
+		own.Floor.Common = e.For() == "" && m.Share > 0
+	}
 	setsUnnamedDemand := setsDemand && e.For() == ""
 	if setsUnnamedDemand && (m.Share > 0 || forPool) {
-		editSharedDemand(d, e)
+		ed.editSharedDemand(d, e)
 		own.DemandQPS, own.Auto = nil, false
 	} else if setsDemand && v == nil {
 		stopSharing(d, m.Name)

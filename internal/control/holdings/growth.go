@@ -27,3 +27,13 @@ func (t *Tracker) newcomers() (capacity, all float64) {
 }
 
 func (m *machine) isNewcomer() bool { return m.joinedLate && m.serves() && !m.stocked && !m.isPinned() }
+
+// Stocking reports whether some new machine has yet to load its first order.
+func (t *Tracker) Stocking() bool {
+	for _, m := range t.machines {
+		if m.joinedLate && !m.stocked && !m.isPinned() {
+			return true
+		}
+	}
+	return false
+}

@@ -46,6 +46,7 @@ type Tracker struct {
 	placed      []place.Machine
 	divided     []place.Version // as of the latest Orders
 	usable      float64
+	leastGB     map[string]float64 // see LeastMemory
 }
 
 type machine struct {
@@ -235,7 +236,7 @@ type Describe func(name, machineType string) (place.Machine, bool)
 // Place works out what each machine should hold next. idOf gives the ID of a version that a worker has declared, perhaps by an alias.
 // Call Orders afterwards.
 func (t *Tracker) Place(wanted []place.Version, describe Describe, idOf func(catalog.ModelID) string, now time.Duration) {
-	t.due, t.placed = node.Never, nil
+	t.due, t.placed, t.leastGB = node.Never, nil, map[string]float64{}
 	versions := t.withLingering(wanted, now)
 	t.barCrashers(versions, now)
 	for _, name := range slices.Sorted(maps.Keys(t.machines)) {
@@ -244,6 +245,10 @@ func (t *Tracker) Place(wanted []place.Version, describe Describe, idOf func(cat
 		m.releasable = !serves
 		if !serves {
 			continue
+		}
+		described.MemoryGB = m.memoryOf(described.MemoryGB)
+		if !described.Leaving {
+			t.noteMemory(m)
 		}
 		if now < m.vacateUntil {
 			described.Leaving = true

@@ -263,7 +263,13 @@ func (g *group) addCopy() bool {
 	case strain <= safeStrain:
 		return g.addCopyOn(right{strain: yieldBelow * strain, appetite: true}, suited)
 	}
-	return g.addCopyOn(mildRight, suited) || (!g.waiting && g.addCopyAnywhere())
+	if g.addCopyOn(mildRight, suited) || (!g.waiting && g.addCopyAnywhere()) {
+		return true
+	}
+	if !g.waiting && g.version.listed < SafeCopies { // its fewest copies come before any machine's food
+		g.waiting = g.makeRoom(right{strain: safeStrain})
+	}
+	return false
 }
 
 // addCopyAnywhere is for a group that isn't safe, and has no room on the machines that suit it. It leaves a machine hungry only if
@@ -274,7 +280,7 @@ func (g *group) addCopyAnywhere() bool {
 	if added := g.addCopyOn(mildRight, helps); added || g.waiting {
 		return added
 	}
-	g.waiting = g.makeRoom()
+	g.waiting = g.makeRoom(mildRight)
 	if g.waiting {
 		return false
 	}

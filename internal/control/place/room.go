@@ -111,14 +111,15 @@ func (v *version) safeAtHome() bool {
 }
 
 // makeRoom is for a group that fits nowhere, though its cell may have the memory in pieces. It has some machines' smaller copies
-// loaded elsewhere, which makes them spare for a later step. It reports whether room is on its way.
-func (g *group) makeRoom() (coming bool) {
+// loaded elsewhere, which makes them spare for a later step. It reports whether room is on its way. Staples move only under a right
+// that lets a machine go hungry.
+func (g *group) makeRoom(to right) (coming bool) {
 	// The machines that lack least are the likeliest, and a full cell must not cost a search of them all.
 	const tries = 8
 	var hosts []*machine
 	free, freeInCell := map[*machine]float64{}, 0.0
 	for _, m := range g.cell.machines {
-		free[m] = m.soonFreeGB()
+		free[m] = m.soonFreeGB(to)
 		freeInCell += free[m]
 		if !m.has(g) && !m.reserved && m.MemoryGB+rounding >= g.MemoryGB {
 			hosts = append(hosts, m)
@@ -131,7 +132,7 @@ func (g *group) makeRoom() (coming bool) {
 	t := g.listed
 	for _, m := range hosts[:min(tries, len(hosts))] {
 		helps := t.copies < g.leastCopies || g.strain(g.with(t, m, 1)) < g.strain(t)
-		if g.strain(t) > safeStrain && helps && m.moveOff(g.MemoryGB, g.MemoryGB) {
+		if g.strain(t) > safeStrain && helps && m.moveOff(g.MemoryGB, g.MemoryGB, to) {
 			t, coming = g.with(t, m, 1), true
 		}
 	}
@@ -148,7 +149,7 @@ func (c *cell) makeRoomForStaples() {
 		}
 		if g := m.bestStaple(func(*group) bool { return true }); g != nil && !m.fits(g, right{strain: safeStrain}) {
 			tried++
-			m.moveOff(g.MemoryGB, m.MemoryGB)
+			m.moveOff(g.MemoryGB, m.MemoryGB, mildRight)
 		}
 	}
 }
@@ -162,10 +163,10 @@ func (r replica) soonSpare(m *machine) bool {
 }
 
 // soonFreeGB returns the memory that a machine could safely free once the loads under way have ended.
-func (m *machine) soonFreeGB() float64 {
+func (m *machine) soonFreeGB(to right) float64 {
 	free := m.freeGB
 	for _, r := range m.copies {
-		if r.soonSpare(m) && r.food == 0 {
+		if r.soonSpare(m) && (r.food == 0 || !to.appetite) {
 			free += r.MemoryGB
 		}
 	}
@@ -174,9 +175,9 @@ func (m *machine) soonFreeGB() float64 {
 
 // moveOff has enough of a machine's copies that are under a size loaded elsewhere to free some memory, and reserves that. If it can't,
 // it changes nothing.
-func (m *machine) moveOff(memoryGB, underGB float64) bool {
+func (m *machine) moveOff(memoryGB, underGB float64, by right) bool {
 	before := map[*machine][]replica{}
-	enough := func() bool { return m.soonFreeGB()+rounding >= memoryGB }
+	enough := func() bool { return m.soonFreeGB(by)+rounding >= memoryGB }
 	for _, r := range m.copies {
 		if enough() {
 			continue
@@ -185,16 +186,16 @@ func (m *machine) moveOff(memoryGB, underGB float64) bool {
 		if !movable || r.MemoryGB >= underGB {
 			continue
 		}
-		if r.food > 0 || r.soonSpare(m) {
+		if (r.food > 0 && by.appetite) || r.soonSpare(m) {
 			continue
 		}
 		standsIn := func(to *machine) bool {
 			_, taken := before[to]
 			return !taken && r.strain(r.with(r.with(r.listed, to, 1), m, -1)) <= safeStrain
 		}
-		if to := r.best(mildRight, standsIn); to != nil {
+		if to := r.best(by, standsIn); to != nil {
 			before[to] = slices.Clone(to.copies)
-			to.load(r.group, mildRight)
+			to.load(r.group, by)
 		}
 	}
 	if enough() {

@@ -152,7 +152,7 @@ func (r *Request) most(estimate model, n int) []mix {
 	m.needMemory(0)
 	found := m.most(estimate, n)
 	if found == nil && r.Sharing.Models > 0 { // the budget can't pay for the models' memory, which is no reason to serve none
-		found = r.market().most(estimate, n)
+		found = r.mostWithLessMemory(estimate, n)
 	}
 	return found
 }

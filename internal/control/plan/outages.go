@@ -22,6 +22,8 @@ type Outages struct {
 	back              map[string]time.Duration // by zone: when its dispatchers ended an outage by reporting again
 	emptied           map[string]time.Duration // by zone that has no healthy machine: when one last died there
 	silent, dark      map[string]bool          // by zone; see SetSilent
+	// witnesses has, for each zone that is lost, the tags of the pools that have found that out, and whether each still has machines.
+	witnesses map[string]map[string]bool
 }
 
 func mark(times *map[string]time.Duration, name string, now time.Duration) {
@@ -67,6 +69,43 @@ func (o *Outages) SetSilent(c *catalog.Catalog, silent map[string]bool, healthy 
 	}
 	o.silent, o.dark = silent, dark
 	o.noteEmptied(c, healthy)
+	o.noteWitnesses(c, healthy, now)
+}
+
+// noteWitnesses finds the zones in which some pool's machines have failed, and no pool has a healthy one. Where one has, the fault
+// may be a model version's own.
+func (o *Outages) noteWitnesses(c *catalog.Catalog, healthy Pool, now time.Duration) {
+	present, serves := make([]Presence, len(c.Types)), map[string]bool{}
+	for i, t := range c.Types {
+		if healthy[t.Name] > 0 {
+			present[i].Answering, serves[catalog.TagOf(t.Name)] = true, true
+		}
+	}
+	out, answers := o.zonesOut(c, present, now)
+	o.witnesses = map[string]map[string]bool{}
+	for _, t := range c.Types {
+		if failed := lately(o.died, t.Name, now) || lately(o.neverUp, t.Name, now); !failed || !out[t.Zone] || answers[t.Zone] {
+			continue
+		}
+		if o.witnesses[t.Zone] == nil {
+			o.witnesses[t.Zone] = map[string]bool{}
+		}
+		o.witnesses[t.Zone][catalog.TagOf(t.Name)] = serves[catalog.TagOf(t.Name)]
+	}
+}
+
+// hearsay reports whether a pool other than the type's own has found its zone lost, and whether one of them is still there to probe it.
+func (o *Outages) hearsay(t *catalog.Type) (lost, probed bool) {
+	for tag, serves := range o.witnesses[t.Zone] {
+		if tag == catalog.TagOf(t.Name) {
+			continue
+		}
+		if serves {
+			return true, true
+		}
+		lost = true
+	}
+	return lost, false
 }
 
 func (o *Outages) noteEmptied(c *catalog.Catalog, healthy Pool) {
@@ -121,6 +160,12 @@ type Verdict struct {
 func (o *Outages) Judge(c *catalog.Catalog, present []Presence, now time.Duration) []Verdict {
 	verdicts := make([]Verdict, len(c.Types))
 	out, answers := o.zonesOut(c, present, now)
+	probed := map[string]bool{}
+	for i := range c.Types {
+		if t := &c.Types[i]; !out[t.Zone] && !answers[t.Zone] {
+			out[t.Zone], probed[t.Zone] = o.hearsay(t)
+		}
+	}
 	avoid := func(matches func(*catalog.Type) bool) {
 		next, left := slices.Clone(verdicts), false
 		for i := range c.Types {
@@ -137,7 +182,7 @@ func (o *Outages) Judge(c *catalog.Catalog, present []Presence, now time.Duratio
 		verdicts[i].ZoneAvoided = out[t.Zone] && (verdicts[i].Avoid || !present[i].Rentable)
 		verdicts[i].ZoneLost = verdicts[i].ZoneAvoided && !answers[t.Zone]
 	}
-	o.chooseProbes(c, present, verdicts, now)
+	o.chooseProbes(c, present, verdicts, probed, now)
 	return verdicts
 }
 
@@ -182,11 +227,10 @@ func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Dura
 	return out, answers
 }
 
-// chooseProbes picks the cheapest avoided type of each zone in which none boots. Those that have failed to come up go last,
-// so that one broken type can't keep a zone out.
-func (o *Outages) chooseProbes(c *catalog.Catalog, present []Presence, verdicts []Verdict, now time.Duration) {
+// chooseProbes picks the cheapest avoided type of each zone in which none boots, and that no other pool has probed. Those that have
+// failed to come up go last, so that one broken type can't keep a zone out.
+func (o *Outages) chooseProbes(c *catalog.Catalog, present []Presence, verdicts []Verdict, probed map[string]bool, now time.Duration) {
 	var avoided []int
-	probed := map[string]bool{}
 	for i, t := range c.Types {
 		if verdicts[i].Avoid {
 			avoided = append(avoided, i)

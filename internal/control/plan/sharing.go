@@ -7,20 +7,16 @@ import (
 	"time"
 
 	"larkspur/internal/control/place"
-	"larkspur/internal/control/plan/ilp"
 )
 
 // A batch holds one model version. So where models share a pool, a quiet one makes short batches, and no batch may be so long that it
 // holds the others up. What that costs follows from each type's curve: little for a CPU, and much for an accelerator. The models also
 // need memory, however light their load. journal/rating-shared-pools.md compares this arithmetic with what pools hold.
-const (
-	// sharingTiers is into how many equal parts the load is sorted, by how busy its models are.
-	sharingTiers = 4
-	// packing is the share of memory that copies of mixed sizes can be counted on to fill.
-	packing = 0.9
-)
 
-// SharedModel is one of the models that share a pool.
+// sharingTiers is into how many equal parts the load is sorted, by how busy its models are.
+const sharingTiers = 4
+
+// SharedModel is one of the model versions that a shared pool must keep.
 type SharedModel struct {
 	Load     float64 // in any unit that they all have
 	MemoryGB float64
@@ -41,21 +37,28 @@ type Sharing struct {
 	// The largest model has LargestGB. Copies is the most that any model needs.
 	LargestGB float64
 	Copies    int
+	// sizes has the copies that MemoryGB is the sum of, largest first.
+	sizes []sized
 }
 
 // SharingOf sums some models up.
 func SharingOf(models []SharedModel) Sharing {
 	s := Sharing{Models: len(models)}
-	var total, rollout, busyRollout float64
+	var total, busyRollout float64
+	var rollout sized
 	for _, m := range models {
-		copies := max(place.SafeCopies, m.MinZones)
-		s.MemoryGB += float64(copies) * m.MemoryGB
+		size := sized{m.MemoryGB, max(place.SafeCopies, m.MinZones)}
+		s.sizes, s.MemoryGB = append(s.sizes, size), s.MemoryGB+size.total()
 		s.BusyGB += m.Load * m.MemoryGB
-		s.LargestGB, s.Copies = max(s.LargestGB, m.MemoryGB), max(s.Copies, copies)
-		rollout, busyRollout = max(rollout, float64(copies)*m.MemoryGB), max(busyRollout, m.Load*m.MemoryGB)
+		s.LargestGB, s.Copies = max(s.LargestGB, m.MemoryGB), max(s.Copies, size.copies)
+		if size.total() > rollout.total() {
+			rollout = size
+		}
+		busyRollout = max(busyRollout, m.Load*m.MemoryGB)
 		total += m.Load
 	}
-	s.MemoryGB += rollout
+	s.sizes, s.MemoryGB = append(s.sizes, rollout), s.MemoryGB+rollout.total()
+	slices.SortStableFunc(s.sizes, func(a, b sized) int { return cmp.Compare(b.gigabytes, a.gigabytes) })
 	if total == 0 {
 		return s
 	}
@@ -137,64 +140,4 @@ func (r *Request) sharingShare(n counts) float64 {
 		return 1
 	}
 	return shared.practical(usualBatchShare).estimate(n) / shared.DemandQPS
-}
-
-// needMemory confines a market to the pools with room for every model, while they serve a rate. A model that is missing from a zone
-// makes that zone's queries cross, so the market weighs room in every zone against that traffic.
-func (m *market) needMemory(qps float64) {
-	r, zones := m.request, float64(len(m.request.ClientZones))
-	var furtherGB ilp.Sum
-	if lacked := zones - float64(len(r.original().lostZones())+r.Sharing.Copies); r.Sharing.Models > 0 && lacked > 0 && qps > 0 {
-		traffic := qps * r.Workload.MeanSize() * r.usdPerProductRate() * lacked / zones / sharingTiers
-		for _, gigabytes := range r.Sharing.TiersGB {
-			covered, uncovered := m.Real(0, 1).Times(1), m.Real(0, 1).Times(1)
-			m.AtLeast(covered.Plus(1, uncovered), 1)
-			furtherGB, m.cost = furtherGB.Plus(lacked*gigabytes, covered), m.cost.Plus(traffic, uncovered)
-		}
-	}
-	r.needMemory(&m.Problem, m.machines, qps, furtherGB)
-}
-
-// needMemory is that for any problem. On slow machines a model needs several copies side by side to split its largest query, so their
-// memory counts for that much less.
-func (r *Request) needMemory(p *ilp.Problem, machines []ilp.Sum, qps float64, furtherGB ilp.Sum) {
-	s := &r.Sharing
-	if s.Models == 0 {
-		return
-	}
-	var all, room, roomy, largest, served ilp.Sum
-	for i := range r.Catalog.Types {
-		t := &r.Catalog.Types[i]
-		sideBySide := place.BatchesOf(t, r.Workload).SideBySide(place.QueriesOf(r.Workload))
-		busy := p.Real(0, unlimited).Times(1)
-		p.AtMost(busy.Plus(-1, machines[i]), 0)
-		served = served.Plus(r.products(i), busy)
-		worth := packing / sideBySide
-		all = all.Plus(worth*t.MemoryGB, machines[i])
-		room = room.Plus(worth*t.MemoryGB, machines[i]).Plus(-worth*min(s.BusyGB, t.MemoryGB), busy)
-		if fit := math.Floor(t.MemoryGB / s.LargestGB); fit >= 1 {
-			roomy, largest = roomy.Plus(1, machines[i]), largest.Plus(min(fit, 2), machines[i])
-		}
-	}
-	p.AtLeast(served, qps*r.Workload.MeanSize())
-	p.AtLeast(room.Plus(-1, furtherGB), s.MemoryGB-float64(s.Copies)*min(s.BusyGB, 2*s.LargestGB)) // a busy model's fewest copies are among those for its load
-	p.AtLeast(all, s.MemoryGB)
-	p.AtLeast(roomy, float64(s.Copies))
-	p.AtLeast(largest, 2*float64(s.Copies)) // two versions, in a rollout
-}
-
-// LacksMemory reports whether a pool has too little room for the request's models.
-func LacksMemory(r Request, pool Pool) bool {
-	if r.Sharing.Models == 0 {
-		return false
-	}
-	var p ilp.Problem
-	var machines []ilp.Sum
-	capacity := 0.0
-	for i, n := range pool.counts(r.Catalog) {
-		machines = append(machines, p.Real(float64(n), float64(n)).Times(1))
-		capacity += float64(n) * r.products(i)
-	}
-	r.needMemory(&p, machines, min(r.DemandQPS, (1-rounding)*capacity/r.Workload.MeanSize()), nil)
-	return p.Relaxed(machines[0]) == nil
 }

@@ -39,11 +39,24 @@ func TestSharingCostsMostWhereQuietModelsMeetASteepCurve(t *testing.T) {
 func TestAnIdleSharedPoolIsRentedForItsMemory(t *testing.T) {
 	r := sharedRequest(time.Millisecond, sharedModels(20, 1, 4))
 	p, err := Solve(r)
-	if n := p.Pool.Machines(); err != nil || n < 11 || n > 13 || LacksMemory(r, p.Pool) || !LacksMemory(r, Pool{"box": 10}) {
+	if n := p.Pool.Machines(); err != nil || n < 11 || n > 13 || LackOfMemory(r, p.Pool) > 0 || LackOfMemory(r, Pool{"box": 10}) == 0 {
 		t.Errorf("168 GB of copies got %d machines of 16 GB: %v", n, err)
 	}
 	r.Budget = 6 * catalog.Dollar
 	if p, err := Solve(r); err != nil || p.Pool.Machines() != 6 {
 		t.Errorf("a budget for half of them got %v: %v", p.Pool, err)
+	}
+}
+
+func TestAShortBudgetGoesOnMemoryBeforeSpeedThatIsNotNeeded(t *testing.T) {
+	r := sharedRequest(time.Millisecond, sharedModels(20, 1, 4))
+	fast := r.Catalog.Types[0]
+	fast.Name, fast.Price, fast.Slots = "fast", 4*catalog.Dollar, 8
+	r.Catalog.Types, r.Budget = append(r.Catalog.Types, fast), 9*catalog.Dollar
+	for demand, machines := range map[float64]int{10: 9, 1e6: 6} {
+		r.DemandQPS = demand
+		if p, err := Solve(r); err != nil || p.Pool.Machines() != machines {
+			t.Errorf("a demand of %v got %v: %v", demand, p.Pool, err)
+		}
 	}
 }

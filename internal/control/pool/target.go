@@ -99,7 +99,7 @@ const minSwapGain = 0.01
 func (s *Situation) steady(p plan.Plan) plan.Plan {
 	held := s.held()
 	switch demand := s.Settings.DemandQPS; {
-	case held.Price > s.Settings.Budget || s.starvesDeclared(), s.lacksMemory(held) && !s.lacksMemory(p):
+	case held.Price > s.Settings.Budget || s.starvesDeclared(), s.roomier(p, held):
 		return p
 	case p.Short && s.Settings.Auto && s.Settings.Declared != nil:
 		return p // odd queries may leave both rated at 0, and the pool must follow the others' load all the same
@@ -122,8 +122,9 @@ func (s *Situation) gainsEnough(p, held plan.Plan) bool {
 	return worthASwap || (p.RatedQPS > held.RatedQPS && s.onlyAdds(p.Pool))
 }
 
-func (s *Situation) lacksMemory(p plan.Plan) bool {
-	return plan.LacksMemory(s.Request(), s.withOwn(p.Pool))
+// roomier reports whether one plan has more of the memory that the models need than another.
+func (s *Situation) roomier(p, than plan.Plan) bool {
+	return plan.LackOfMemory(s.Request(), s.withOwn(p.Pool)) < plan.LackOfMemory(s.Request(), s.withOwn(than.Pool))
 }
 
 // withOwn returns rented machines together with the operator's.
@@ -293,7 +294,7 @@ func (s *Situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
 	kept, err := plan.Solve(r)
 	saving := kept.Price + kept.Traffic - p.Price - p.Traffic
 	losesZoneCover := p.Insurance.ZoneCovered && !kept.Insurance.ZoneCovered
-	worse := err != nil || kept.Short || losesZoneCover
+	worse := err != nil || kept.Short || losesZoneCover || s.roomier(p, kept)
 	if worse || (!s.Shifting && saving.USD()*payback.Seconds() > dropped.USD()*boot.Seconds()) {
 		return p
 	}

@@ -128,7 +128,7 @@ func (s *Settings) CommonDemand() manifest.Demand {
 	sharer := s.FirstSharer()
 	switch {
 	case s.SharesMachines && s.Auto, !s.SharesMachines && sharer == nil:
-		return manifest.Demand{QPS: s.DemandQPS, Auto: s.Auto}
+		return manifest.Demand{QPS: max(min(1, s.DemandQPS), s.DemandQPS-s.OwnQPS()), Auto: s.Auto}
 	case sharer == nil:
 		return manifest.Demand{}
 	case !s.TrafficOf(sharer).Auto:
@@ -193,4 +193,7 @@ func (s *Settings) Refine(c *manifest.Cluster) {
 	s.Catalog.SetPrices(catalog.Prices(s.Catalog.Types))
 	s.Catalog.SetPrices(catalog.Prices(c.Catalog.Types))
 	s.SumDemands()
+	if s.Auto {
+		s.DemandQPS += s.OwnQPS()
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/schedule"
 	"larkspur/internal/control/rollout"
 )
 
@@ -25,7 +26,7 @@ func (s *Settings) ListModels(models []ModelShare) {
 		return
 	}
 	total, common := 0.0, s.Traffic
-	common.Floors = nil // which stay the default model's
+	common.Floors = nil // which are kept with the default model's
 	for _, first := range models {
 		total += first.Share
 	}
@@ -52,6 +53,10 @@ func (s *Settings) ListModels(models []ModelShare) {
 		return
 	}
 	s.DemandQPS, first.Traffic = first.Traffic.DemandQPS, nil
+	s.Floors = slices.Clone(s.Floors)
+	for i := range s.Floors {
+		s.Floors[i].Common = true
+	}
 	types := s.Catalog.Types
 	s.Catalog.Types = nil
 	for _, tag := range slices.Sorted(slices.Values(tags)) {
@@ -73,4 +78,20 @@ func (s *Settings) Demand() (qps float64) {
 		}
 	}
 	return qps
+}
+
+// FloorsOf returns the floors of a pool's model: its own, and its declared share of the common ones.
+func (s *Settings) FloorsOf(m *Model) (floors schedule.Floors) {
+	if m.Traffic != nil {
+		floors = slices.Clone(m.Traffic.Floors)
+	}
+	for _, f := range s.Floors {
+		if f.Common && s.FirstSharer() != nil && !s.SharesMachines {
+			f.QPS *= m.Share
+		} else if m.Traffic != nil {
+			continue
+		}
+		floors = append(floors, f)
+	}
+	return floors
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -43,24 +45,62 @@ func CanShare(c *catalog.Catalog, models []ModelShare) bool {
 		!slices.ContainsFunc(c.Types, func(t catalog.Type) bool { return t.MemoryGB == 0 })
 }
 
-// SumDemands gives a shared pool the fixed demand of all its models, in queries of its own declared size.
-func (s *Settings) SumDemands() {
+// SumDemands gives a shared pool the fixed demand of all its models.
+func (s *Settings) SumDemands() { s.DemandQPS = s.SumOfDemands() }
+
+// SumOfDemands returns the demand that SumDemands would set. It is in queries of the pool's own size, and enough for the models'
+// declared workloads as well as their planned ones.
+func (s *Settings) SumOfDemands() float64 {
 	if !s.SharesMachines || s.Auto {
-		return
+		return s.DemandQPS
 	}
-	s.DemandQPS = s.SharedQPS
-	size := s.DeclaredWorkload().MeanSize()
+	var parts, products float64
 	for i := range s.Models {
-		m, qps := &s.Models[i], 0.0
-		if m.Share == 0 && !m.Heaviest().Retired {
-			qps = m.Traffic.DemandQPS
+		if m := &s.Models[i]; m.Share > 0 {
+			parts, products = parts+m.Traffic.DemandQPS, products+m.Traffic.DemandQPS*m.Traffic.PlannedWorkload().MeanSize()
 		}
-		for _, v := range m.Versions {
-			qps += v.DemandQPS
+	}
+	declared, planned := s.SharedQPS+s.ownQPS((*Traffic).DeclaredWorkload), s.OwnQPS()
+	if parts > 0 {
+		planned += s.SharedQPS * products / parts / s.PlannedWorkload().MeanSize()
+	}
+	// The rest comes in steps, so that the pool isn't planned again whenever a share moves, nor for two measurements of one mix.
+	const step, alike = 1.05, 1.02
+	if planned <= alike*declared {
+		return declared
+	}
+	return declared * math.Pow(step, math.Ceil(math.Log(planned/declared)/math.Log(step)))
+}
+
+// OwnQPS returns the demands that a shared pool's models and versions have to themselves, in queries of the pool's planned size.
+// Those are fixed, even where the rest of the pool's demand follows the load.
+func (s *Settings) OwnQPS() float64 { return s.ownQPS((*Traffic).PlannedWorkload) }
+
+func (s *Settings) ownQPS(workload func(*Traffic) *catalog.Workload) (qps float64) {
+	for i := range s.Models {
+		if m := &s.Models[i]; s.SharesMachines && OwnDemand(m) > 0 {
+			qps += OwnDemand(m) * workload(m.Traffic).MeanSize() / workload(&s.Traffic).MeanSize()
 		}
-		if qps > 0 {
-			s.DemandQPS += qps * m.Traffic.Workload.MeanSize() / size
-		}
+	}
+	return qps
+}
+
+// OwnDemand returns the queries a second that a model on shared machines is owed, beyond any part of the common demand.
+func OwnDemand(m *Model) (qps float64) {
+	if m.Share == 0 && !m.Heaviest().Retired {
+		qps = m.Traffic.DemandQPS
+	}
+	for i := range m.Versions {
+		qps += m.Versions[i].DemandQPS
+	}
+	return qps
+}
+
+// KeepOwnDemands adds any change of OwnQPS in a draft to the demand of a shared pool that follows its load.
+func (d *Draft) KeepOwnDemands() {
+	if s, was := d.Settings(), &d.Base.Settings; was.SharesMachines && s.Auto && s.OwnQPS() != was.OwnQPS() {
+		ownBefore := was.OwnQPS() * was.PlannedWorkload().MeanSize() / s.PlannedWorkload().MeanSize()
+		d.EditSettings().DemandQPS = max(1, s.DemandQPS-ownBefore) + s.OwnQPS()
 	}
 }
 
@@ -89,11 +129,34 @@ func (s *Settings) sharing() plan.Sharing {
 	models := make([]plan.SharedModel, 0, len(s.Models))
 	for i := range s.Models {
 		if m := &s.Models[i]; !m.Heaviest().Retired {
-			load := m.Traffic.DemandQPS * WorkOf(m, m.Heaviest())
-			models = append(models, plan.SharedModel{Load: load, MemoryGB: m.Heaviest().MemoryGB, MinZones: m.MinZones})
+			models = appendKept(models, m)
 		}
 	}
 	return plan.SharingOf(models)
+}
+
+// briefBake is the longest canary that the other models' rollouts can be left to wait for.
+const briefBake = 2 * rollout.DefaultBake
+
+// appendKept adds the versions of a model that the pool needs lasting room for. Rollouts take turns in the room that it has for one
+// more, so a version that is on its way out is left out, and only lends its size to those that stay.
+func appendKept(kept []plan.SharedModel, m *Model) []plan.SharedModel {
+	aims, first, leavingGB := m.Aims(), len(kept), 0.0
+	bakesLong := m.Rollout.Phase == rollout.Canary && m.Rollout.Bake > briefBake
+	for i := range m.Versions {
+		switch v := &m.Versions[i]; {
+		case !m.WantsMachines(v):
+		case aims[v.Version] > 0 || v.DemandQPS > 0 || bakesLong:
+			qps := cmp.Or(m.Traffic.DemandQPS, 1)*(float64(aims[v.Version])/config.WholeWeight) + v.DemandQPS
+			kept = append(kept, plan.SharedModel{Load: qps * WorkOf(m, m.Heaviest()), MemoryGB: v.MemoryGB, MinZones: m.MinZones})
+		default:
+			leavingGB = max(leavingGB, v.MemoryGB)
+		}
+	}
+	for i := first; i < len(kept); i++ {
+		kept[i].MemoryGB = max(kept[i].MemoryGB, leavingGB)
+	}
+	return kept
 }
 
 // SavedVersionRatings returns each version's saved rating, under its tag in a shared pool.

@@ -22,14 +22,14 @@ func (w *Watcher) followLoad(v *View) {
 	if w.scaler == nil {
 		w.scaler = scale.New(v.Learnt)
 	}
-	size, floor := s.PlannedWorkload().MeanSize(), s.Floors.Within(v.TimeOfDay, v.Lead+floorMargin)
-	demand := max(s.DemandQPS, floor)
-	if sample.Heard && (v.Rating.QPS > 0 || sample.Products > 0) {
-		demand = w.scaler.Observe(scale.Sample{
-			At: v.TimeOfDay, Load: sample.Products, Demand: s.DemandQPS * size, Floor: floor * size, Lead: v.Lead, Partial: v.Blind,
-		}) / size
+	size, floor := s.PlannedWorkload().MeanSize(), v.Floors.Within(v.TimeOfDay, v.Lead+floorMargin)
+	fixed := v.Fixed / size
+	was, load := max(0, s.DemandQPS-fixed), max(0, sample.Products-v.FixedLoad)
+	demand := max(was, floor)
+	if sample.Heard && (v.Rating.QPS > 0 || load > 0) {
+		demand = w.scaler.Observe(scale.Sample{At: v.TimeOfDay, Load: load, Demand: was * size, Floor: floor * size, Lead: v.Lead, Partial: v.Blind}) / size
 		if f := w.scaler.Forecast(); s.Sharing.Models > 0 && f.Basis == scale.Trend {
-			demand = min(demand, max(floor, paced(s.DemandQPS, (1+f.Headroom)*sample.Products/size)))
+			demand = min(demand, max(floor, paced(was, (1+f.Headroom)*load/size)))
 		}
 	}
 	if update, ok := w.scaler.Unsaved(); ok {
@@ -39,8 +39,8 @@ func (w *Watcher) followLoad(v *View) {
 		return // with no demand to start from, the pool stays at its largest until there is a load to follow
 	}
 	demand = max(1, demand)
-	if math.Abs(demand-s.DemandQPS) > 1e-6*demand {
-		s.DemandQPS = demand
+	if math.Abs(demand-was) > 1e-6*demand {
+		s.DemandQPS = demand + fixed
 		v.note("%s calls for %.0f queries a second", describeBasis(w.scaler.Forecast(), demand, floor), demand)
 	}
 }

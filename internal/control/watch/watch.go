@@ -11,6 +11,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/schedule"
 	"larkspur/internal/control/observe"
 	"larkspur/internal/control/pool"
 	"larkspur/internal/control/scale"
@@ -62,6 +63,10 @@ type View struct {
 	// Only an automatic demand needs them.
 	Lead   time.Duration
 	Learnt scale.Memory
+	// Floors are those that it must keep. Fixed is the part of it that doesn't follow the load, and FixedLoad the load that this part
+	// is for, both in products a second.
+	Floors           schedule.Floors
+	Fixed, FixedLoad float64
 
 	// Notes say what the watcher has changed. Unsaved is what it has learnt, if that is due to be saved.
 	Notes   []string

@@ -85,6 +85,10 @@ func (w *Watcher) AdoptVetted(s *pool.Settings) string {
 	mix := w.vetted
 	w.vetted = nil
 	s.SetRated(s.Servable(*mix, s.Workload.Delay))
+	return describeMix(mix)
+}
+
+func describeMix(mix *catalog.Workload) string {
 	return fmt.Sprintf("the traffic changed: %.0f products a query, with deadlines from %v", mix.MeanSize(), mix.ShortestDeadline())
 }
 
@@ -94,13 +98,7 @@ func (w *Watcher) followPlan(v *View) {
 	if was.Planned == nil {
 		return // the three are still one
 	}
-	e := observe.Evidence{
-		Declared: was.Declared, Rated: &was.Workload, Planned: was.Planned, Load: v.Sample.Queries, Demand: was.DemandQPS,
-		Floor: was.KeepsDeclared(), Stale: w.mix.Stale(), Partial: v.Blind || !v.Sample.Heard,
-	}
-	if v.Sample.Queries > 0 {
-		e.Size = v.Sample.Products / v.Sample.Queries
-	}
+	e := w.evidence(&was.Traffic, &v.Sample, v.Blind)
 	if e.Demand == 0 {
 		e.Demand = plan.Limit(&was.Catalog, was.Declared, v.Rating.Healthy)
 	}
@@ -110,4 +108,15 @@ func (w *Watcher) followPlan(v *View) {
 		v.note("the pool is planned for %.0f products a query, deadlines from %v, %g ms of delay and %g ms of jitter",
 			planned.MeanSize(), planned.ShortestDeadline(), path, jitter)
 	}
+}
+
+func (w *Watcher) evidence(t *pool.Traffic, sample *observe.Sample, blind bool) observe.Evidence {
+	e := observe.Evidence{
+		Declared: t.Declared, Rated: &t.Workload, Planned: t.Planned, Load: sample.Queries, Demand: t.DemandQPS,
+		Floor: t.KeepsDeclared(), Stale: w.mix.Stale(), Partial: blind || !sample.Heard,
+	}
+	if sample.Queries > 0 {
+		e.Size = sample.Products / sample.Queries
+	}
+	return e
 }

@@ -3,6 +3,7 @@ package uplink
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 // could not tell a dispatcher that is cut off from the controllers, and still serving, from one that was lost together
 // with its machines. With it, the leader may take lasting silence for loss. Config snapshots come down the same path, from
 // any peer that has a newer one, so a revoked token or a drained machine is known wherever the cluster is heard at all.
+// Orders for shared machines come through the peer that took the latest summary.
 
 // Frame kinds of the second path. The dispatcher that lacks a leader dials its peers where clients do.
 const (
@@ -59,10 +61,17 @@ type relay struct {
 	timer      node.Timer
 	membership []config.Dispatcher
 	peers      []*peer
-	turn       int           // index in the membership of the next peer to ask
-	helper     string        // the address of the peer that took this period's summary, if one did
-	heard      time.Duration // from a leader or any peer
-	led        time.Duration // when it last had a leader, or a peer with one
+	turn       int               // index in the membership of the next peer to ask
+	helper     string            // the address of the peer that took this period's summary, if one did
+	heard      time.Duration     // from a leader or any peer
+	led        time.Duration     // when it last had a leader, or a peer with one
+	helped     map[string]helped // by name
+}
+
+// helped is a peer whose summary has lately been relayed.
+type helped struct {
+	conn node.Conn
+	at   time.Duration
 }
 
 // peer is a connection to another dispatcher.
@@ -74,7 +83,7 @@ type peer struct {
 }
 
 func newRelay(l *Link) *relay {
-	r := &relay{link: l, turn: l.env.Rand().IntN(1 << 20), heard: l.env.Now(), led: l.env.Now()}
+	r := &relay{link: l, turn: l.env.Rand().IntN(1 << 20), heard: l.env.Now(), led: l.env.Now(), helped: map[string]helped{}}
 	r.timer = node.Every(l.env, SummaryEvery, r.askPeers)
 	return r
 }
@@ -102,6 +111,7 @@ func (l *Link) ServeRelay(from node.Conn, body []byte) error {
 		}
 		if l.joined && r.Full {
 			checked.SendJSON(l.conn, KindRelayed, Relayed{from.Peer().Name, r.Summary, r.Used, r.Passed})
+			l.relay.helped[from.Peer().Name] = helped{from, l.env.Now()}
 		}
 		if r.Version < l.used.Version && from.Pending() < len(l.whole()) {
 			checked.Send(from, KindPassed, l.whole())
@@ -113,6 +123,7 @@ func (l *Link) ServeRelay(from node.Conn, body []byte) error {
 func (r *relay) askPeers() {
 	l, helper := r.link, r.helper
 	r.helper = ""
+	maps.DeleteFunc(r.helped, func(_ string, h helped) bool { return l.env.Now()-h.at > patience })
 	switch {
 	case l.joined || len(r.membership) < 2:
 		r.hangUp()
@@ -171,6 +182,11 @@ func (p *peer) Frame(_ node.Conn, kind byte, body []byte) {
 	if kind == KindPassed {
 		if _, _, err := l.adopt(kind, body, nil); err != nil {
 			l.env.Log().Warn("refusing a peer's config snapshot", "peer", p.addr, "err", err)
+		}
+	}
+	if kind == KindPassedOrders {
+		if err := l.readOrders(kind, body); err != nil {
+			l.env.Log().Warn("refusing the orders that a peer passed on", "peer", p.addr, "err", err)
 		}
 	}
 	if kind != KindAck && kind != KindNotLeader {

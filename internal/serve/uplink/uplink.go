@@ -240,7 +240,10 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 		held, _ := wire.ParseHeartbeat(body) // 0 if it is malformed, which is safe
 		l.first, l.unusedAt = true, l.dialed+held
 	case kind == KindOrders:
-		l.readOrders(body)
+		if err := l.readOrders(kind, body); err != nil {
+			l.env.Log().Warn("refusing a controller's orders", "err", err)
+			l.hangUp()
+		}
 	case kind == KindSnapshot:
 		l.snapshot(body)
 	default:

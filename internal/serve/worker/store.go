@@ -70,7 +70,7 @@ func (s *store) holdings() (h wire.Holdings) {
 		}
 		h.Costs[v.String()], h.Tilts[v.String()] = v.cost, v.tilt
 	}
-	h.OneServer = s.oneServer
+	h.OneServer, h.MemoryGB = s.oneServer, s.memoryGB
 	h.Order, h.Loading, h.Overdue, h.Failed = s.order, s.loading, slices.Clone(s.overdue), s.failed
 	return h
 }

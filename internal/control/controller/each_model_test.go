@@ -2,6 +2,8 @@ package controller
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +12,6 @@ import (
 	"larkspur/internal/base/sets"
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
-	"larkspur/lab/known"
 )
 
 // sizedModels returns a file whose models m0, m1, ... have one size, and share machines of 8 GB at a light load.
@@ -29,8 +30,8 @@ func loadOf(model string, qps float64, size int) []config.Offered {
 	return load
 }
 
-func TestKnownIssueLargeSharedModelsHaveTwoCopiesEach(t *testing.T) {
-	known.Issue(t, "the pool is rented as if models packed to 90%, and only one of these fits a machine")
+func TestLargeSharedModelsHaveTwoCopiesEach(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sizedModels(8, 4.5))
 	r.RunFor(time.Minute)
 	for i := range 8 {
@@ -38,8 +39,8 @@ func TestKnownIssueLargeSharedModelsHaveTwoCopiesEach(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASharedPoolGrowsForEachArm(t *testing.T) {
-	known.Issue(t, "the pool's memory allows for one version of each model, and one rollout")
+func TestASharedPoolGrowsForEachArm(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sizedModels(6, 3.5))
 	for i := range 6 {
 		name := fmt.Sprint("m", i)
@@ -48,8 +49,8 @@ func TestKnownIssueASharedPoolGrowsForEachArm(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARunningMachineKeepsItsMemoryWhenItsTypeGetsMore(t *testing.T) {
-	known.Issue(t, "a machine is taken to have what the catalog now says")
+func TestARunningMachineKeepsItsMemoryWhenItsTypeGetsMore(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sizedModels(6, 3.5))
 	old := sets.Sorted(r.live)
 	r.change(r.edited(func(c *catalog.Catalog) { c.Types[1].MemoryGB = 16 }))
@@ -65,8 +66,8 @@ func TestKnownIssueARunningMachineKeepsItsMemoryWhenItsTypeGetsMore(t *testing.T
 	}
 }
 
-func TestKnownIssueANewCatalogsFeaturesReachSharedModels(t *testing.T) {
-	known.Issue(t, "they are written to the pool, and each model keeps its first ones")
+func TestANewCatalogsFeaturesReachSharedModels(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sharedFile)
 	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.RunFor(15 * time.Second)
@@ -75,8 +76,8 @@ func TestKnownIssueANewCatalogsFeaturesReachSharedModels(t *testing.T) {
 	r.expect(got == 8, "dispatchers check queries for %d features", got)
 }
 
-func TestKnownIssueSharedMachinesAtARelayedDispatcherLoadModels(t *testing.T) {
-	known.Issue(t, "orders go only over a dispatcher's own link to the leader")
+func TestSharedMachinesAtARelayedDispatcherLoadModels(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sizedModels(6, 2))
 	for _, d := range r.dispatchers {
 		if len(d.reported) > 0 {
@@ -91,8 +92,8 @@ func TestKnownIssueSharedMachinesAtARelayedDispatcherLoadModels(t *testing.T) {
 	}
 }
 
-func TestKnownIssueACutLeavesEachModelAMachineIfItBuysOne(t *testing.T) {
-	known.Issue(t, "a model's least share is the price of what it holds, and not of the cheapest type")
+func TestACutLeavesEachModelAMachineIfItBuysOne(t *testing.T) {
+	t.Parallel()
 	f := plainFile.with("usd_per_hour: 8", "usd_per_hour: 3", "demand_qps: 500", "demand_qps: 1800")
 	r := foundedFrom(t, f+"models: [{name: a}, {name: b}, {name: c}, {name: d}, {name: e}, {name: f}]\n")
 	r.change(edits.Edit{Budget: new(9 * catalog.Dollar)})
@@ -102,8 +103,8 @@ func TestKnownIssueACutLeavesEachModelAMachineIfItBuysOne(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRetiringAnIdleSharedModelLeavesTheBusyOneItsMachines(t *testing.T) {
-	known.Issue(t, "the common demand falls by the model's declared share, and not its measured one")
+func TestRetiringAnIdleSharedModelLeavesTheBusyOneItsMachines(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sharedFile.with("share: 3", "share: 0.5"))
 	r.odd = loadOf("search", 396, 100)
 	r.await("its part", 5*time.Minute, func() bool { return r.modelRating("search") >= 396 })
@@ -112,8 +113,8 @@ func TestKnownIssueRetiringAnIdleSharedModelLeavesTheBusyOneItsMachines(t *testi
 	r.expect(r.modelRating("search") >= 396, "search is rated for %.0f", r.modelRating("search"))
 }
 
-func TestKnownIssueAHigherCommonDemandLowersNoModelsPart(t *testing.T) {
-	known.Issue(t, "soon after the shares have moved the parts sum to more than the demand, and the edit scales them all down")
+func TestAHigherCommonDemandLowersNoModelsPart(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, modelsFile.with("share: 3", "share: 0.3"))
 	r.odd = loadOf("search", 420, 100)
 	part := func() float64 { return r.saved().TrafficOf(r.model("search")).DemandQPS }
@@ -122,8 +123,8 @@ func TestKnownIssueAHigherCommonDemandLowersNoModelsPart(t *testing.T) {
 	r.expect(part() >= 420, "search is rented for %.0f, and is sent 420", part())
 }
 
-func TestKnownIssueAFixedDemandIsRentedForInASharedPoolOnAuto(t *testing.T) {
-	known.Issue(t, "a pool that follows its load doesn't add its models' own demands")
+func TestAFixedDemandIsRentedForInASharedPoolOnAuto(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sizedModels(1, 1))
 	r.odd = loadOf("m0", 24, 100)
 	r.change(edits.Edit{Auto: true})
@@ -134,8 +135,8 @@ func TestKnownIssueAFixedDemandIsRentedForInASharedPoolOnAuto(t *testing.T) {
 	r.expect(r.modelRating("feed") >= 1000*(1-2*ratingSlack), "feed is rated for %.0f", r.modelRating("feed"))
 }
 
-func TestKnownIssueAFilesFloorIsSharedByItsModels(t *testing.T) {
-	known.Issue(t, "it goes to the first model alone")
+func TestAFilesFloorIsSharedByItsModels(t *testing.T) {
+	t.Parallel()
 	f := plainFile.with("demand_qps: 500", "demand_qps: auto\nfirst_demand_qps: 100")
 	f += "models: [{name: search}, {name: ads}]\n"
 	r := foundedFrom(t, f+"floors: [{name: sale, qps: 1000, from: 1970-01-01T00:00:01Z, for: 6h}]\n")
@@ -144,8 +145,8 @@ func TestKnownIssueAFilesFloorIsSharedByItsModels(t *testing.T) {
 	r.expect(r.modelRating("ads") >= 400, "search is rated for %.0f, and ads for %.0f", r.modelRating("search"), r.modelRating("ads"))
 }
 
-func TestKnownIssueASharedModelsOwnSizesAreMeasured(t *testing.T) {
-	known.Issue(t, "only the pool's mix is followed")
+func TestASharedModelsOwnSizesAreMeasured(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sharedFile)
 	r.odd = append(loadOf("search", 300, 100), loadOf("ads", 60, 300)...)
 	r.RunFor(3 * time.Minute)
@@ -153,11 +154,108 @@ func TestKnownIssueASharedModelsOwnSizesAreMeasured(t *testing.T) {
 	r.expect(size > 250, "ads is sent queries of 300 products, and is rated for %.0f", size)
 }
 
-func TestKnownIssueANewVersionAvoidsAZoneThatIsKnownToBeDark(t *testing.T) {
-	known.Issue(t, "outages are remembered by each version's own name for a type")
+func TestANewVersionAvoidsAZoneThatIsKnownToBeDark(t *testing.T) {
+	t.Parallel()
 	r := ready(t, inZones(quick(100, 2000)))
 	r.swallow(50*time.Second, inZoneA)
 	r.change(canaryOf("ranker/2", 0, 0))
 	most := r.swallow(20*time.Second, inZoneA)
 	r.expect(most <= 2, "%d machines were rented there at once", most) // a probe for each version
+}
+
+func TestModelsOfAnySizesGetTheirCopiesAndTheirRollouts(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		f, models := sizedModels(0, 0), 3+random.IntN(8)
+		for i := range models {
+			f += settingsFile(fmt.Sprintf("  - {name: m%d, memory_gb: %.1f}\n", i, 1+6.5*random.Float64()))
+		}
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			r := foundedFrom(t, f)
+			for i := range models {
+				name := fmt.Sprint("m", i)
+				r.await(name+"'s copies", time.Minute, func() bool { return r.copiesOf(name+"/1") >= 2 })
+				next := shareOf(name+"/2", []int{10, 100}[random.IntN(2)])
+				next.Rollout.MemoryGB = 1 + 6.5*random.Float64()
+				r.change(next)
+				r.await(name+"'s rollout", 2*time.Minute, func() bool { return r.model(name).Rollout.Phase == rollout.Done })
+			}
+		})
+	}
+}
+
+func TestASharedModelWithTheWholeBudgetIsLoadedOnNewMachines(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, sizedModels(1, 2))
+	r.change(edits.Edit{DemandQPS: new(0.0), Budget: new(7 * catalog.Dollar)})
+	r.RunFor(15 * time.Second)
+	r.reclaim(1, 0, 0)
+	r.RunFor(time.Minute)
+	r.expect(r.copiesOf("m0/1") == 7 && r.modelRating("m0") > 0.9*r.latest().RatedQPS, "it has %d copies, and is rated for %.0f", r.copiesOf("m0/1"), r.modelRating("m0"))
+}
+
+func TestAFoundingOnAShortBudgetGivesEachModelAMachine(t *testing.T) {
+	t.Parallel()
+	f := plainFile.with("usd_per_hour: 8", "usd_per_hour: 3", "demand_qps: 500", "demand_qps: 1800")
+	r := foundedFrom(t, f+"models: [{name: a}, {name: b}, {name: c}, {name: d}, {name: e}, {name: f}]\n")
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
+	r.RunFor(15 * time.Second)
+	r.change(edits.Edit{Budget: new(9 * catalog.Dollar)})
+	r.RunFor(time.Minute)
+	for _, m := range r.saved().Models {
+		r.expect(r.modelRating(m.Name) > 0, "%s has no machine", m.Name)
+	}
+}
+
+func TestANewSharedModelTakesNoTimeFromTheOthersWhileItsMachinesBoot(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, sharedFile)
+	feed, was := canaryOf("feed/1", 0, 0), r.saved().TrafficOf(r.model("search")).DemandQPS
+	feed.DemandQPS, feed.Rollout.MemoryGB = new(2000.0), 1
+	r.change(feed)
+	r.await("its machines", time.Minute, func() bool {
+		r.expect(r.modelRating("search") >= 0.93*was, "search is rated for %.0f of its %.0f", r.modelRating("search"), was)
+		return r.ratedForAll()
+	})
+}
+
+func TestALowerCommonDemandLeavesAModelThePartThatItUses(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, modelsFile.with("share: 3", "share: 0.3"))
+	r.odd = loadOf("search", 96, 100)
+	r.RunFor(10 * time.Second)
+	r.change(edits.Edit{DemandQPS: new(120.0)})
+	part := r.saved().TrafficOf(r.model("search")).DemandQPS
+	r.expect(part >= 96, "search is rented for %.0f, and is sent 96", part)
+}
+
+func TestASharedPoolIsRentedForEachModelsOwnSizes(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, sharedFile)
+	feed := canaryOf("feed/1", 0, 0)
+	feed.DemandQPS, feed.Rollout.MemoryGB = new(200.0), 1
+	r.change(feed)
+	r.odd = slices.Concat(loadOf("search", 300, 100), loadOf("ads", 96, 100), loadOf("feed", 24, 500))
+	r.RunFor(time.Minute)
+	r.expect(r.model("feed").Traffic.Workload.MeanSize() == 500 && r.ratedForAll(), "feed is rated for %.0f", r.modelRating("feed"))
+}
+
+func TestMachinesWithLessMemoryThanTheirTypeHoldEveryModel(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, sizedModels(6, 3.5))
+	r.edit = func(s *config.Summary) {
+		for i := range s.Holdings {
+			s.Holdings[i].MemoryGB = 4
+		}
+	}
+	r.reclaim(1, 0, 0)
+	r.RunFor(time.Minute)
+	for i := range 6 {
+		r.expect(r.copiesOf(fmt.Sprintf("m%d/1", i)) >= 2, "m%d lacks a copy", i)
+	}
+	for _, name := range sets.Sorted(r.live) {
+		r.expect(len(r.holdings[name].Held) <= 1, "a machine of 4 GB holds %v", r.holdings[name].Held)
+	}
 }

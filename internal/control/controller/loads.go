@@ -1,0 +1,102 @@
+package controller
+
+import (
+	"cmp"
+
+	"larkspur/internal/control/place"
+	"larkspur/internal/control/store"
+)
+
+// A shared pool's time is divided by its models' loads, so a model whose load rose at once would take the others' time until new
+// machines had booted. A rise of a model's own demand, or of its queries' size, therefore counts only as far as the pool has grown for it.
+
+// versionsToPlace returns the versions that want machines, with their loads in products a second. A copy takes time to load, so a
+// model whose share is climbing is placed for where that is heading. With ahead, so is one whose rise the pool has yet to grow for.
+func (l *leader) versionsToPlace(d *store.Draft, p *poolRound, ahead bool) (versions []place.Version) {
+	l.grantDemands(d, p)
+	unmet := l.unmetRises(d.Settings(), p)
+	d.Settings().EachVersion(func(m *store.Model, v *store.ModelVersion) {
+		if !m.WantsMachines(v) {
+			return
+		}
+		t := m.Traffic
+		if m.Demand(t) == 0 { // it is alone, and has all that the budget buys
+			t = &store.Traffic{DemandQPS: max(1, p.rating.QPS)}
+		}
+		const leastPart = 0.01 // so that a new model is served meanwhile
+		size, part := plannedWork(m, v), max(leastPart, 1-unmet*l.riseOf(m))
+		growth := max(1, l.gauges.shares.Rising[m.Name]/max(1, t.DemandQPS))
+		if !ahead {
+			growth *= part
+		}
+		versions = append(versions, place.Version{
+			ID: v.Tag, Model: m.Name, MemoryGB: v.MemoryGB, MinZones: m.MinZones,
+			Queries: place.QueriesOf(&m.Traffic.Workload).Costing(cmp.Or(v.Cost, 1)),
+			Load:    part * size * m.Needs(t, v), Planned: growth * size * m.Planned(t, v),
+		})
+	})
+	return versions
+}
+
+// plannedWork is store.WorkOf for the mix that machines are rented for.
+func plannedWork(m *store.Model, v *store.ModelVersion) float64 {
+	return m.Traffic.PlannedWorkload().MeanSize() * cmp.Or(v.Cost, 1)
+}
+
+// grantDemands takes the models' demands as rented for, once the pool holds them or can grow no more. A new leader knows of no rise.
+func (l *leader) grantDemands(d *store.Draft, p *poolRound) {
+	coming := d.Ordered+d.Base.InStage(store.Requested)+d.Base.InStage(store.Booting) > 0
+	if grows := p.rating.QPS < p.demandQPS && (coming || !p.target.Short); grows && l.gauges.granted != nil {
+		return
+	}
+	l.gauges.granted = make(map[string]float64, len(d.Settings().Models))
+	for i := range d.Settings().Models {
+		m := &d.Settings().Models[i]
+		l.gauges.granted[m.Name] = wholeDemand(m)
+	}
+}
+
+// wholeDemand returns a model's own demand, together with any part of the common one.
+func wholeDemand(m *store.Model) float64 {
+	if m.Share > 0 {
+		return store.OwnDemand(m) + m.Traffic.DemandQPS
+	}
+	return store.OwnDemand(m)
+}
+
+// riseOf returns the share of a model's load that is beyond its granted demand, or its declared size.
+func (l *leader) riseOf(m *store.Model) float64 {
+	bySize := min(1, m.Traffic.DeclaredWorkload().MeanSize()/m.Traffic.PlannedWorkload().MeanSize())
+	if raised := min(store.OwnDemand(m), wholeDemand(m)-l.gauges.granted[m.Name]); raised > 0 {
+		return 1 - bySize*(1-raised/wholeDemand(m))
+	}
+	return 1 - bySize
+}
+
+// unmetRises returns the share of the models' rises that the pool has no machines for.
+func (l *leader) unmetRises(s *store.Settings, p *poolRound) float64 {
+	var all, risen float64 // products a second
+	for i := range s.Models {
+		m := &s.Models[i]
+		load := wholeDemand(m) * plannedWork(m, m.Heaviest())
+		all, risen = all+load, risen+load*l.riseOf(m)
+	}
+	if risen == 0 {
+		return 0
+	}
+	rating := p.rating
+	if rating.Unready > 0 { // those machines are waiting for this very load
+		rating = rating.WithoutLoads()
+	}
+	return min(1, max(0, all-rating.QPS*s.Workload.MeanSize()*s.MeanCost())/risen)
+}
+
+// fixedLoad returns the products a second that a shared pool's models are sent within demands of their own.
+func (l *leader) fixedLoad(s *store.Settings) (products float64) {
+	for i := range s.Models {
+		if m := &s.Models[i]; s.SharesMachines && m.Share == 0 {
+			products += min(l.gauges.loads[m.Name], store.OwnDemand(m)) * m.Traffic.Workload.MeanSize()
+		}
+	}
+	return products
+}
