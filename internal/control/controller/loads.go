@@ -84,11 +84,7 @@ func (l *leader) unmetRises(s *store.Settings, p *poolRound) float64 {
 	if risen == 0 {
 		return 0
 	}
-	rating := p.rating
-	if rating.Unready > 0 { // those machines are waiting for this very load
-		rating = rating.WithoutLoads()
-	}
-	return min(1, max(0, all-rating.QPS*s.Workload.MeanSize()*s.MeanCost())/risen)
+	return min(1, max(0, all-p.rating.QPS*s.Workload.MeanSize()*s.MeanCost())/risen)
 }
 
 // fixedLoad returns the products a second that a shared pool's models are sent within demands of their own.

@@ -41,7 +41,7 @@ func (l *leader) placeVersions(d *store.Draft, p *poolRound, rerated bool) map[s
 	}
 	orders, parts := l.holdings.Orders(l.versionsToPlace(d, p, false), now)
 	l.sendOrders(orders)
-	return rateVersions(d, parts, &p.rating, l.holdings.Growing())
+	return rateVersions(d, parts, &p.rating, l.holdings.Growing(), l.unmetRises(d.Settings(), p) > 0)
 }
 
 // ableToPlace reports whether the leader knows what every machine holds. An edit's draft may never be saved, so it orders nothing.
@@ -185,7 +185,8 @@ func (l *leader) rollBackIfFailed(d *store.Draft, m *store.Model) *store.Model {
 }
 
 // rateVersions gives each version its part of the pool's rating, in queries of its own size. It returns nil if the saved ratings stand.
-func rateVersions(d *store.Draft, parts map[string]holdings.Part, whole *pool.Rating, growing bool) map[string]pool.Rating {
+// With holdsBack, the pool is growing for a load that has been given only what the others leave.
+func rateVersions(d *store.Draft, parts map[string]holdings.Part, whole *pool.Rating, growing, holdsBack bool) map[string]pool.Rating {
 	s, saved := d.Settings(), d.Base.Rating.Versions
 	ratings, products, changed := make(map[string]pool.Rating, len(parts)), whole.QPS*s.Workload.MeanSize()*s.MeanCost(), false
 	s.EachVersion(func(m *store.Model, v *store.ModelVersion) {
@@ -195,9 +196,9 @@ func rateVersions(d *store.Draft, parts map[string]holdings.Part, whole *pool.Ra
 		}
 		r, qps := saved[v.Tag], part.Share*products/store.WorkOf(m, v)
 		switch sure := part.Sure / store.WorkOf(m, v); {
-		case whole.Unready > 0: // the pool's rating may then be more than it holds, since that has a floor
+		case whole.Unready > 0 && !holdsBack: // the pool's rating may then be more than it holds, since that has a floor
 			qps = min(qps, sure)
-		case growing: // new machines take nothing from it, but it can't count on all that they add
+		case whole.Unready > 0 || growing: // new machines take nothing from it, but it can't count on all that they add
 			qps = min(qps, max(sure, r.QPS/(1-ratingSlack)))
 		}
 		if r.QPS > qps || r.QPS < (1-2*ratingSlack)*qps || !maps.Equal(r.Healthy, part.Machines) {
