@@ -11,7 +11,9 @@ import (
 
 func (l *leader) editor() edits.Editor {
 	ed := edits.NewEditor(&l.state, host{l})
-	ed.Loads = l.gauges.loads
+	if l.gauges != nil {
+		ed.Loads = l.gauges.loads
+	}
 	return ed
 }
 

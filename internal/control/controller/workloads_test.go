@@ -13,7 +13,6 @@ import (
 	"larkspur/internal/control/store"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 )
 
@@ -112,33 +111,23 @@ func TestABurstRentsAndReleasesNothing(t *testing.T) {
 		"lax":    extra(60_000, 1, 5*time.Second),
 	} {
 		for _, auto := range []bool{false, true} {
-			t.Run(name, func(t *testing.T) { playBursts(t, burst, auto, 58_000) }) // so the cluster is founded on the minute
+			t.Run(name, func(t *testing.T) {
+				s := settings(100, 3000)
+				s.Auto = auto
+				r := loaded(t, s, 2400)
+				before := r.latest()
+				r.keepsItsPool(func() {
+					for range 3 {
+						r.odd = burst
+						r.RunFor(7 * time.Second)
+						r.odd = nil
+						r.RunFor(30300 * time.Millisecond)
+					}
+				})
+				r.expect(r.latest().RatedQPS == before.RatedQPS, "the rating didn't return")
+			})
 		}
 	}
-}
-
-func TestKnownIssueTwoLikeBurstsRentNothingWheneverTheyCome(t *testing.T) {
-	known.Issue(t, "the forecast can take them for a load that repeats")
-	playBursts(t, extra(600, 10_000, 100*time.Millisecond), true, 0)
-}
-
-func playBursts(t *testing.T, burst []config.Offered, auto bool, dawn int64) {
-	s := settings(100, 3000)
-	s.Auto = auto
-	r := newRigOn(t, 1, s, nil, func(r *rig) { r.dawn = dawn })
-	r.await("the first pool", 10*time.Second, r.steady)
-	r.qps = func(time.Duration) float64 { return 2400 }
-	r.RunFor(5 * time.Second)
-	before := r.latest()
-	r.keepsItsPool(func() {
-		for range 3 {
-			r.odd = burst
-			r.RunFor(7 * time.Second)
-			r.odd = nil
-			r.RunFor(30300 * time.Millisecond)
-		}
-	})
-	r.expect(r.latest().RatedQPS == before.RatedQPS, "the rating didn't return")
 }
 
 func TestAFewHugeQueriesCostOnlyTheirOwnWork(t *testing.T) {

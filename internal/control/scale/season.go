@@ -67,7 +67,12 @@ func (c *season) series(m *Memory) *Series {
 // review follows each new fine bin.
 func (s *seasons) review(m *Memory) {
 	if s.reviews%fineReview == 0 {
-		period, fit := findPeriod(&m.Fine, longestFine)
+		lasting := m.Fine
+		lasting.Loads = make([]float32, len(m.Fine.Loads))
+		for i := range lasting.Loads {
+			lasting.Loads[i] = narrow(fine.lasting(&m.Fine, lasting.First+int64(i)))
+		}
+		period, fit := findPeriod(&lasting, longestFine)
 		s.all[0] = season{tier: fine, period: int64(period), fit: fit}
 	}
 	if s.reviews%coarseReview == 0 {
@@ -123,7 +128,7 @@ func (c *season) between(s *Series, from, to time.Time) (high, low float64) {
 		back := int64(k+1) * c.period
 		high, low := float64(unknown), math.Inf(1)
 		for bin := from.Unix()/c.tier.seconds - pad; bin <= to.Unix()/c.tier.seconds+pad; bin++ {
-			if load := s.at(bin - back); load != unknown {
+			if load := c.tier.lasting(s, bin-back); load != unknown {
 				high, low = max(high, load), min(low, load)
 			}
 		}
@@ -140,6 +145,25 @@ func (c *season) between(s *Series, from, to time.Time) (high, low float64) {
 	slices.Sort(highs)
 	slices.Sort(lows)
 	return highs[len(highs)-2], lows[len(lows)-2]
+}
+
+// lasting returns a bin's load, unless that is a burst too short to show in the level. Nothing is rented for such a burst when it
+// comes, so nor is anything because it has come before.
+func (t tier) lasting(s *Series, bin int64) float64 {
+	load, brief := s.at(bin), int64(levelLag.Seconds())/fine.seconds // bins
+	if t != fine || load == unknown {
+		return load
+	}
+	least, most, sum, bins := load, load, 0.0, 0.0
+	for near := bin - brief - 1; near <= bin+brief+1; near++ {
+		if other := s.at(near); other != unknown {
+			least, most, sum, bins = min(least, other), max(most, other), sum+other, bins+1
+		}
+	}
+	if width := (sum - bins*least) / (most - least); load > (1+maxHeadroom)*least && width < (1+sameShare)*float64(brief) {
+		return least
+	}
+	return load
 }
 
 // expect returns what the seasons expect from now until a lead time has passed.
