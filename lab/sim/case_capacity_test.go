@@ -7,7 +7,6 @@ import (
 
 	"larkspur/internal/serve/policy"
 	"larkspur/lab/check"
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
@@ -45,36 +44,19 @@ func readScaled(t *testing.T, path string, scale float64) *scenario.Scenario {
 	return s
 }
 
-// pressure is a case's scale, and the least that must be in time from some moment on.
-type pressure struct {
-	scale      float64
-	from       time.Duration
-	share, qps float64
-}
-
 func TestACellUnderPressureLeavesNoCapacityUnused(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	wantInTime(t, map[string]pressure{
-		// These two fall short of their bounds, which the next test has. They must get no worse.
-		"lost-zone-noisy": {scale: 0.1, from: 20 * time.Second, share: 0.625},
-		"rated-noisy":     {scale: 1, from: 12 * time.Second, share: 0.83},
-
-		"overload-noisy": {scale: 1, from: 10 * time.Second, qps: 14_000},
-		"capacity-zero":  {scale: 1, from: 4 * time.Second, share: 0.98},
-	})
-}
-
-func TestKnownIssueACellOnNoisyHostsLeavesNoCapacityUnused(t *testing.T) {
-	known.Issue(t, "how much is in time depends on when the cluster was founded")
-	wantInTime(t, map[string]pressure{
+	for name, c := range map[string]struct {
+		scale      float64
+		from       time.Duration
+		share, qps float64 // the least in time
+	}{
 		"lost-zone-noisy": {scale: 0.1, from: 20 * time.Second, share: 0.63},
 		"rated-noisy":     {scale: 1, from: 12 * time.Second, share: 0.85},
-	})
-}
-
-func wantInTime(t *testing.T, cases map[string]pressure) {
-	for name, c := range cases {
+		"overload-noisy":  {scale: 1, from: 10 * time.Second, qps: 14_000},
+		"capacity-zero":   {scale: 1, from: 4 * time.Second, share: 0.98},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := playFrom(t, readScaled(t, "testdata/cases/"+name+".yaml", c.scale), c.from)

@@ -12,7 +12,7 @@ import (
 func TestSchedulesThatOnceBrokeAPromise(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for _, seed := range []uint64{960786, 970018, 970436, 970529, 970607, 970645, 970688, 970781, 990624, 990950, 5100129} {
+	for _, seed := range []uint64{960786, 970018, 970436, 970529, 970607, 970645, 970688, 970781, 990494, 990624, 990950, 5100129} {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			text, _ := randomScenario(seed, false, false)

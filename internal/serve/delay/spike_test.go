@@ -28,3 +28,18 @@ func TestAStallIsASpikeAndAStepIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestALongerPathShowsThoughAThirdOfItsTripsStall(t *testing.T) {
+	var p Path
+	p.Observe(time.Millisecond)
+	for i := range window {
+		trip := 13 * time.Millisecond
+		if i%3 == 0 {
+			trip += 8 * time.Millisecond
+		}
+		p.Observe(trip)
+	}
+	if p.Baseline() != 13*time.Millisecond {
+		t.Errorf("the baseline is %v, so the rest passes for a queue", p.Baseline())
+	}
+}

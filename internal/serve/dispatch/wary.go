@@ -44,7 +44,7 @@ func (d *Dispatcher) reviewWariness(span time.Duration) {
 		if d.readiness.load > clearOverload*rated {
 			least = waryUnder
 		}
-		surplus = w.served/(least*rated) - 1
+		surplus = w.served*(1-w.late/2)/(least*rated) - 1 // the promise is of what clients see in time
 	}
 	step := max(-fastGain, min(surplus, fastGain/2))
 	unrecovered := w.lasting > tolerableLate || w.level > 0
