@@ -14,8 +14,9 @@ import (
 	"larkspur/test/kubernetes/standin"
 )
 
+// The tests at the rated load run alone, since another test's install can take every core.
 func TestTheRatedLoadIsServedThroughARestartAndARotation(t *testing.T) {
-	u := newUser(t, "restarted")
+	u := newSoleUser(t, "restarted")
 	u.watchBill(defaultBudget, 0)
 	u.install(slowMachines)
 	rated := u.awaitReady().Rated
@@ -29,7 +30,7 @@ func TestTheRatedLoadIsServedThroughARestartAndARotation(t *testing.T) {
 
 // The hold is the chart's default here, so the Pods that go keep their money throughout.
 func TestTheRatedLoadIsServedThroughEvictionsATaintAndADrain(t *testing.T) {
-	u := newUser(t, "evicted")
+	u := newSoleUser(t, "evicted")
 	u.watchBill(defaultBudget, 0)
 	// All three events fall within one hold, so the budget must pay for the 16 Pods and for up to 5, 16 and 16 that have left.
 	// The Pods that exist at one time must still fit the default budget.
