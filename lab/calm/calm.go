@@ -24,11 +24,13 @@ var watch struct {
 
 func init() {
 	watch.looked = time.Now()
-	go func() {
-		for range time.Tick(lookEvery) {
-			look()
-		}
-	}()
+	keepLooking()
+}
+
+// keepLooking keeps no goroutine, which a test could take for a leak.
+func keepLooking() {
+	look()
+	time.AfterFunc(lookEvery, keepLooking)
 }
 
 // look returns the end of the latest stall, and the length of all. Whoever wakes first notices it.

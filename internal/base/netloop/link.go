@@ -40,9 +40,9 @@ type link struct {
 // shakeHands turns a socket into a link, and closes the socket. A dialer names the role that it wants; a listener none.
 // It runs on a goroutine of its own, so neither name look-ups nor signatures hold up the loop.
 func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role, ticket string) (_ *link, err error) {
-	p := &pass{loop: l, done: ctx.Done()}
+	p := l.newPass(ctx, socket)
+	defer p.end()
 	p.take()
-	defer p.give()
 	defer func() { _ = socket.Close() }()
 	// A token is shown only under TLS, and a tenant's counts on loopback too.
 	end := handshake.End{Self: l.Self(), Credentials: creds, AlwaysTLS: l.opts.AlwaysTLS || auth.IsTenantToken(creds.Token())}

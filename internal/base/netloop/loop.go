@@ -132,7 +132,7 @@ type Loop struct {
 	strangers strangers
 	names     names
 	outages   outages
-	turnstile turnstile
+	turnstile *turnstile
 
 	// mu guards the rest, which other goroutines use.
 	mu       sync.Mutex

@@ -49,9 +49,11 @@ func (l *Loop) Adopt(ctx context.Context, socket net.Conn, config *tls.Config, o
 	if config == nil {
 		k.fd, err = duplicate(socket)
 	} else {
-		k.stream = &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(socket, maxHandshakeBytes))}
+		p := l.newPass(ctx, socket)
+		k.stream = &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(passReader{p, socket}, maxHandshakeBytes))}
 		k.tls = tls.Server(k.stream, config)
 		err = k.tls.HandshakeContext(ctx)
+		p.end()
 		if err == nil {
 			alpn = k.tls.ConnectionState().NegotiatedProtocol
 			k.fd, k.early, err = k.stream.detach()

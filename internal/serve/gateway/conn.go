@@ -54,6 +54,7 @@ type conn struct {
 	used           atomic.Int64 // nanoseconds from epoch to when its last answer left, or to when it was accepted
 	firstUsed      int64        // that, as it was accepted
 	hungUp         atomic.Bool
+	endHandshake   atomic.Pointer[context.CancelFunc]
 	loop           atomic.Pointer[netloop.Loop] // its front's
 
 	// Only its front uses these.
@@ -106,6 +107,7 @@ func (f *front) adopt(c *conn) {
 	_ = socket.SetKeepAlive(false) // a failed probe would reset an idle connection, and its client would send a held-up request again
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 	defer cancel()
+	c.endHandshake.Store(&cancel)
 	if f.g.divertProbe(ctx, c) {
 		return
 	}
@@ -168,7 +170,10 @@ func (c *conn) close() {
 // hangUp has its front end it that way.
 func (c *conn) hangUp(end func(*httploop.Conn)) {
 	c.hungUp.Store(true)
-	_ = c.socket.Close() // it fails if the front has the socket by now
+	_ = c.socket.Close()                                // it fails if the front has the socket by now
+	if cancel := c.endHandshake.Load(); cancel != nil { // or one that has lost its place would go on waiting for its turn
+		(*cancel)()
+	}
 	if loop := c.loop.Load(); loop != nil {
 		loop.Post(func() {
 			if c.served != nil {
