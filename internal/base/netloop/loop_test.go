@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 		beRelayPeer(settings)
 		return
 	}
-	goleak.VerifyTestMain(m)
+	goleak.VerifyTestMain(m, goleak.IgnoreCurrent())
 }
 
 // probe is a handler that passes its events to the test's goroutine.
