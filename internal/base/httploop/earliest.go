@@ -179,6 +179,9 @@ func (h *http2Conn) pingAnswered(data [8]byte) {
 	}
 	h.followsUp = sent == h.pingedAt && sent-h.earliest.Sent > h.server.limits.pingEvery()
 	h.proveSlowly(sent, lackedRoom)
+	if lackedRoom {
+		h.relieve()
+	}
 	h.span = span{began: now, brought: h.brought}
 	h.passCheckpoint(i)
 	if !h.needsProof() {

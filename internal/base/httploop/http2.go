@@ -54,6 +54,7 @@ type http2Conn struct {
 	warnedAt         time.Duration // see warnIfIdle
 	waking           waking
 	pings
+	relief
 }
 
 func newHTTP2(c *Conn) *http2Conn {
@@ -62,7 +63,7 @@ func newHTTP2(c *Conn) *http2Conn {
 	h.largestFrame = frameBytes
 	h.pingedAt, h.span.began = c.server.now, c.earliest.Sent
 	h.firstRoom, h.knownFirstRoom, h.settingsUnderWay = int64(limits.Window), int64(limits.Window), 1
-	h.mostFirstRoom = h.firstRoom
+	h.mostFirstRoom, h.known.free = h.firstRoom, int64(limits.Streams)
 	h.resume = c.server.loop.NewTimer(h.sendBlocked)
 	h.encoder = hpack.NewEncoder(&c.server.head)
 	h.decoder = hpack.NewDecoder(tableBytes, c.server.block.add)
@@ -245,7 +246,7 @@ func (h *http2Conn) replied() {
 		h.replies, h.repliedAt = 0, h.written
 	}
 	h.replies++
-	if h.replies > maxUnreadReplies {
+	if h.replies > maxUnreadReplies<<h.doublings {
 		h.Close()
 	}
 }
@@ -309,7 +310,7 @@ func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 		return streamError(id, http2.ErrCodeProtocol)
 	case b.room < 0:
 		return streamError(id, http2.ErrCodeFrameSize)
-	case len(h.streams) >= h.server.limits.Streams:
+	case len(h.streams) >= h.mostStreams():
 		return streamError(id, http2.ErrCodeRefusedStream)
 	}
 	h.endLone()

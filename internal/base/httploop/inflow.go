@@ -69,7 +69,7 @@ func (x *Exchange) Fit(messageBytes int64) {
 	}
 	h := x.http2()
 	if x.hasMessages {
-		x.window = h.windowFor(streamMessages * messageBytes)
+		x.window = min(h.windowFor(streamMessages*messageBytes)<<h.doublings, maxWindow)
 		return
 	}
 	x.window = h.windowFor(windowMessages * messageBytes)

@@ -20,7 +20,7 @@ type traffic struct{ requests, bytes int64 }
 type checkpoint struct {
 	at      time.Duration
 	brought traffic
-	open    int64 // streams
+	free    int64 // streams
 }
 
 // grant is room that a stream has been given.
@@ -34,7 +34,7 @@ func (h *http2Conn) addCheckpoint() {
 	if n > 0 && h.awaited[n-1].at == h.pingedAt { // their answers can't be told apart
 		return
 	}
-	h.awaited = append(h.awaited[:min(n, maxCheckpoints-1)], checkpoint{h.pingedAt, h.brought, int64(len(h.streams))})
+	h.awaited = append(h.awaited[:min(n, maxCheckpoints-1)], checkpoint{h.pingedAt, h.brought, int64(h.mostStreams() - len(h.streams))})
 }
 
 // passCheckpoint follows the answer to the ping that has that place in awaited.
@@ -70,8 +70,8 @@ func (x *Exchange) knownRoom() int64 {
 
 // mayHaveLackedRoom reports whether the client can have met one of our limits during the span.
 func (h *http2Conn) mayHaveLackedRoom() bool {
-	streams, bytes := h.known.open+h.brought.requests-h.known.brought.requests, h.brought.bytes-h.known.brought.bytes
-	if streams >= int64(h.server.limits.Streams) || bytes >= connWindow/2 || h.raw.Flooded() {
+	streams, bytes := h.brought.requests-h.known.brought.requests, h.brought.bytes-h.known.brought.bytes
+	if streams >= h.known.free || bytes >= connWindow/2 || h.raw.Flooded() {
 		return true
 	}
 	for _, x := range h.streams {

@@ -55,7 +55,7 @@ func (s *streamCall) Body(b []byte) {
 
 // pace holds the window while the stream is full, but never in the middle of a message.
 func (s *streamCall) pace() {
-	s.exchange.Hold(s.stopped || s.open >= maxPerConn)
+	s.exchange.Hold(s.stopped || s.open >= s.exchange.Relieved(maxPerConn))
 	if !s.stopped && s.prefixed > 0 {
 		s.exchange.Allow(s.left + int64(prefixBytes-s.prefixed))
 	}
