@@ -18,15 +18,19 @@ import (
 	"larkspur/client"
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
+	"larkspur/lab/calm"
 	"larkspur/lab/tiny"
 	"larkspur/lab/twotower"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m, goleak.IgnoreCurrent()) }
+
+// patient is a deadline that outlasts any stall of the host.
+const patient = 30 * time.Second
 
 func dial(t testing.TB, c *tiny.Cluster, config client.Config) *client.Client {
 	t.Helper()
-	config.Addrs, config.Deadline = []string{c.Dispatchers[0].Addr}, tiny.Deadline
+	config.Addrs, config.Deadline = []string{c.Dispatchers[0].Addr}, patient
 	conn, err := client.Dial(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
@@ -75,15 +79,20 @@ func TestScoresFromManyGoroutines(t *testing.T) {
 func TestErrors(t *testing.T) {
 	cluster := tiny.Start(t, tiny.Options{BatchTime: 50 * time.Millisecond, Features: 2})
 	conn, other := dial(t, cluster, client.Config{}), dial(t, cluster, client.Config{})
-	good := client.Query{ID: "used", Products: []uint64{1}, Features: []float32{1, 2}}
-	r, err := other.Score(t.Context(), good)
+	good := client.Query{Products: []uint64{1}, Features: []float32{1, 2}}
+	var r client.Result
+	err := calm.Try(func() (err error, _ bool) {
+		good.ID += "used"
+		r, err = other.Score(t.Context(), good)
+		return err, errors.Is(err, client.ErrUnavailable)
+	})
 	checkScores(t, good, r, err)
 	for _, c := range []struct {
 		q    client.Query
 		want error
 		text string
 	}{
-		{good, client.ErrDuplicate, `"used"`},
+		{good, client.ErrDuplicate, `"` + good.ID + `"`},
 		{client.Query{}, client.ErrInvalid, "has 0"},
 		{client.Query{Products: make([]uint64, 10_001)}, client.ErrInvalid, "has 10001"},
 		{client.Query{Products: []uint64{1, 2}, Features: []float32{1}}, client.ErrInvalid, "evenly"},
@@ -92,14 +101,23 @@ func TestErrors(t *testing.T) {
 		{client.Query{Products: []uint64{1}, Deadline: -time.Second}, client.ErrInvalid, "deadline"},
 		{client.Query{Products: []uint64{1}, ID: strings.Repeat("x", 257)}, client.ErrInvalid, "has 257"},
 	} {
-		if _, err := conn.Score(t.Context(), c.q); !errors.Is(err, c.want) || !strings.Contains(err.Error(), c.text) {
+		err := calm.Try(func() (error, bool) {
+			_, err := conn.Score(t.Context(), c.q)
+			return err, errors.Is(err, client.ErrUnavailable)
+		})
+		if !errors.Is(err, c.want) || !strings.Contains(err.Error(), c.text) {
 			t.Errorf("got %v, want %v with %q", err, c.want, c.text)
 		}
 	}
 }
 
 func TestCloseWaitsForOpenQueries(t *testing.T) {
-	conn := dial(t, tiny.Start(t, tiny.Options{BatchTime: 300 * time.Millisecond}), client.Config{MaxOpen: 2})
+	cluster := tiny.Start(t, tiny.Options{BatchTime: 300 * time.Millisecond})
+	conn := dial(t, cluster, client.Config{MaxOpen: 2})
+	var thaws []func() // so that no query ends before the last has been refused
+	for _, d := range cluster.Dispatchers {
+		thaws = append(thaws, d.Freeze(t))
+	}
 	q, ended := client.Query{Products: []uint64{1}}, 0
 	if err := conn.Go(t.Context(), q, func(r client.Result, err error) { checkScores(t, q, r, err); ended++ }); err != nil {
 		t.Fatal(err)
@@ -111,6 +129,9 @@ func TestCloseWaitsForOpenQueries(t *testing.T) {
 	}
 	if _, err := conn.Score(t.Context(), q); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("past MaxOpen: got %v", err)
+	}
+	for _, thaw := range thaws {
+		thaw()
 	}
 	conn.Close()
 	if _, err := conn.Score(t.Context(), q); ended != 1 || !errors.Is(err, client.ErrClosed) {
@@ -152,9 +173,13 @@ func TestOffLoopbackNeedsTheToken(t *testing.T) {
 	r, err := dial(t, cluster, client.Config{CA: ca, Token: string(token)}).Score(t.Context(), q)
 	checkScores(t, q, r, err)
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if _, err := client.Dial(ctx, client.Config{Addrs: []string{cluster.Dispatchers[0].Addr}, CA: ca, Token: "wrong"}); err == nil || !strings.Contains(err.Error(), "token") {
+	err = calm.Try(func() (error, bool) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := client.Dial(ctx, client.Config{Addrs: []string{cluster.Dispatchers[0].Addr}, CA: ca, Token: "wrong"})
+		return err, err != nil && !strings.Contains(err.Error(), "token")
+	})
+	if err == nil || !strings.Contains(err.Error(), "token") {
 		t.Errorf("with a wrong token: got %v", err)
 	}
 }

@@ -1,50 +1,79 @@
 package e2e
 
 import (
+	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"larkspur/internal/serve/registrar"
+	"larkspur/lab/calm"
 )
 
-// A hold that outlived its answer would be renewed for good, at new registrars too. A restart of them all shows that, without a wait
-// for the end of their memory.
+// A hold that outlived its answer would be renewed for good, at new registrars too. A restart of them all without their folders shows
+// that, without a wait for the end of their memory. With their folders, they keep the IDs.
 func TestTheIDsOfAProxyThatRunsOrHasLeftComeFree(t *testing.T) {
 	c := newUser(t).startCluster()
 	_, runs := c.startProxy()
 	proxy, leaves := c.startProxy()
 	ids := []string{runs, leaves}
-	for _, addr := range ids {
-		if !arrivesWhole(c.leaveInTheKernel(addr, addr, 2*time.Second)) {
+	for i, addr := range slices.Clone(ids) {
+		isPredicted := calm.Try(func() (bool, bool) {
+			ids[i] += "."
+			conn, status := c.sendUnread(addr, namedQuery(ids[i], 2*time.Second, 200)), make([]byte, len("HTTP/1.1 200"))
+			_, _ = io.ReadFull(conn, status)
+			ok := string(status) == "HTTP/1.1 200" && arrivesWhole(conn)
+			return ok, !ok
+		})
+		if !isPredicted {
 			t.Fatal("there is no prediction")
 		}
 	}
 	proxy.signal(syscall.SIGTERM)
 	time.Sleep(3 * registrar.Window)
-	ask := func(id string) int { return c.infer(namedQuery(id, 2*time.Second, 1)) }
-	for _, id := range ids {
-		if code := ask(id); code != http.StatusConflict {
-			t.Fatalf("%s got %d while the registrars had it", id, code)
+	ask := func(id string) int { return c.infer(namedQuery(id, 30*time.Second, 1)) }
+	expectDuplicates := func(when string) {
+		for _, id := range ids {
+			var code int
+			c.await("the registrars", func() bool {
+				code = ask(id)
+				return code != http.StatusServiceUnavailable
+			})
+			if code != http.StatusConflict {
+				t.Fatalf("%s got %d %s", id, code, when)
+			}
 		}
 	}
+	expectDuplicates("at first")
+
 	c.signal(syscall.SIGSTOP) // or up would end the cluster with its registrars
 	defer c.signal(syscall.SIGCONT)
 	commands, pids := c.family(), c.processes("registrar")
 	for _, pid := range pids {
 		_ = syscall.Kill(pid, syscall.SIGKILL)
 	}
-	for _, pid := range pids {
-		args := strings.Fields(commands[pid])[1:3]
-		c.await("a registrar's end", func() bool {
-			conn, err := net.Dial("tcp", strings.TrimPrefix(args[1], "--listen="))
-			return err != nil || conn.Close() != nil
-		})
-		c.start(append(args, "--credentials="+c.Credentials)...)
+	// Their first flag is --listen, and their second --dir.
+	startAll := func(flags int) (started []*command) {
+		for _, pid := range pids {
+			args := strings.Fields(commands[pid])[1 : 2+flags]
+			c.await("a registrar's end", func() bool {
+				conn, err := net.Dial("tcp", strings.TrimPrefix(args[1], "--listen="))
+				return err != nil || conn.Close() != nil
+			})
+			started = append(started, c.start(append(args, "--credentials="+c.Credentials)...))
+		}
+		return started
 	}
+	restarted := startAll(2)
+	expectDuplicates("after a restart of every registrar")
+	for _, r := range restarted {
+		r.signal(syscall.SIGKILL)
+	}
+	startAll(1)
 	for _, id := range ids {
 		c.await(id+" to come free", func() bool { return ask(id) == http.StatusOK })
 	}

@@ -69,7 +69,7 @@ func TestARegistrarVotesThoughItsOutputIsFull(t *testing.T) {
 	addr := freeAddr(t)
 	u.clusterOn(addr)("d")
 	cmd := exec.CommandContext(ctx, binary, "registrar", "--listen", addr, "--log-level=debug")
-	cmd.Env, cmd.Stdout, cmd.Stderr = []string{"HOME=" + u.home}, full, &log
+	cmd.Env, cmd.Stdout, cmd.Stderr = []string{"HOME=" + u.home, "TMPDIR=" + u.home}, full, &log
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"larkspur/client"
 	"larkspur/internal/base/telemetry"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 )
 
@@ -46,6 +47,10 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	dispatcher.awaitText(`"ready"`)
 	u.start("worker", "--simulate", "--catalog=larkspur", "--type=mid", "--dispatchers", dispatcher.addr("addr"))
 	score := u.scorer(dispatcher.addr("addr"))
+	first, err := scoreCalmly(score, "first")
+	if err != nil {
+		t.Fatal(err)
+	}
 	stopLoad := keepScoring(t, score)
 
 	// The operator only ever knows the first controller, which is removed first, and left running.
@@ -76,7 +81,11 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 		move("registrar", registrars, i, startRegistrar)
 	}
 	stopLoad()
-	if err := score("q0"); !errors.Is(err, client.ErrDuplicate) {
+	err = calm.Try(func() (error, bool) {
+		err := score(first)
+		return err, errors.Is(err, client.ErrUnavailable)
+	})
+	if !errors.Is(err, client.ErrDuplicate) {
 		t.Errorf("an ID that only the first registrars granted got %v", err)
 	}
 	checkStatus := func() {
@@ -105,7 +114,7 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	}
 	u.await("the restored cluster", func() bool { return operate("versions").exit() == 0 })
 	checkStatus()
-	if err := score("after the restore"); err != nil || dispatcher.ended() {
+	if _, err := scoreCalmly(score, "after the restore"); err != nil || dispatcher.ended() {
 		t.Errorf("a query got %v, and the dispatcher said %s", err, &dispatcher.stderr)
 	}
 }
@@ -125,14 +134,25 @@ func (u user) scorer(dispatcher string) func(id string) error {
 	return score
 }
 
-// keepScoring sends queries q0, q1 and so on until it is stopped, and wants a prediction for each.
+// scoreCalmly sends a query, and returns its ID. It sends another, with a longer ID, only if a stall of the host has cost it its time.
+func scoreCalmly(score func(id string) error, prefix string) (id string, err error) {
+	id = prefix
+	err = calm.Try(func() (error, bool) {
+		id += "."
+		err := score(id)
+		return err, errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrDeadlineExceeded) || errors.Is(err, client.ErrOverloaded)
+	})
+	return id, err
+}
+
+// keepScoring sends queries until it is stopped, and wants a prediction for each.
 func keepScoring(t *testing.T, score func(id string) error) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	failed := make(chan error, 1)
 	go func() {
 		var err error
 		for i := 0; err == nil && ctx.Err() == nil; i++ {
-			err = score(fmt.Sprint("q", i))
+			_, err = scoreCalmly(score, fmt.Sprint("q", i))
 		}
 		failed <- err
 	}()

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/control/members"
 	"larkspur/internal/control/store"
 	"larkspur/internal/serve/registrar"
+	"larkspur/lab/known"
 )
 
 // The backup and the flags both name the first registrars. Two of those have been replaced, and still run.
@@ -161,6 +162,7 @@ func TestARestoreHandsTheIDsOverToTheRegistrarsThatItNames(t *testing.T) {
 			t.Fatalf("the registrars are %v, and the members %+v", s.Registrars, s.Members)
 		}
 	}
+	sent := c.Now()
 	c.expect("d0", 7, won)
 	restoreWith("r3", "r4", "r5")
 	c.expect("d0", 7, duplicate)
@@ -169,22 +171,44 @@ func TestARestoreHandsTheIDsOverToTheRegistrarsThatItNames(t *testing.T) {
 	c.change("r3", "r0")
 	c.kill("r4", "r5")
 	restoreWith("r0", "r3")
+	c.start("d0")
+	c.RunFor(10 * time.Second)
+	again := c.reserveSentAt("d0", 7, sent)
+	c.expect("d0", 8, won)
+	if again.verdict == won {
+		t.Error("a copy won its ID again")
+	}
 }
 
-// d0 and the old registrars serve on behind a partition.
-func TestARestoreUsesNoOtherRegistrarsWhileTheOldOnesAreOnlySilent(t *testing.T) {
-	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
-	c := newCluster(t, 1, 6, 2)
+// restoreBesideAPartition leaves d0 and the old registrars serving behind it, where they win key 7.
+func restoreBesideAPartition(t *testing.T) (c *cluster, behind []string) {
+	flags := firstRegistrars
+	t.Cleanup(func() { firstRegistrars = flags })
+	c = newCluster(t, 1, 6, 2)
 	c.kill(firstControllers...)
 	c.restore("c0", 3)
 	firstRegistrars = []string{"r3", "r4", "r5"}
 	c.start("c0", "c1", "c2", "d1")
-	behind := []string{"d0", "r0", "r1", "r2"}
+	behind = []string{"d0", "r0", "r1", "r2"}
 	for _, name := range []string{"c0", "c1", "c2", "d1", "r3", "r4", "r5"} {
 		c.cut(name, behind...)
 	}
 	c.RunFor(time.Minute)
 	c.expect("d0", 7, won)
+	return c, behind
+}
+
+func TestKnownIssueAnUntrueForgetGivesNoSecondResponse(t *testing.T) {
+	known.Issue(t, "silence can't be told from death")
+	c, _ := restoreBesideAPartition(t)
+	c.must(c.edit(members.Edit{Forget: true}))
+	c.start("d1")
+	c.RunFor(20 * time.Second)
+	c.expect("d1", 7, duplicate, unknown)
+}
+
+func TestARestoreUsesNoOtherRegistrarsWhileTheOldOnesAreOnlySilent(t *testing.T) {
+	c, behind := restoreBesideAPartition(t)
 	c.expect("d1", 7, duplicate, unknown)
 	c.kill(behind...)
 	c.must(c.edit(members.Edit{Forget: true}))

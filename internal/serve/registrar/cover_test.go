@@ -50,3 +50,22 @@ func TestAStockCopyThatIsOverAMinuteOldHasItsCoverAfterALoss(t *testing.T) {
 		}
 	}
 }
+
+// The registrars are busy, and so drop the key as soon as they may. The copy is then refused for its age alone.
+func TestNoCopyWinsAsItsKeyExpires(t *testing.T) {
+	for name, upset := range map[string]func(*cluster){"no restart": func(*cluster) {}, "a rolling restart": (*cluster).roll, "a restart of all": (*cluster).restartAll} {
+		c := newDiskCluster(t, 1, 3, 2)
+		expiry := c.Now() + Keep
+		seen := expiry - MaxProvedAge
+		c.winWithout(2)
+		upset(c)
+		c.Run(expiry - 3*time.Second)
+		for c.Now() < expiry+3*time.Second {
+			c.busy()
+			if c.stockVerdict(1, 7, c.Now()-seen) == Won || c.verdictOn(7, c.Now()-seen) == Won {
+				t.Fatalf("after %s, the copy won %v after the key's expiry", name, c.Now()-expiry)
+			}
+		}
+		c.expect(1, 7, Won, ms)
+	}
+}

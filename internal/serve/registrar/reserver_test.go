@@ -131,7 +131,9 @@ func TestOneWinnerUntilTheKeyExpires(t *testing.T) {
 }
 
 // split has each reserver reach its own registrar first, as a race can. The others hear of it after late.
-func (c *cluster) split(key uint64, late time.Duration) (attempts []*asked) {
+func (c *cluster) split(key uint64, late time.Duration) []*asked { return c.splitAged(key, late, 0) }
+
+func (c *cluster) splitAged(key uint64, late, age time.Duration) (attempts []*asked) {
 	for who, n := range c.nodes {
 		rule := cut.Rule{ID: 1}
 		for i, r := range c.registrars {
@@ -141,7 +143,7 @@ func (c *cluster) split(key uint64, late time.Duration) (attempts []*asked) {
 		}
 		n.Cut(rule)
 		c.At(c.Now()+late, func() { n.Heal(1) })
-		attempts = append(attempts, c.reserve(who, key, 500*ms))
+		attempts = append(attempts, c.request(who, Request{Key: Key{Hash: key}}, age, 500*ms))
 	}
 	c.RunFor(time.Second)
 	return attempts
@@ -166,6 +168,16 @@ func TestSlowSplitIsNeverAllDuplicates(t *testing.T) {
 		attempts := newCluster(t, 1, 3, 3).split(7, late)
 		if !slices.ContainsFunc(attempts, func(a *asked) bool { return a.verdicts[0] != Duplicate }) {
 			t.Errorf("with votes %v late, every attempt is a duplicate", late)
+		}
+	}
+}
+
+func TestASplitThatNoAttemptCanWinHasNoDuplicate(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.restartAll()
+	for _, a := range c.splitAged(7, 2*ms, 2*LookBack) {
+		if a.verdicts[0] != Unknown {
+			t.Errorf("an attempt is %v", a.verdicts[0])
 		}
 	}
 }

@@ -51,6 +51,7 @@ func (c *Reserver) judge(b *batch, cl *reservation, counted voters, now time.Dur
 			return askAgain
 		}
 		return Unknown
+	case !c.voters.metBy(counted): // nor could the attempt win to which the ID would be left
 	case c.voters.metBy(cl.held) && (grants == 0 || now-b.sent <= yieldWithin):
 		return Duplicate
 	}

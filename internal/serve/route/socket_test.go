@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/lab/calm"
 )
 
 // holder is a dispatcher on a real socket that answers pings, and keeps each query until it is told to reply.
@@ -45,43 +47,59 @@ func realLoop(t *testing.T, role node.Role, setUp func(*netloop.Loop)) *netloop.
 // It is that query's, or that of another which the hang-up would end.
 func TestAReplyInTheSocketIsTheResponse(t *testing.T) {
 	for answered := range uint64(2) {
-		h := &holder{}
-		dispatcher := realLoop(t, node.Dispatcher, func(loop *netloop.Loop) {
-			addr, err := loop.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return h })
-			if err != nil {
-				t.Fatal(err)
-			}
-			h.membership = config.Membership{Version: 1, Dispatchers: []config.Dispatcher{{Name: "d", Addr: addr}}}
-		})
-		replyNow := func() {
-			written := make(chan struct{})
-			dispatcher.Post(func() {
-				(&wire.Reply{Tag: h.tags[answered]}).Send(h.conn, 0)
-				node.Flush(h.conn)
-				close(written)
-			})
-			<-written
-			time.Sleep(ms) // the kernel may finish the delivery after the write has returned
+		isRight := func(got [2]wire.Outcome) bool {
+			return got[answered] == wire.Predicted && got[1-answered] != wire.Predicted
 		}
-		const long = 400 * ms
-		results := make(chan Result, 2)
-		realLoop(t, node.Client, func(loop *netloop.Loop) {
-			r := New(loop, Options{Seeds: []string{h.membership.Dispatchers[0].Addr}, Done: func(r *Result) { results <- *r }})
-			var settling node.Timer
-			settling = node.Every(loop, ms, func() {
-				if now := loop.Now(); r.Settled() {
-					settling.Set(node.Never)
-					for handle := range uint64(2) {
-						r.Send(&Query{Handle: handle, Due: now, Deadline: long, Generated: true, Rows: wire.Rows{Count: 1}})
-					}
-					loop.NewTimer(replyNow).Set(now + wire.GiveUpAfter(long) - 1)
-				}
-			})
+		// After a stall the client may give up before the reply is written.
+		got := calm.Try(func() ([2]wire.Outcome, bool) {
+			got := replyAtTheLastMoment(t, answered)
+			return got, !slices.Contains(got[:], wire.Predicted)
 		})
-		for range 2 {
-			if r := <-results; (r.Outcome == wire.Predicted) != (r.Handle == answered) {
-				t.Errorf("with a prediction for query %d in the socket, query %d ended as %v", answered, r.Handle, r.Outcome)
-			}
+		if !isRight(got) {
+			t.Errorf("with a prediction for query %d in the socket, they ended as %v", answered, got)
 		}
 	}
+}
+
+func replyAtTheLastMoment(t *testing.T, answered uint64) (outcomes [2]wire.Outcome) {
+	h := &holder{}
+	dispatcher := realLoop(t, node.Dispatcher, func(loop *netloop.Loop) {
+		addr, err := loop.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return h })
+		if err != nil {
+			t.Fatal(err)
+		}
+		h.membership = config.Membership{Version: 1, Dispatchers: []config.Dispatcher{{Name: "d", Addr: addr}}}
+	})
+	replyNow := func() {
+		written := make(chan struct{})
+		dispatcher.Post(func() {
+			if len(h.tags) == len(outcomes) {
+				(&wire.Reply{Tag: h.tags[answered]}).Send(h.conn, 0)
+				node.Flush(h.conn)
+			}
+			close(written)
+		})
+		<-written
+		time.Sleep(ms) // the kernel may finish the delivery after the write has returned
+	}
+	const long = 400 * ms
+	results := make(chan Result, 2)
+	realLoop(t, node.Client, func(loop *netloop.Loop) {
+		r := New(loop, Options{Seeds: []string{h.membership.Dispatchers[0].Addr}, Done: func(r *Result) { results <- *r }})
+		var settling node.Timer
+		settling = node.Every(loop, ms, func() {
+			if now := loop.Now(); r.Settled() {
+				settling.Set(node.Never)
+				for handle := range uint64(2) {
+					r.Send(&Query{Handle: handle, Due: now, Deadline: long, Generated: true, Rows: wire.Rows{Count: 1}})
+				}
+				loop.NewTimer(replyNow).Set(now + wire.GiveUpAfter(long) - 1)
+			}
+		})
+	})
+	for range outcomes {
+		r := <-results
+		outcomes[r.Handle] = r.Outcome
+	}
+	return outcomes
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"testing"
+	"time"
 
 	"larkspur/internal/base/wire"
 	"larkspur/lab/known"
@@ -18,4 +19,16 @@ func TestKnownIssueAShortStallOfAClientMakesItsOwnOutcomeLate(t *testing.T) {
 	r.RunFor(10 * ms)
 	r.client.Resume()
 	r.expect(t, h, wire.DeadlineExceeded, true)
+}
+
+// A dispatcher that is starved of CPU, or is busy with a dead one's machines, is that late with a few queries.
+func TestKnownIssueOneLateReplyEndsNoOtherQueryOnItsConnection(t *testing.T) {
+	known.Issue(t, "only a closed connection keeps the late reply from arriving")
+	r := newRig(Options{}, 1)
+	delay := 2 * deadline
+	r.stubs[0].tellsWon, r.stubs[0].delay = true, func() time.Duration { return delay }
+	r.send(Query{})
+	r.RunFor(wire.GiveUpAfter(deadline) - deadline/4)
+	delay = deadline / 2
+	r.expect(t, r.send(Query{}), wire.Predicted, false)
 }
