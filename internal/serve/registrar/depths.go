@@ -34,10 +34,10 @@ func (c *Reserver) counting(d *depths) voters {
 	return counted
 }
 
-// survivors returns the voters that have caught up, answer, and were sent the batch. After a loss, a majority that has yet to copy
-// them wins nothing without their grants, since they alone may have the key.
+// survivors returns the voters that have caught up or kept their disks, answer, and were sent the batch. After a loss, a majority
+// that has yet to copy them wins nothing without their grants, since they alone may have the key.
 func (c *Reserver) survivors(b *batch) voters {
-	return c.voters.members & c.live & c.briefed & c.depths.caughtUp & (b.awaited | b.answered)
+	return c.voters.members & c.live & c.briefed & (c.depths.caughtUp | c.depths.seemsDeep) & (b.awaited | b.answered)
 }
 
 // Deep reports whether a majority of the registrars is reached that has its keys for Keep, by its memory or by credible disks.

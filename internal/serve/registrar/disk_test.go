@@ -96,6 +96,22 @@ func TestCopiedKeysGoToTheDiskToo(t *testing.T) {
 	c.expect(1, 7, Duplicate, ms)
 }
 
+// The second has lost its disk and can't copy the first, and the third never had the key.
+func TestAMajorityWithoutAKeyHeedsTheRegistrarThatHasItOnDisk(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 2)
+	c.winWithout(2)
+	c.disks[1] = new(fakeDisk)
+	c.restart(0)
+	c.restart(1)
+	c.RunFor(time.Second)
+	c.cut(2, c.registrars[0], c.registrars[1])
+	c.RunFor(LookBack)
+	if c.verdictOn(7, 0) == Won {
+		t.Error("the key was won again")
+	}
+	c.expect(1, 8, Won, ms)
+}
+
 func TestAKeyFromTheDiskKeepsItsAge(t *testing.T) {
 	for down, want := range map[time.Duration]Verdict{Keep - time.Minute: Duplicate, Keep: Won} {
 		c := newDiskCluster(t, 1, 3, 1)
