@@ -1,6 +1,6 @@
 # Where one response is not kept
 
-An independent review named six cases that [the long memory](half-an-hour-of-ids.md) leaves. A second reviewer checked these arguments. Cases 1 and 5 have no fix. Cases 2 and 3 have none only where disks are lost too, and with 4 and 6 they have fixes that are not built. A *loss* is a majority of registrars without its memory, and K is 30 minutes.
+An independent review named six cases that [the long memory](half-an-hour-of-ids.md) leaves. A second reviewer checked these arguments. Cases 1 and 5 have no fix. Cases 2, 3, 4 and 6 have since been narrowed. A *loss* is a majority of registrars without its memory, and K is 30 minutes.
 
 ## 1. An undated copy comes on a new connection after K
 
@@ -14,7 +14,7 @@ If every node that knew the ID has lost it, two histories look the same to all t
 
 **Tried, and kept.** Not every loss takes every copy of a key. Two blank registrars outvoted the third until they had copied it, which now takes minutes. So until then they win nothing without the survivor's grant (`TestAMajorityThatHasLostItsMemoryHeedsTheSurvivor`). What is left needs a survivor that missed the key, or can't be reached, or no survivor.
 
-**Not built.** Keys on disk, as hints that never move the horizon, would cover restarts that keep their disks. That narrows the case and doesn't close it: the fault model has empty and old disks, and a write that isn't synced before the vote can be lost. It would take 4 MB a second at the peak, and a volume for a role that has none. Test: `TestKnownIssueACopyBehindAnAnswerOutlastsALongOutageOfTheRegistrars`.
+**Built.** [Keys on disk](keys-on-disk.md) cover the restarts that keep their disks. What is left needs the disks to be lost too, or the power within a second of the grant. Test: `TestKnownIssueACopyBehindAnAnswerOutlastsALongOutageOfTheRegistrars`.
 
 ## 3. An answer waits in a stopped host, past K or through a loss
 
@@ -22,15 +22,20 @@ A kernel sends what it has been given without asking, and a stock client takes i
 
 **Tried.** The survivor's rule helps here too. A short `TCP_USER_TIMEOUT` doesn't: each byte that a slow reader takes starts it again, a suspended kernel runs no timer, and the reset makes the library resend, which is case 2.
 
-**Not built.** Keys on disk would cover the played case, in which the registrars only restart. Test: `TestKnownIssueAStoppedGatewaysAnswerOutlastsALostMajority`.
+**Built.** Keys on disk cover the played case, in which the registrars only restart. Test of the rest: `TestKnownIssueAStoppedGatewaysAnswerOutlastsTheRegistrarsDisks`.
+
+The kernel already drops an answer that makes no progress. So one that outlasts K needs a suspended host, or a reader that takes a little every minute for half an hour. Linux has no deadline for a socket's bytes. Two ways to bound the slow reader weren't built:
+
+- A POSIX timer can kill a process that has been stopped for 25 minutes. That resets its other connections too, whose queued copies then pass for new.
+- The gateway can keep an answer's last byte until the reader's window has room for it. That takes a system call for each answer, and there is no event for a window that opens.
 
 ## 4. A replaced registrar serves on behind a total partition
 
 Old A and B, with a dispatcher, see what they would if C and the controllers had died. They must serve, by promise 3. New A and C see what they would if B had died and A had restarted. They must serve, by promise 2. No message crosses.
 
-**Tried.** Everything short of a total partition among the registrars ends it: one call from the new run or from C to B, or an answer from C to the old run. Making acceptance a lease everywhere doesn't help, since old A and B renew each other's. Making new A wait for B would close it, and stop all IDs whenever one registrar restarts while another is down. If a whole majority is replaced, only its own fresh dials can tell it, one a second. That leaves an overlap of a few seconds, or any length while its hosts resolve the old names. Test: `TestKnownIssueAReplacedRegistrarServesOnBehindATotalPartition`.
+**Tried.** Everything short of a total partition among the registrars ends it: one call from the new run or from C to B, or an answer from C to the old run. Making acceptance a lease everywhere doesn't help, since old A and B renew each other's. Making new A wait for B would close it, and stop all IDs whenever one registrar restarts while another is down. If a whole majority is replaced, only its own fresh dials can tell it, one a second. That leaves an overlap of a few seconds, or any length while its hosts resolve the old names. Test: `TestKnownIssueAReplacedMajorityServesOnBehindATotalPartition`.
 
-**Not built.** The argument holds only because a registrar stores nothing. An identity file would tell a restart from a replacement, and only a process without one need wait for all of its peers, or for the operator.
+**Built.** That argument held only because a registrar stored nothing. [An identity](keys-on-disk.md) now tells a restart from a replacement, and only a process without one waits for both peers. A whole majority that is replaced while it runs is case 5.
 
 ## 5. A false word that nodes have stopped, or two clusters
 
@@ -40,7 +45,7 @@ Silence can't be told from death, so recovering from a dead majority needs someo
 
 Its queue is on its own host, where a request's age leaves no trace. If we serve it, the queue may hold a copy older than K, which is case 1 under our own back-pressure. So it gets `unavailable` after 5 minutes, or 65 with little load. A date on its requests ends that.
 
-**Not built.** Raising our limits for a moment would drain a bounded queue, and so prove its age. The argument holds only for one that can't be drained.
+**Built.** [Our limits rise](bugs/a-caller-at-our-limits-was-unavailable.md) up to 16 times, which drains a bounded queue and so proves its age. The argument holds for a longer one, and for a stream whose sender writes as fast as it is let.
 
 ## The cases that had never been played
 
@@ -48,5 +53,5 @@ Its queue is on its own host, where a request's age leaves no trace. If we serve
 | --- | --- | --- |
 | A wrong wall clock, wakings too short for a turn, a Go client's host that stops as it hands over | To the registrars each is a holder that falls silent and a copy that looks new. One response for K, and cases 1 to 3 beyond | `TestACopyThatPassesForNewIsADuplicateForAllOfKeep` |
 | Holds of over 20 minutes | One response, for any length that a date or a connection shows | `TestACopyWhoseAgeIsSeenNeverWinsPastTheMemoryOrAfterALoss`, `TestAnAnswerOnItsWayIsHeldForHoweverLongThatTakes` |
-| An untrue `members forget` | Case 5 | none |
+| An untrue `members forget` | Case 5: both sides win the ID | `TestKnownIssueAnUntrueForgetGivesNoSecondResponse` |
 | [Two double predictions that were never traced](bugs/answers-on-their-way.md) | The record is gone. Both causes that were proposed are waits of seconds, far within K | `TestBusyRegistrarsCoverEveryWaitInARow` |

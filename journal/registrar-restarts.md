@@ -1,6 +1,6 @@
 # A registrar keeps nothing on disk
 
-This replaces "Counting from the last grant" in [one-response.md](one-response.md).
+This replaces "Counting from the last grant" in [one-response.md](one-response.md). Registrars have since got [a disk that only adds keys](keys-on-disk.md).
 
 **Problem.** A restarted registrar has forgotten its grants, so its votes count only after 6 s (8 s for stock requests). A *lease* file held
 the time of its last grant, and the wait ran from then. The file was believed on the same boot, with the same inode and change time. A folder that

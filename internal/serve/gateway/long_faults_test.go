@@ -286,18 +286,13 @@ func TestKnownIssueAFarCallerIsServedSoonAfterAMajorityHasLostItsMemory(t *testi
 }
 
 func TestKnownIssueACallerThatKeepsItsStreamsFullIsServedForGood(t *testing.T) {
-	known.Issue(t, "nothing shows how long its calls have queued in its library")
+	known.Issue(t, "nothing shows how long its calls have queued in its library, if no limit of ours has room for them all")
 	s := stage(t)
-	limits := connLimits
-	limits.Streams = 1
-	s.server = httploop.New(tcp.Loop{Node: s.node}, limits)
-	library := tcp.NewLibrary(s.connect)
-	const gap = 3 * time.Second
-	const calls = int(registrar.LongestMemory / gap)
+	library := s.cramped()
+	const calls = 16 * int(registrar.LongestMemory/(3*time.Second))
 	for i := range calls {
 		library.Call(fmt.Sprint(i), 10)
 	}
-	library.Socket.Delay = gap / 2
 	s.RunFor(2 * registrar.LongestMemory)
 	if got := library.Answers[fmt.Sprint(calls-1)]; got != responded {
 		t.Errorf("its last call ended %q", got)

@@ -127,9 +127,12 @@ func (a *archive) noteGap(stamp time.Duration) {
 // restore takes a block's changes, which are so many ticks old.
 func (a *archive) restore(changes []byte, ticks int) {
 	s := a.server
-	s.keys.warm(changes[max(0, len(changes)-warmKeys*changeBytes):], changeBytes)
-	for ; len(changes) > 0; changes = changes[:len(changes)-changeBytes] {
-		b := changes[len(changes)-changeBytes:]
+	for i := range len(changes) / changeBytes {
+		end := len(changes) - i*changeBytes
+		if i%warmKeys == 0 {
+			s.keys.warm(changes[max(0, end-warmKeys*changeBytes):end], changeBytes)
+		}
+		b := changes[end-changeBytes:]
 		key, h, age := readKey(b), holder(le.Uint32(b[keyBytes:])), max(ticks+int(le.Uint16(b[keyBytes+numberBytes:]))-1, 0)
 		switch {
 		case h == givenBack:
