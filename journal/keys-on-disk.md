@@ -35,7 +35,12 @@ This replaces the title, but not the rule, of [A registrar keeps nothing on disk
 
 ## Costs
 
-COSTS
+Three runs each, in turn, of a whole cluster on three cores, with the Go client and a deadline of 60 ms. Every query was answered.
+
+| IDs a second | a registrar's cores: before | after | median latency in ms: before | after |
+| --- | --- | --- | --- | --- |
+| 500, which go one at a time | 0.038, 0.037, 0.037 | 0.090, 0.090, 0.070 | 4.3, 4.3, 4.4 | 4.5, 4.5, 4.4 |
+| 5,000, in batches | 0.021, 0.021, 0.019 | 0.052, 0.056, 0.045 | 11.8, 12.0, 11.7 | 12.4, 13.2, 11.6 |
 
 `BenchmarkLoading` reads 3.5 million keys a second. So up to 10,000 IDs a second the reading fits in the 6 s. At 300,000 it takes 2.5 minutes by extrapolation, and IDs wait for that if a majority has restarted, or one is dead and another restarts.
 
