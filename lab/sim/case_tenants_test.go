@@ -80,3 +80,17 @@ load: [{at: 0s, rated: 1.6}, {at: 10s, rated: 1.6}, {at: 10s, rated: 0.97}, {at:
 		t.Errorf("the worst 10 s after the overload had %.2f%% in time; violations %v", 100*r.LowestShare, r.Violations)
 	}
 }
+
+func TestATenantsMildFloodRentsNoMachine(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	r, _ := playText(t, `{name: mild, catalog: larkspur, budget_usd_per_hour: 10, demand_qps: 2000, dispatchers: 2,
+  classes: [{name: all, share: 1, deadline: 60ms, sizes: [[100, 1]]}],
+  tenants: [{name: web, weight: 10, traffic: 1}, {name: bulk, weight: 0.1, traffic: 0}], load: [{at: 0s, qps: 300}, {at: 20s, qps: 300}],
+  events: [{at: 3s, flood: {tenant: bulk, qps: 940, deadline: 60ms, sizes: [[200, 1]], for: 17s}}]}`, 1)
+	for _, v := range r.Versions {
+		if v.At > 0 && v.USDPerHour > r.USDPerHour {
+			t.Fatalf("a flood changed the pool at %.1f s: %s", v.At, v.Reason)
+		}
+	}
+}

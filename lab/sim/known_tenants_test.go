@@ -36,16 +36,3 @@ func TestKnownIssueManyQueriesWithAVeryShortDeadlineAreInTimeAtTheRating(t *test
 	s.Dispatchers = 6
 	wantNoViolation(t, playFrom(t, s, 0))
 }
-
-func TestKnownIssueATenantsMildFloodRentsNoMachine(t *testing.T) {
-	known.Issue(t, "a tenant counts for the plan while under a tenth of its queries are refused, however far over its share it is")
-	r, _ := playText(t, `{name: mild, catalog: larkspur, budget_usd_per_hour: 10, demand_qps: 2000, dispatchers: 2,
-  classes: [{name: all, share: 1, deadline: 60ms, sizes: [[100, 1]]}],
-  tenants: [{name: web, weight: 10, traffic: 1}, {name: bulk, weight: 0.1, traffic: 0}], load: [{at: 0s, qps: 300}, {at: 20s, qps: 300}],
-  events: [{at: 3s, flood: {tenant: bulk, qps: 940, deadline: 60ms, sizes: [[200, 1]], for: 17s}}]}`, 1)
-	for _, v := range r.Versions {
-		if v.At > 0 && v.USDPerHour > r.USDPerHour {
-			t.Fatalf("a flood changed the pool at %.1f s: %s", v.At, v.Reason)
-		}
-	}
-}

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -34,21 +35,27 @@ func wantSharingKept(t *testing.T, seed uint64) {
 	wantNoViolation(t, r)
 }
 
-// knownSharingSeeds are those of the first 50 that break promise 2.
-var knownSharingSeeds = []uint64{1, 6, 12, 15, 20, 22, 31, 32, 36, 39}
+// knownSharingSeeds are those of the first 50 that break promise 2, each with the clauses that it breaks.
+var knownSharingSeeds = map[uint64][]check.Clause{
+	6: {"2.shorten-first"}, 20: {"2.model", "2.products", "2.queries"}, 31: {"2.model"}, 32: {"2.under-rated"},
+	36: {"2.model", "2.shorten-first"}, 39: {"2.shorten-first"},
+}
 
 func TestSharedMachinesKeepEveryPromiseThroughRandomFaults(t *testing.T) {
 	long.Test(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		if !slices.Contains(knownSharingSeeds, seed) {
-			wantSharingKept(t, seed)
-			return
-		}
 		text, _ := sharingScenario(seed, false)
 		r, _ := playText(t, text, 1)
-		checkSafe(t, r)
+		for _, v := range r.Violations {
+			if !slices.Contains(knownSharingSeeds[seed], v.Clause) || under96.MatchString(v.Detail) {
+				t.Error(v)
+			}
+		}
 	})
 }
+
+// under96 matches a window that is worse than any which is known.
+var under96 = regexp.MustCompile(`: ([0-8]?\d|9[0-5])(\.\d+)?%, under`)
 
 func TestACopyThatStandsByCountsForItsModelsZones(t *testing.T) {
 	long.Test(t)
@@ -58,7 +65,7 @@ func TestACopyThatStandsByCountsForItsModelsZones(t *testing.T) {
 
 func TestKnownIssueSomeSchedulesOnSmallSharedPoolsBreakPromise2(t *testing.T) {
 	known.Issue(t, "for a few seconds a model has 97 to 99%, is refused before it is cut, or is rated too low")
-	for _, seed := range knownSharingSeeds {
+	for seed := range knownSharingSeeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			wantSharingKept(t, seed)

@@ -16,6 +16,8 @@ const (
 	// minSpeedup is the share by which a type must beat its profile to count as faster. A few machines often do by chance,
 	// and their replacements won't.
 	minSpeedup = 0.1
+	// maxBadLuck is the most that is put down to a type's spread when its machines are slow.
+	maxBadLuck = 2 * minDrift
 	// A fall in speed must last fallSamples, which fits in the 10 s within which the rating is promised to follow a
 	// slowdown. A rise is in no such hurry, and must last riseSamples.
 	fallSamples, riseSamples = 3, 6
@@ -24,13 +26,14 @@ const (
 // Speeds finds lasting drift in each type's speed. Its zero value is ready.
 type Speeds struct{ recent map[string][]float64 }
 
-// DiscountLuck sets a type's measured speed to 1 where so few of its machines could beat their profile by that much through
-// their spread alone. The next ones to be rented would not.
+// DiscountLuck sets a type's measured speed to 1 where so few of its machines could differ from their profile by that much
+// through their spread alone. The next ones to be rented would not, and a rating allows for that much bad luck already.
 func DiscountLuck(measured map[string]float64, c *catalog.Catalog, machines map[string]int) {
 	for i := range c.Types {
 		t := &c.Types[i]
 		luck := t.SpeedSpread / math.Sqrt(float64(max(1, machines[t.Name])))
-		if speed := measured[t.Name]; speed > 1 && speed*(1-luck) < 1+minDrift {
+		badLuck := min(math.Sqrt(3)*luck, maxBadLuck) // three standard deviations
+		if speed := measured[t.Name]; speed > 1-badLuck && speed*(1-luck) < 1+minDrift {
 			measured[t.Name] = 1
 		}
 	}

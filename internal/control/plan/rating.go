@@ -79,28 +79,11 @@ func (r *Request) rating(n counts) float64 {
 		uncut.ClientZones = nil
 		floor = uncut.minRating(n, limit, uncut.rehearse(n))
 	}
-	if floor > 0 {
-		floor *= r.doubtOfSpeeds(n, limit)
-	}
 	if sharing < 1 {
 		const caution = 1.05 // of the arithmetic. The rehearsal that vouches for any more had one model.
 		floor = min(floor, caution*held)
 	}
 	return max(rated, floor*(1+rounding), min(held, floor*(1+speedError)))
-}
-
-// doubtOfSpeeds returns how many times higher a pool's limit is by its profiles, if its measured speeds fall so little short of those
-// that it may be the luck of the machines that were measured. Otherwise it returns 1.
-func (r *Request) doubtOfSpeeds(n counts, limit float64) float64 {
-	if len(r.Supply) == 0 || r.Sharing.Models > 0 { // a shared pool's speeds have its models' costs in them
-		return 1
-	}
-	unmeasured := *r
-	unmeasured.Supply = nil
-	if ratio := unmeasured.ideal().estimate(n) / limit; ratio > 1 && ratio <= 1+2*speedError {
-		return ratio
-	}
-	return 1
 }
 
 // sparse reports whether chance alone can break a window at a rate.

@@ -294,8 +294,7 @@ func (t *Tracker) Judge(membership *config.Membership, now time.Duration) {
 // Overdue reports whether a dispatcher's summaries have stopped so lately that its machines still count.
 func (t *Tracker) Overdue(now time.Duration) bool {
 	for _, c := range t.cells {
-		silence := now - c.heard
-		unheard := len(c.machines) > 0 && (c.died || silence > overdueAfter) && silence < lostAfter
+		unheard := len(c.machines) > 0 && (c.died || now-c.heard > overdueAfter)
 		if unheard || (c.settles != 0 && now <= c.settles) {
 			return true
 		}

@@ -59,6 +59,7 @@ type query struct {
 	guest     bool // another zone or cell has spilled it here
 	apart     bool // its tenant was confined when it was last to be sent. See confine.go.
 	overdrawn bool // its party's share had room for only some of it
+	surplus   bool // its tenant was far over its share
 	retried   bool // after a failed batch
 	unplaced  bool // it waits for a machine. See place.go.
 	passedOn  bool // it was sent on to another cell, which counts it in its summary
@@ -120,7 +121,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	}
 	q.client, q.tag, q.limit, q.Way = c, in.Tag, in.Deadline, c.hop
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-margin, in.Rows.Count, false
-	q.Cut, q.Least, q.Tenant, q.overdrawn = 0, in.Least, party.Sender(), false
+	q.Cut, q.Least, q.Tenant, q.overdrawn, q.surplus = 0, in.Least, party.Sender(), false, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
 	q.wanted, q.assignment = in.ModelVersion, a
 	q.guest = in.Spill == wire.Guest

@@ -206,7 +206,7 @@ func (q *query) withinShare(now time.Duration) bool {
 		account = part.account(q.party)
 	}
 	if part.pool.Admits(account, q.work(), now-q.Arrived) {
-		t.charging = account
+		t.charging, q.surplus = account, t.declared() && account.FarOver()
 		switch {
 		case !t.declared():
 		case part.pool.Borrows(account):
@@ -255,7 +255,7 @@ func (q *query) countOffered(now time.Duration, missed bool) {
 	// A measured workload has only the mean size of each octave, so the largest query may be twice its largest size.
 	part, _ := q.divided()
 	unlike := q.Listed() > 2*part.largest || part.prices.Urgent(q.limit)
-	p.Judge(unlike || q.cause == overShare || q.overdrawn)
+	p.Judge(unlike || q.cause == overShare || q.overdrawn || q.surplus)
 	switch {
 	case p.Weight == 0:
 		d.tally.lent.Queries++

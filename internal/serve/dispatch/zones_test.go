@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/route"
+	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cut"
 	"larkspur/lab/hollow"
 	"larkspur/lab/long"
@@ -197,11 +198,17 @@ func TestAZoneSpillsJustItsExcessWhileItHasOne(t *testing.T) {
 		}
 		r.load(2 * time.Second)
 		r.expect("at 1.5 times its limit", 1./3, 0, 0)
-		origins := r.origins()
-		a, b := origins["a"], origins["b"]
+		var a, b config.ZoneLoad
+		for range 40 { // one summary's ratio has a deviation of 0.1
+			r.load(uplink.SummaryEvery)
+			for zone, sum := range map[string]*config.ZoneLoad{"a": &a, "b": &b} {
+				z := r.origins()[zone]
+				sum.Queries, sum.Products, sum.Crossed = sum.Queries+z.Queries, sum.Products+z.Products, sum.Crossed+z.Crossed
+			}
+		}
 		ratio, crossed := float64(a.Queries)/float64(b.Queries), float64(a.Crossed)/float64(a.Products)
-		if math.Abs(ratio-1.5/0.85) > 0.35 || math.Abs(crossed-1./3) > 0.07 || b.Crossed > 0 {
-			t.Errorf("the summaries say %+v", origins)
+		if math.Abs(ratio-1.5/0.85) > 0.06 || math.Abs(crossed-1./3) > 0.07 || b.Crossed > 0 {
+			t.Errorf("the summaries say %+v and %+v", a, b)
 		}
 		r.load(4*time.Second, 0.85, 0.85, 0.2)
 		r.load(time.Second)

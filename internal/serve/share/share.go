@@ -31,6 +31,8 @@ const (
 	nearlyFull = 0.7
 	// A query has been held up if it took over heldShare of a deadline to arrive.
 	heldShare = 0.1
+	// An account that sends farShares times its share lives on what the others leave, much as one of weight 0 does.
+	farShares = 10
 	// spareWeight stands for weight 0. It is so far under any real weight that it gets only what those leave.
 	spareWeight = 1e-12
 )
@@ -46,7 +48,11 @@ type Account struct {
 	// its queries for a while, and idle the machines.
 	lent, depth float64
 	excess      excess // over its share
+	farExcess   excess // over farShares times that
 }
+
+// FarOver reports whether the account sends many times its share, whether or not there is room for that.
+func (a *Account) FarOver() bool { return a.farExcess.over() }
 
 // Supply is what a cell has to share. Work is in any one unit.
 type Supply struct {
@@ -125,6 +131,7 @@ func (p *Pool) Drain(now time.Duration, pressure float64) {
 
 func (p *Pool) advance(a *Account, now time.Duration) {
 	a.excess.advance(now, &p.Supply, a.Share)
+	a.farExcess.advance(now, &p.Supply, farShares*a.Share)
 	if p.leader == nil || a.excess.lead > p.leader.excess.lead {
 		p.leader = a
 	}
@@ -139,6 +146,7 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 	heldUp := p.heldUp(age)
 	p.excess.add(work, &p.Supply, heldUp)
 	a.excess.add(work, &p.Supply, heldUp)
+	a.farExcess.add(work, &p.Supply, heldUp)
 	lump, unusual := a.excess.lump, max(0, work-p.Variance)
 	if p.Senders { // the policy wouldn't keep so much out of the others' way
 		lump = 0
