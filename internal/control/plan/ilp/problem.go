@@ -81,6 +81,7 @@ func (p *Problem) Relaxed(goal Sum) Solution { return p.relax(goal, p.ranges) }
 
 // relax solves for how far each variable is above its least value. Those that can't move get no column.
 func (p *Problem) relax(goal Sum, ranges []span) Solution {
+	ranges = p.narrowed(ranges)
 	x, column := make(Solution, len(ranges)), make([]int, len(ranges))
 	rows, columns := len(p.rows), 0
 	for v, r := range ranges {

@@ -12,7 +12,6 @@ type tableau struct {
 	cells         []float64
 	pivots        int
 	basic, others []int // the variable of each row, and of each column
-	nonzero       []int // pivot's: the columns in which its row isn't 0
 }
 
 const artificial = -1
@@ -136,20 +135,14 @@ func (t *tableau) pivot(r, c int) {
 	t.pivots++
 	source := t.row(r)
 	inverse := 1 / source[c]
-	t.nonzero = t.nonzero[:0]
-	for j, a := range source {
-		if a != 0 {
-			t.nonzero = append(t.nonzero, j)
-		}
-	}
 	for i := range t.m + 2 {
 		row := t.row(i)
 		if i == r || row[c] == 0 {
 			continue
 		}
 		factor := row[c] * inverse
-		for _, j := range t.nonzero {
-			row[j] -= source[j] * factor
+		for j, a := range source {
+			row[j] -= a * factor
 		}
 		row[c] = -factor
 	}
