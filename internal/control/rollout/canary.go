@@ -110,7 +110,7 @@ func (b *baking) failure(machines int) string {
 }
 
 // judgeCanary ends the canary phase, one way or the other, when it is time to. The time runs while the canary has its
-// weight, or as much of it as the budget or the operator's workers can carry.
+// weight, or as much of it as the budget or the operator's workers can carry, and a machine that serves.
 func (s *step) judgeCanary(b *baking) {
 	m, now := s.Model, s.Now
 	v := m.Version(m.Rollout.Version)
@@ -123,7 +123,7 @@ func (s *step) judgeCanary(b *baking) {
 	if v.Weight != b.weight {
 		b.weight, b.weighed = v.Weight, now
 	}
-	if b.running {
+	if serves := machines.Rating.QPS > 0 || len(machines.Rating.Healthy) > 0; b.running && serves {
 		b.baked += s.Watched(b.asOf)
 	}
 	weighted := v.Weight > v.Before || v.Weight >= v.Goal
