@@ -62,7 +62,8 @@ func (s *Cluster) ReadValue(v input.Value) {
 	s.readFloors(v.Get("floors"))
 	s.readPool(v.Get("pool"))
 	s.readZones(v.Get("client_zones"), v.Get("insure_zone"))
-	if models := v.Get("models"); models.IsList() || (s.running && models.Given()) { // or else it is a scenario's
+	isScenario := !s.running && v.Get("load").Given() // whose models may be a mapping
+	if models := v.Get("models"); models.IsList() || (models.Given() && !isScenario) {
 		s.readModels(models)
 	}
 	for _, key := range []string{"demand_qps", "pool"} {
