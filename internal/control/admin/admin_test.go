@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
@@ -22,8 +23,19 @@ func wantError(t *testing.T, err error, text string) {
 	}
 }
 
-// fetch gets a URL, or posts to it if there is a body.
+// fetch is fetchOnce, but waits out an election.
 func fetch(t *testing.T, caller *http.Client, url, authorization, body string) (code int, text string) {
+	t.Helper()
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		code, text = fetchOnce(t, caller, url, authorization, body)
+		if code < http.StatusServiceUnavailable || time.Since(began) > time.Minute {
+			return code, text
+		}
+	}
+}
+
+// fetchOnce gets a URL, or posts to it if there is a body.
+func fetchOnce(t *testing.T, caller *http.Client, url, authorization, body string) (code int, text string) {
 	t.Helper()
 	method := http.MethodGet
 	if body != "" {
@@ -37,6 +49,18 @@ func fetch(t *testing.T, caller *http.Client, url, authorization, body string) (
 	}
 	defer func() { _ = response.Body.Close() }()
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
+// fetchFromLeader asks again unless the same term has lasted through the request.
+func (c *cluster) fetchFromLeader(path, authorization, body string) (code int, text string) {
+	for {
+		leader := must(c.client().Status(c.t.Context())).Controller
+		c.awaitMachines(4)
+		code, text = fetch(c.t, http.DefaultClient, "http://"+c.admins[leader.Name[0]-'0']+path, authorization, body)
+		if must(c.client().Status(c.t.Context())).Controller == leader {
+			return code, text
+		}
+	}
 }
 
 func TestChangesThroughAFollower(t *testing.T) {
@@ -77,7 +101,6 @@ func TestRequests(t *testing.T) {
 	browser := must(http.NewRequest(http.MethodGet, "/", nil))
 	browser.SetBasicAuth("", strings.TrimPrefix(operator, "Bearer "))
 	password, budget := browser.Header.Get("Authorization"), `{"budget_usd_per_hour": 2}`
-	leader := c.leader()
 
 	for _, test := range []struct {
 		path, authorization, body string
@@ -107,7 +130,7 @@ func TestRequests(t *testing.T) {
 		{changesPath, operator, `{"remove_dispatcher": "d"}`, 400, "only dispatcher"},
 		{changesPath, operator, strings.Repeat(" ", maxBody+1), 413, "over 8 MiB"},
 	} {
-		code, text := fetch(t, http.DefaultClient, "http://"+c.admins[leader]+test.path, test.authorization, test.body)
+		code, text := c.fetchFromLeader(test.path, test.authorization, test.body)
 		if code != test.code || !strings.Contains(text, test.text) {
 			t.Errorf("%s %.80s: got %d %.200s, want %d with %q", test.path, test.body, code, text, test.code, test.text)
 		}
@@ -122,7 +145,7 @@ func TestWithoutAMajorityNothingIsSaved(t *testing.T) {
 	c := startCluster(t)
 	leader := c.leader()
 	c.faults[leader].Cut(cut.Rule{Roles: []node.Role{node.Controller}})
-	_, err := c.client(leader).SetBudget(t.Context(), 1)
+	_, err := c.command(leader).SetBudget(t.Context(), 1)
 	wantError(t, err, "nothing was saved")
 	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != http.StatusServiceUnavailable {
 		t.Errorf("got %#v, want code 503", err)

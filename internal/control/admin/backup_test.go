@@ -63,7 +63,7 @@ func TestABackupWaitsForTheRollCall(t *testing.T) {
 		c.start(i, false)
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		if b, err := c.client().Backup(t.Context()); err == nil && b.Version > before+1000 {
+		if b, err := c.command().Backup(t.Context()); err == nil && b.Version > before+1000 {
 			return
 		} else if err == nil || time.Now().After(deadline) {
 			t.Fatalf("the backup has version %d, which the dispatchers haven't vouched for: %v", b.Version, err)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,11 +38,12 @@ const (
 
 // Client calls a cluster's controllers. It is safe for concurrent use.
 type Client struct {
-	mu          sync.Mutex // guards controllers, which grows as the client learns of others
-	controllers []string
-	operator    *auth.Operator
-	http        http.Client
-	saved       atomic.Uint64 // a version that this client has seen saved, and so is earlier than any change it begins
+	electionWait time.Duration // 0 for the usual one
+	mu           sync.Mutex    // guards controllers, which grows as the client learns of others
+	controllers  []string
+	operator     *auth.Operator
+	http         http.Client
+	saved        atomic.Uint64 // a version that this client has seen saved, and so is earlier than any change it begins
 }
 
 // NewClient returns a client for a target. Without the operator's credentials it can only read, on loopback.
@@ -167,7 +169,7 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 			patience = busyWait
 		}
 		if answered || x.maybeSaved != nil {
-			patience += electionWait + electionSlacks*slack
+			patience += cmp.Or(c.electionWait, electionWait) + electionSlacks*slack
 		}
 		if time.Since(since) > patience || ctx.Err() != nil {
 			what := "no controller could answer"

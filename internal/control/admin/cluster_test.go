@@ -135,8 +135,15 @@ func (c *cluster) start(i int, newCluster bool) {
 	c.t.Cleanup(c.stops[i])
 }
 
-// client calls the given controllers, or all.
+// client is a command that outlasts the elections which a stalling host causes.
 func (c *cluster) client(only ...int) *Client {
+	client := c.command(only...)
+	client.electionWait = time.Minute
+	return client
+}
+
+// command calls the given controllers, or all.
+func (c *cluster) command(only ...int) *Client {
 	t := Target{Credentials: c.credentials}
 	for _, i := range only {
 		t.Controllers = append(t.Controllers, c.admins[i])

@@ -131,7 +131,7 @@ func TestOldDisksHaltTheControllersAndARestoreIsTheWayOn(t *testing.T) {
 		c.start(i, false)
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		_, err := c.client().SetBudget(t.Context(), 3)
+		_, err := c.command().SetBudget(t.Context(), 3)
 		if err == nil || time.Now().After(deadline) {
 			t.Fatalf("a change gave %v", err)
 		}

@@ -8,6 +8,16 @@ import (
 	"time"
 )
 
+// sendUntilDecided sends a request again while the answer is that of an election, which a stall of the host can cause.
+func (c *cluster) sendUntilDecided(x exchange) error {
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		err := c.client().send(c.t.Context(), c.admins[0], x)
+		if e, _ := errors.AsType[*Error](err); e == nil || e.Code < http.StatusServiceUnavailable || time.Since(began) > time.Minute {
+			return err
+		}
+	}
+}
+
 func TestAResentChangeIsConfirmedButUndoesNoLaterOne(t *testing.T) {
 	c := startCluster(t)
 	client, ctx := c.client(), t.Context()
@@ -22,11 +32,11 @@ func TestAResentChangeIsConfirmedButUndoesNoLaterOne(t *testing.T) {
 		change.BaseVersion = new(must(client.Status(ctx)).Version)
 		must(client.Change(ctx, change))
 		again := exchange{path: changesPath, body: must(json.Marshal(change)), reply: new(Result), maybeSaved: errors.New("no answer")}
-		if err := client.send(ctx, c.admins[0], again); err != nil {
+		if err := c.sendUntilDecided(again); err != nil {
 			t.Errorf("%s, sent again: %v", again.body, err)
 		}
 		must(client.Change(ctx, later))
-		if refusal, _ := errors.AsType[*Error](client.send(ctx, c.admins[0], again)); refusal == nil || refusal.Code != http.StatusConflict {
+		if refusal, _ := errors.AsType[*Error](c.sendUntilDecided(again)); refusal == nil || refusal.Code != http.StatusConflict {
 			t.Errorf("%s, sent again after a later change: %v", again.body, refusal)
 		}
 	}

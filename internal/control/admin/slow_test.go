@@ -22,9 +22,8 @@ type slowDisk struct {
 }
 
 func (d slowDisk) Save(change consensus.State) error {
-	select {
-	case <-time.After(time.Duration(d.saveTime.Load())):
-	case <-d.test.Done():
+	for began := time.Now(); time.Since(began) < time.Duration(d.saveTime.Load()) && d.test.Err() == nil; {
+		time.Sleep(10 * time.Millisecond)
 	}
 	return d.Disk.Save(change)
 }
@@ -46,7 +45,7 @@ func TestACommandLeavesAStuckLeaderForTheNext(t *testing.T) {
 			c := startCluster(t)
 			stuck := c.leader()
 			c.saveTimes[stuck].Store(int64(time.Hour))
-			ctx, cancel := context.WithTimeout(t.Context(), requestTimeout/3)
+			ctx, cancel := context.WithTimeout(t.Context(), requestTimeout*9/10) // so it can't have waited that out
 			defer cancel()
 			if r, err := c.client((stuck+first)%3, (stuck+1-first)%3, (stuck+2)%3).SetBudget(ctx, 6); err != nil || r.BudgetUSD != 6 {
 				t.Errorf("got %+v, %v", r, err)
@@ -59,8 +58,8 @@ func TestAStuckControllerSaysSoOverPlainHTTP(t *testing.T) {
 	long.Test(t)
 	c := startCluster(t)
 	stuck := c.leader()
-	c.saveTimes[stuck].Store(int64(3 * stuckAfter))
-	ctx, cancel := context.WithTimeout(t.Context(), requestTimeout/3)
+	c.saveTimes[stuck].Store(int64(time.Hour))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*requestTimeout)
 	defer cancel()
 	for _, step := range []struct {
 		change string

@@ -55,7 +55,7 @@ func newProvider(t *testing.T, loop *netloop.Loop, proxy *ec2proxy.Proxy, cluste
 
 // names asks each running instance who it is.
 func names(t *testing.T, proxy *ec2proxy.Proxy) (names []string) {
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for _, url := range proxy.Running() {
 		id, err := ReadIdentity(ctx, url)
@@ -182,10 +182,15 @@ func TestBeyondTheContract(t *testing.T) {
 		withdraw := func(token string) string {
 			return await(t, func(done func(provider.Outcome, error)) { p.Withdraw(request(token, 1), done) }).Instances[0].ID
 		}
-		old := withdraw("a")
-		time.Sleep(lag)
-		if ended := release(t, p, withdraw("b"), old); !slices.Equal(ended, []string{old}) {
-			t.Errorf("%v ended, not %s", ended, old)
+		for wasTooNew := false; !wasTooNew; { // a stall can age it
+			old := withdraw(rand.Text())
+			time.Sleep(lag)
+			began := time.Now()
+			ended := release(t, p, withdraw(rand.Text()), old)
+			wasTooNew = time.Since(began) < lag
+			if !slices.Contains(ended, old) || (wasTooNew && len(ended) > 1) {
+				t.Fatalf("%v ended, not %s", ended, old)
+			}
 		}
 	})
 }

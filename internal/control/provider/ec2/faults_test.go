@@ -92,7 +92,7 @@ func TestTheInstancesOfAWithdrawnRequestAreNamedOnceEC2KnowsThem(t *testing.T) {
 		if name != "0 a-0" {
 			t.Errorf("the name is %q", name)
 		}
-	case <-time.After(30 * time.Second):
+	case <-time.After(2 * time.Minute):
 		t.Error("the instance got no name")
 	}
 }

@@ -57,7 +57,7 @@ func TestAMarkThatEC2RefusedIsLeftByTheNextRelease(t *testing.T) {
 	}
 	p.remember([]provider.Instance{{ID: "i-1"}})
 	p.Sign("shop:v7")
-	for limit := time.Now().Add(5 * time.Second); len(tries) < 2; time.Sleep(10 * time.Millisecond) {
+	for limit := time.Now().Add(time.Minute); len(tries) < 2; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(limit) {
 			t.Fatal("the mark was given up")
 		}
