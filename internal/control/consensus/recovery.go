@@ -146,7 +146,7 @@ func (m *Member) answer(q ask) answer {
 		Recovering: m.recovery != nil || m.astray != "", Leading: m.status.Leading && !lacks,
 		Empty: s.Empty(), Damaged: s.Damaged, Unverified: s.Unverified, Founding: s.Founding, LossTerm: m.lossTerm,
 		Restoring: s.Restoring, Rostered: m.latest.saved(), End: s.end(), Identity: id, Flags: m.opts.Peers,
-		Idle: m.env.Now() - m.loadedSince, IdleEnd: m.loadedEnd,
+		Idle: m.env.Now() - m.loadedSince, IdleEnd: m.loadedEnd, heardAt: m.env.Now(),
 	}
 	if q.Compare || a.mayBeCopied() && s.end().after(q.Have) {
 		a.Log = &s
@@ -180,7 +180,7 @@ func (r *recovery) onAnswer(peer int, a answer) {
 	if oldLogStands && a.Log == nil {
 		a.Log = old.Log
 	}
-	r.answers[peer] = &a
+	r.answers[peer], a.heardAt = &a, r.m.env.Now()
 	r.decide()
 }
 
@@ -329,7 +329,7 @@ func (r *recovery) join(cluster string, ours survey, e electorate) error {
 	}
 	for _, a := range ours {
 		if a != nil && a.Idle > 0 && s.reaches(a.IdleEnd) && m.opts.OnIdleLog != nil {
-			m.opts.OnIdleLog(new(s.upTo(a.IdleEnd.Index)), a.Idle)
+			m.opts.OnIdleLog(new(s.upTo(a.IdleEnd.Index)), a.Idle+m.env.Now()-a.heardAt)
 		}
 	}
 	if err := m.save(s); err != nil {

@@ -80,6 +80,7 @@ func (r *recovery) finishRestore() (obstacle string, err error) {
 	}
 	r.disk = Found(len(m.given.Peers), epoch, joinSnapshot(roster, snapshot))
 	r.identity, r.inRestore = m.identify(&r.disk), true
+	m.loadedEnd = r.disk.end() // it holds no operator's change that the folder lacked
 	if err := m.save(r.disk); err != nil {
 		return "", err
 	}

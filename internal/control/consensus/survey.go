@@ -35,6 +35,7 @@ type answer struct {
 	// Idle is how long its disk has had the log up to IdleEnd, at the least.
 	Idle    time.Duration `json:"idle,omitempty"`
 	IdleEnd position      `json:"idle_end"`
+	heardAt time.Duration // by the asker
 	Identity
 	Log *State `json:"-"` // only if the asker has a use for it
 }

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cut"
 )
 
@@ -117,4 +118,36 @@ func TestARaiseThatOnlyOneFolderHoldsUndoesNoCut(t *testing.T) {
 	r.startControllers()
 	r.RunFor(20 * time.Second)
 	r.expect(r.latest().Budget == 3*catalog.Dollar, "the cut is undone")
+}
+
+// A command that began after the restore would otherwise take it for a later change.
+func TestEveryControllerDatesARestoreFromBeforeItsStart(t *testing.T) {
+	r := ready(t, quick(10, 0))
+	r.restoreWith(ownFolder, r.leader().Snapshot())
+	r.RunFor(10 * time.Second)
+	for i, c := range r.controllers {
+		for _, e := range c.EditAges() {
+			r.expect(e.Age > 10*time.Second-10*time.Millisecond, "controller %d has %+v", i, e)
+		}
+	}
+}
+
+func TestARestoreThatIsRunTwiceStillHearsTheDispatchers(t *testing.T) {
+	r := onEC2(t, quick(5, 0))
+	backup := r.leader().Snapshot()
+	r.change(edits.Edit{Budget: new(7 * catalog.Dollar), Prices: map[string]catalog.Money{"dear": 16 * catalog.Dollar}})
+	r.RunFor(10 * time.Second)
+	r.killControllers()
+	r.disks, r.restoresCuts = [3]consensus.MemoryDisk{}, true
+	r.restore(0, backup, time.UnixMilli(1<<40))
+	r.restoreAll(backup)
+	r.expect(r.saved().Catalog.Type("dear").Price == 16*catalog.Dollar && r.cutPending, "the price or the bill is forgotten")
+}
+
+func TestANewClusterLacksTheVersionsOfALostOnesBackup(t *testing.T) {
+	r := ready(t, quick(100, 100))
+	backup := r.leader().Snapshot()
+	r.foundAnew()
+	r.RunFor(10 * time.Second)
+	r.expect(store.Lacks(r.leader().Snapshot(), backup), "its backup would replace that one")
 }

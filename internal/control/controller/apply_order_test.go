@@ -3,6 +3,7 @@ package controller
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"larkspur/internal/control/edits"
 )
@@ -14,4 +15,16 @@ func TestALateFileDoesNotFollowOneThatChangedNothing(t *testing.T) {
 	r.expect(r.apply(modelsFile).Repeat, "the first file was taken for a new one")
 	_, err := r.try(late, false)
 	r.expect(errors.Is(err, edits.ErrConflict), "the earlier file got %v", err)
+}
+
+func TestARestoreFromBeforeTheFirstRolloutKeepsItsRollback(t *testing.T) {
+	r := foundedFrom(t, plainFile)
+	backup := r.leader().Snapshot()
+	r.rollOut("ranker/2")
+	file := r.export()
+	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
+	r.RunFor(30 * time.Second)
+	r.restoreAll(backup)
+	_, err := r.try(r.applying(file), false)
+	r.expect(errors.Is(err, edits.ErrConflict), "the old file got %v", err)
 }

@@ -63,6 +63,25 @@ func TestACatalogDropsATypeThatOnlyAnEarlierVersionHas(t *testing.T) {
 	r.expect(slices.Equal(has.TypeNames(), []string{"dear"}), "a rollback would rent %v", has.TypeNames())
 }
 
+func TestAFileDropsATypeThatOnlyAnEarlierVersionHas(t *testing.T) {
+	for name, budget := range map[string]string{"and nothing else": "hour: 100", "beside another change": "hour: 99"} {
+		t.Run(name, func(t *testing.T) {
+			r := foundedFrom(t, modelsFile)
+			for _, id := range []string{"search/v2", "ads/2"} {
+				next := rolloutOf(id)
+				next.Rollout.Catalog = r.catalogOf("dear")
+				r.change(next)
+				r.await("the rollout", 5*time.Minute, func() bool { return r.model(next.Rollout.Model).Rollout.Phase == rollout.Done && r.steady() })
+			}
+			r.apply(modelsFile.with("version: v1", "version: v2", "{name: ads}", "{name: ads, version: '2'}", "- {name: cheap", "# {name: cheap", "hour: 100", budget))
+			r.RunFor(10 * time.Second)
+			for _, offered := range r.saved().Catalog.Types {
+				r.expect(store.PlainType(offered.Name) != "cheap", "a rollback would rent %s", offered.Name)
+			}
+		})
+	}
+}
+
 func TestTheClustersCatalogLeavesAModelItsOwnProfiles(t *testing.T) {
 	r := foundedFrom(t, modelsFile)
 	own := r.catalogOf("cheap")

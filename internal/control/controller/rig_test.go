@@ -190,7 +190,7 @@ func (r *rig) onSaved(c *store.Config) {
 	if !r.cutPending || r.habits == nil {
 		r.ceiling = v.Budget
 	}
-	unlisted := r.restoresCuts && (c.Rebuilding || c.Orphaned) // and the status then goes by the ledger
+	unlisted := r.restoresCuts && (c.Orphaned || (c.Rebuilding && !c.Counted())) // and the status then goes by the ledger
 	r.expect(r.cutPending || unlisted || r.maxBill() <= v.Budget, "no cut is pending, and the cloud can bill %d", r.maxBill())
 }
 

@@ -9,9 +9,9 @@ import (
 
 const changedSince = "someone has changed it since"
 
-// Refuse turns the change of a field into a refusal, unless overwrite names the field. It does nothing if the field doesn't change.
+// Refuse turns the change of a field, or of one around it, into a refusal, unless overwrite names the field. It does nothing if the field doesn't change.
 func (r *Report) Refuse(field, why string, overwrite []string) {
-	i := slices.IndexFunc(r.Changed, func(d Difference) bool { return d.Field == field })
+	i := slices.IndexFunc(r.Changed, func(d Difference) bool { return Covers([]string{d.Field}, field) })
 	if i < 0 || Covers(overwrite, field) {
 		return
 	}

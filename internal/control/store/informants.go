@@ -42,6 +42,8 @@ type legacy struct {
 	Prices map[string]catalog.Money `json:"prices,omitempty"`
 	// Eras say which versions it descends from.
 	Eras eras `json:"eras,omitempty"`
+	// Uninformed says that it is of a restore that never ran, and that had heard from nothing which did.
+	Uninformed bool `json:"uninformed,omitempty"`
 }
 
 func (s *State) legacy() legacy {
@@ -50,6 +52,9 @@ func (s *State) legacy() legacy {
 		Registrars: s.Settings.MemberLists().Keepers(), Generation: s.Settings.Members.Generation(),
 		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Bill: s.Liability(),
 		TakenBack: s.Settings.takenBack(), Prices: uncappedPrices(s.Settings.Catalog.Types), Eras: s.Eras.latest(legacyEras),
+	}
+	if r := &s.Restoration; r.Unheard { // its own epoch would pass for later than any that ran
+		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
 	}
 	maps.Copy(l.Prices, s.Settings.DroppedPrices)
 	if m := s.Settings.Model(""); m != nil && l.RealModel {
@@ -159,9 +164,7 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 		return
 	}
 	if r := s.EditRestoration(d); !r.Billed.has(used.Epoch, used.Version) {
-		if !r.Billed.passes(used.Epoch) {
-			s.keepPrices(d, left.Prices)
-		}
+		s.keepPrices(d, left.Prices)
 		r.Billed = r.Billed.with(left.Eras)
 		d.keepDebts(left)
 		d.keepTakenBack(left.TakenBack)
@@ -174,7 +177,7 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	if s.Gathering || s.Rebuilding {
 		d.ListRunning(sightings(used.Limits, types))
 	}
-	if s.Restoration.Unheard && !heard.passes(used.Epoch) {
+	if s.Restoration.Unheard && !left.Uninformed && !heard.passes(used.Epoch) {
 		s.EditRestoration(d).Informed = true
 		s.keepPrices(d, uncappedPrices(types)) // a legacy of format 6 has none
 		d.keepBill(left.Bill)

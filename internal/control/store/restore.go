@@ -152,12 +152,15 @@ func (s *State) Identity() consensus.Identity {
 	}
 }
 
-// Lacks reports whether a snapshot's history lacks the version in another of the same cluster, though no restore gave that up.
+// Lacks reports whether a snapshot's history lacks the version in another, though no restore gave that up. So it does another cluster's.
 func Lacks(snapshot, other []byte) bool {
 	s, err := Open(snapshot)
 	o, otherErr := Open(other)
-	if err != nil || otherErr != nil || o.Cluster == "" || o.Cluster != s.Cluster {
+	if err != nil || otherErr != nil || o.Cluster == "" {
 		return false
+	}
+	if o.Cluster != s.Cluster {
+		return !slices.Contains(s.Restoration.Replaces, o.Cluster)
 	}
 	used := &uplink.Used{Version: o.Version.Number, Hash: o.Version.Hash, Epoch: o.Epoch}
 	return used.Version >= s.Eras[0].First && !s.Has(used) && !s.GivenUp(used)
