@@ -98,7 +98,7 @@ func (s *streamCall) dequeue(j *Job) (due *Job) {
 func (s *streamCall) answer(j *Job) {
 	if j.place.before != nil && j.anonymous() {
 		j.place.ended, j.place.deadline = true, cmp.Or(j.place.deadline, s.deadlines.latest) // one that has failed has none
-		s.deadlines.waiting++
+		s.countWaiting(j, 1)
 		j = s.firstToPass()
 	}
 	s.writeFrom(j)
@@ -107,7 +107,16 @@ func (s *streamCall) answer(j *Job) {
 func (s *streamCall) stopWaiting(j *Job) {
 	if j.place.ended {
 		j.place.ended = false
-		s.deadlines.waiting--
+		s.countWaiting(j, -1)
+	}
+}
+
+// countWaiting counts a refusal as it will once it is written, since it has no meter.
+func (s *streamCall) countWaiting(j *Job, more int) {
+	s.deadlines.waiting += more
+	if j.request.failure != nil {
+		s.refusals += more
+		s.resize(int64(more) * failureBytes)
 	}
 }
 
@@ -126,7 +135,7 @@ func (s *streamCall) writeFrom(j *Job) {
 // anonymous reports whether the job's answer will have no ID that its caller knows.
 func (j *Job) anonymous() bool {
 	if f := j.request.failure; f != nil {
-		return f.kind == invalid && (f.id == "" || new(route.Identify(f.id)).Returned())
+		return f.id == "" || new(route.Identify(f.id)).Returned()
 	}
 	return j.Query.Generated
 }

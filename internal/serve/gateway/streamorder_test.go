@@ -167,3 +167,24 @@ func TestOneOddDeadlineLeavesTheOtherAnswersOfAStreamInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryWithoutAnIDThatIsRefusedKeepsItsPlaceOnItsStream(t *testing.T) {
+	for want, fill := range map[string]func(*gateway.Gateway) func(){"overloaded": (*gateway.Gateway).FillBacklog, "unavailable": (*gateway.Gateway).Fill} {
+		h := &hoarder{jobs: make(chan *gateway.Job, 1)}
+		d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
+		stream := orPanic(dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context()))
+		first, release := h.send(t, stream, 1, time.Minute), fill(d.Gateway)
+		_, _ = stream.Send(message("")), stream.Send(message(strings.Repeat("too long", 50)))
+		if r := orPanic(stream.Recv()); r.GetInferResponse().GetId() == "" {
+			t.Fatalf("%v came ahead of the first answer", r)
+		}
+		release()
+		h.end(first)
+		receiveSize(t, stream, 1)
+		if r := orPanic(stream.Recv()); !strings.HasPrefix(r.GetErrorMessage(), want) {
+			t.Errorf("got %v, want %s", r, want)
+		}
+		_ = stream.CloseSend()
+		awaitIdle(t, d.Gateway)
+	}
+}
