@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 
@@ -24,7 +25,8 @@ type link struct {
 	peer   node.Peer
 	tls    *tls.Conn // nil if frames travel in the clear
 	stream *stream
-	early  []byte // read from the socket behind the handshake
+	host   netip.Addr // the peer's, if it is a node
+	early  []byte     // read from the socket behind the handshake
 	// closed, if set, is called once the socket has been closed.
 	closed func()
 	// tenure is the dialer's hold on its name, if it has one. It is set only at the listener's end.
@@ -53,7 +55,7 @@ func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Cred
 			return err
 		}
 	}
-	k := &link{stream: &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(passReader{p, socket}, maxNodeHandshakeBytes))}}
+	k := &link{host: p.from.host, stream: &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(passReader{p, socket}, maxNodeHandshakeBytes))}}
 	end.Process, end.Claim = l.names.process, func(ctx context.Context, peer node.Peer, process string) (err error) {
 		p.without(func() { k.tenure, err = l.claimName(ctx, peer, process) })
 		return err
