@@ -57,7 +57,9 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 			authorization += "," + f.Value
 		}
 	}
-	c.settle()
+	if !c.http1 {
+		c.settle()
+	}
 	if c.isCutOff() && !c.http1 {
 		g.refusals[wire.Unavailable].Add(1)
 		x.Refuse()
@@ -67,6 +69,10 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 		return nil
 	}
 	who := c.identify(authorization)
+	if c.http1 {
+		c.changeHands(who.tenant)
+		c.settle()
+	}
 	if who.denied == nil {
 		c.know(who.tenant)
 		isUnaryQuery := c.listener == g.grpc && x.Field(":path") == pb.GRPCInferenceService_ModelInfer_FullMethodName

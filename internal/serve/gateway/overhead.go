@@ -13,15 +13,22 @@ import (
 // An owner that is over its part has its wasteful connections left unread until it is back within it. One read can bring thousands of
 // calls, so if it is far over, those are refused, and its other connections wait too. A stranger's wasteful connection is then
 // closed instead, and the others from its host go on: they may be a probe, or a tenant's that has yet to show its token.
+//
+// By HTTP/1.1 the next request may be another caller's, behind a balancer, or may come on a new connection. So there an owner waits for
+// the answer to the request that took the work, and a connection is always read between requests.
 
 const (
 	overheadDivisor = 4
 	// An owner is over its part once it has used that for overheadAhead from now, and far over at twice that.
 	overheadAhead = 50 * time.Millisecond
+	// Nothing is added once an owner is mostAhead, so that a flood's cost to it ends soon after the flood.
+	mostAhead = time.Second
 	// A connection is wasteful once it has used up fullGrace, which comes back at 1/graceDivisor of the time that passes.
 	fullGrace, graceDivisor = 2 * time.Millisecond, 10_000
 	// otherCallWork is for a call that is no query.
 	otherCallWork = 10 * time.Microsecond
+	// connectionWork is for accepting and closing one.
+	connectionWork = 150 * time.Microsecond
 	// A query covers coverFactor times its own work, and up to maxCovered is kept for later.
 	coverFactor, maxCovered = 2, 2 * time.Millisecond
 )
@@ -47,7 +54,9 @@ func (o *overheads) charge(s spender, work, now time.Duration) {
 		maps.DeleteFunc(o.usedUntil, func(_ spender, until time.Duration) bool { return until <= now })
 		o.many, o.reviewed = len(o.usedUntil), now
 	}
-	o.usedUntil[s] = max(o.usedUntil[s], now) + work*time.Duration(overheadDivisor*max(o.many, 1))
+	if until := max(o.usedUntil[s], now); until < now+mostAhead {
+		o.usedUntil[s] = until + work*time.Duration(overheadDivisor*max(o.many, 1))
+	}
 }
 
 // overhead is one connection's. It belongs to its front.
@@ -55,6 +64,9 @@ type overhead struct {
 	covered  time.Duration // by its queries, and not yet used
 	wasted   time.Duration // of fullGrace
 	wastedAt time.Duration
+	// These are for HTTP/1.1.
+	requests int
+	between  bool // nothing has come since its last answer
 }
 
 // earn has a query of that much work cover its own frames and headers.
@@ -103,9 +115,34 @@ func (c *conn) spend(work time.Duration) {
 
 // settle spends what reading the connection has taken.
 func (c *conn) settle() {
-	if c.served != nil {
-		c.spend(c.served.TakeWork())
+	if c.served == nil {
+		return
 	}
+	work := c.served.TakeWork()
+	c.overhead.between = c.overhead.between && work == 0
+	c.spend(work)
+}
+
+// changeHands makes an HTTP/1.1 connection's overhead that of its new request's tenant, which is nil for a stranger. A tenant that
+// is over its part gets no new grace with a new connection.
+func (c *conn) changeHands(t *tenant) {
+	changed := c.owner != t
+	c.owner = t
+	c.overhead.requests++
+	if changed && t != nil && c.ahead() > overheadAhead {
+		c.overhead.wasted, c.overhead.wastedAt = 2*fullGrace, c.front.loop.Now()
+	}
+}
+
+// answerDelay returns how long an HTTP/1.1 answer that is no query's response must wait.
+func (c *conn) answerDelay() time.Duration {
+	if !c.http1 || !c.isWasteful() {
+		return 0
+	}
+	if c.overhead.requests == 1 {
+		c.spend(connectionWork)
+	}
+	return min(c.ahead(), mostAhead) - overheadAhead
 }
 
 func (c *conn) isWasteful() bool { return c.overhead.wasted > fullGrace }
@@ -116,6 +153,9 @@ func (c *conn) isCutOff() bool { return c.isWasteful() && c.ahead() > 2*overhead
 // rests reports whether the connection must be left unread for its owner's overhead.
 func (c *conn) rests() bool {
 	c.settle()
+	if c.overhead.between {
+		return false
+	}
 	ahead := c.ahead()
 	over := c.isWasteful() && ahead > overheadAhead
 	if c.known.Load() {

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"larkspur/internal/base/httploop"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/tracing"
@@ -24,7 +27,8 @@ type restCall struct {
 	// The model and the version in a query's path, and its headers.
 	model, version, encoding, jsonLength string
 
-	answered *Job // whose answer is leaving, if any
+	answered *Job       // whose answer is leaving, if any
+	delayed  node.Timer // see respond
 
 	// A request that isn't a query may have a short body, which goes to useBody.
 	shortBody []byte
@@ -73,8 +77,28 @@ func (c *restCall) Header() http.Header         { return c.conn.front.header }
 func (c *restCall) WriteHeader(code int)        { c.respond(code, nil) }
 func (c *restCall) Write(b []byte) (int, error) { return len(b), nil }
 
-// respond gives the whole answer.
+// respond gives the whole answer, once its caller has waited out its overhead.
 func (c *restCall) respond(code int, body []byte) {
+	var delay time.Duration
+	if j := c.answered; j == nil || (j.request.failure != nil && j.request.failure.kind != overloaded) {
+		delay = c.conn.answerDelay()
+	}
+	if delay <= 0 {
+		c.respondNow(code, body)
+		return
+	}
+	loop, header, kept := c.conn.front.loop, c.Header().Clone(), slices.Clone(body)
+	clear(c.Header())
+	c.delayed = loop.NewTimer(func() {
+		if !c.exchange.Answered() {
+			maps.Copy(c.Header(), header)
+			c.respondNow(code, kept)
+		}
+	})
+	c.delayed.Set(loop.Now() + delay)
+}
+
+func (c *restCall) respondNow(code int, body []byte) {
 	c.announce(code, len(body))
 	c.exchange.Write(body, nil)
 	c.exchange.Finish(nil)
@@ -230,6 +254,13 @@ func (c *restCall) Deaf() { c.exchange.Cancel() }
 
 func (c *restCall) Done() {
 	c.call.Done()
+	if c.conn.http1 {
+		c.conn.settle()
+		c.conn.overhead.between = true
+	}
+	if c.delayed != nil {
+		c.delayed.Set(node.Never)
+	}
 	if c.answered != nil {
 		c.answered.Left()
 	}

@@ -62,7 +62,7 @@ func fetch(t *testing.T, c *http.Client, url, body string, headers ...string) (c
 
 var againAfterAStall = grpc.WithUnaryInterceptor(
 	func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		return calm.Try(func() (error, bool) { //nolint:revive,staticcheck // the error is the result
+		return calm.Try(func() (error, bool) { //nolint:revive // the error is the result
 			err := invoke(ctx, method, request, reply, conn, options...)
 			return err, stallExplains(fmt.Sprint(err))
 		})

@@ -309,3 +309,12 @@ func TestManyStrangersMakeNoTenantsOverheadDearer(t *testing.T) {
 		t.Errorf("a millisecond has used its part for %v", ahead)
 	}
 }
+
+// Overspend has a tenant use up its part of the overhead for hours.
+func (g *Gateway) Overspend(name string) {
+	for _, t := range *g.tenants.byHash.Load() {
+		if t != nil && t.Name == name {
+			g.onFronts(func(f *front) { f.overheads.charge(spender{tenant: t}, time.Hour, f.loop.Now()) })
+		}
+	}
+}

@@ -151,7 +151,8 @@ func (s *streamCall) write(j *Job) (due *Job) {
 		response.Model, response.ID = cmp.Or(j.request.model, Model), f.id
 		s.send(response.AppendStreamed(s.newMessage(), false, f.Error()), (*streamed)(j))
 		if j.denied || s.endsOnError {
-			s.wind(f.because(f.cause), f.status())
+			s.status = cmp.Or(s.status, f.status()) // even if its caller has closed its half
+			s.wind(f.because(f.cause), s.status)
 		}
 	}
 	return due

@@ -2,12 +2,17 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"larkspur/internal/base/netloop"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/gateway"
+	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/tiny"
 )
 
@@ -23,6 +28,23 @@ func TestAStreamsErrorIsAsTritonsClientsExpectIt(t *testing.T) {
 		t.Errorf("the answer is %v, %v", r, err)
 	}
 	if _, err := stream.Recv(); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("the stream ended with %v", err)
+	}
+}
+
+func TestAHalfClosedStreamEndsWithItsQuerysError(t *testing.T) {
+	h := &hoarder{jobs: make(chan *gateway.Job, 1)}
+	d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
+	service := dialGRPC(t, d, insecure.NewCredentials())
+	stream := orPanic(service.ModelStreamInfer(metadata.AppendToOutgoingContext(t.Context(), "triton_grpc_error", "true")))
+	j := h.send(t, stream, 1, time.Minute)
+	_ = stream.CloseSend()
+	for range 2 { // the close has then been read
+		orPanic(service.ServerLive(t.Context(), &pb.ServerLiveRequest{}))
+	}
+	h.loop.Post(func() { j.Refuse(wire.Overloaded, nil) })
+	orPanic(stream.Recv())
+	if _, err := stream.Recv(); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("the stream ended with %v", err)
 	}
 }
