@@ -31,3 +31,23 @@ func TestAKilledVersionThatServesNowhereIsSoonTriedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatFailsToLoadAgainIsSoonRetriedThoughOthersServe(t *testing.T) {
+	r, wanted := newRig(), wire.Wanted{Name: "m", Version: "1", MemoryGB: 1}
+	report := func(name string, h wire.Holdings) {
+		h.Order = wire.Order{Number: 1, Versions: []wire.Wanted{wanted}}
+		if m := r.machines[name]; m != nil {
+			h.Order.Number = m.order.Number + 1
+		}
+		machine := config.Machine{Name: name, Type: "box", Shared: true, State: config.Serving}
+		r.Hear("d", &config.Summary{Machines: []config.Machine{machine}, Holdings: []config.Holdings{{Machine: name, Holdings: h}}}, r.now)
+	}
+	for _, name := range []string{"a", "b"} {
+		report(name, wire.Holdings{Held: []wire.Model{{Name: "m", Version: "1"}}})
+	}
+	report("a", wire.Holdings{})
+	report("a", wire.Holdings{Failed: []wire.LoadFailure{{Wanted: wanted}}})
+	if wait := r.retryAt(r.machines["a"], "m/1") - r.now; wait != firstRetry {
+		t.Errorf("it waits for %v", wait)
+	}
+}
