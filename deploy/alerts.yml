@@ -109,11 +109,11 @@ groups:
             are in time, though the load is within the rating.
       - alert: LarkspurWorkerUnwell
         # Without its state, so that one which goes from slow to ejected and back stays one alert.
-        expr: max by (job, worker) (larkspur_worker_troubled{state!="gone"})
+        expr: max by (job, worker) (larkspur_worker_troubled{state!="gone"} or larkspur_worker_lost)
         for: 45s # a passing stall raises nothing
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.worker }} is slow, silent or ejected. 'larkspur workers --troubled' says why."
+          summary: "{{ $labels.worker }} is slow, silent, ejected or lost. 'larkspur workers --troubled' says why."
       - alert: LarkspurLoadAboveRating
         expr: job_model_version:offered_qps:above_rating or on (job) job:offered_qps:above_rating
         for: 2m

@@ -185,6 +185,7 @@ tests:
       - {series: 'larkspur_worker_troubled{job="j",instance="a",worker="gpu-7",state="slow"}', values: 1 stale 1 stale 1}
       - {series: 'larkspur_worker_troubled{job="j",instance="a",worker="gpu-7",state="ejected"}', values: _ 1 stale 1 stale}
       - {series: 'larkspur_worker_troubled{job="j",instance="a",worker="gpu-8",state="silent"}', values: _ _ _ 1 1}
+      - {series: 'larkspur_worker_lost{job="j",instance="a",worker="gpu-9"}', values: 1+0x8}
       - {series: 'larkspur_registrar_answering_ratio{job="j",instance="a",registrar="frozen",addr="h:1"}', values: 0+0x8}
       - {series: 'larkspur_registrar_slowest_answer_seconds{job="j",instance="a",registrar="stalling",addr="h:2"}', values: 0.2+0x8}
       - {series: 'larkspur_registrar_slowest_answer_seconds{job="j",instance="a",registrar="once",addr="h:3"}', values: 0 0 0.2 0.2 0.2 0}
@@ -193,6 +194,7 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="LarkspurWorkerUnwell",worker="gpu-7"}', value: 1}
+          - {labels: '{alertname="LarkspurWorkerUnwell",worker="gpu-9"}', value: 1}
           - {labels: '{alertname="LarkspurRegistrarStalled",registrar="frozen"}', value: 1}
           - {labels: '{alertname="LarkspurRegistrarStalled",registrar="stalling"}', value: 1}
 

@@ -113,6 +113,10 @@ type Machine struct {
 	Model wire.Model `json:"model,omitzero"`
 	// Shared is as in wire.Hello.
 	Shared bool `json:"shared,omitempty"`
+	// CallForEach says that most of its queries share no call to the model, though they may be merged.
+	CallForEach bool `json:"-"`
+	// Lost says that it has Gone through a fault: its worker said no farewell, or its model's server has failed.
+	Lost bool `json:"lost,omitempty"`
 	// Slow says that it runs well under its profile, so it should be the first of its type to be released.
 	Slow bool `json:"slow,omitempty"`
 	// Degraded says that it has lost over half of its speed, or is TooSlow: none of its batches would be back by any

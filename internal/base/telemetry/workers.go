@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/sets"
 )
 
 // rememberGone is how long one of the operator's own workers stays in the list after it has gone. No saved pool names
@@ -21,6 +22,8 @@ const maxKeptInOrder = 500
 type Worker struct {
 	config.WorkerReport
 	Dispatcher string `json:"dispatcher,omitempty"` // that has it, or had it last
+	// Lost is as in config.Machine, and only for the operator's own, which nothing replaces.
+	Lost bool `json:"lost,omitempty"`
 	// Misses counts those charged to it in the last RecentSeconds. A summary names only its cell's worst few, so it may be low.
 	Misses uint64 `json:"misses"`
 }
@@ -93,6 +96,7 @@ func (m *Meter) sightWorkers(now time.Duration, dispatcher string, src *source, 
 				m.departed[changed.Name] = departure{w.WorkerReport, now}
 			}
 			w.lose("it has left its dispatcher, or was dropped for not answering")
+			w.Lost = changed.Lost && w.Own
 		}
 		if changed.State != config.Gone {
 			delete(m.departed, changed.Name)
@@ -189,5 +193,5 @@ func moreTroubling(a, b Worker) int {
 	if a.State != b.State {
 		return cmp.Compare(slices.Index(config.WorkerStates, a.State), slices.Index(config.WorkerStates, b.State))
 	}
-	return cmp.Or(cmp.Compare(b.Misses, a.Misses), cmp.Compare(a.Speed, b.Speed), cmp.Compare(a.Name, b.Name))
+	return cmp.Or(sets.OneIf(b.Lost)-sets.OneIf(a.Lost), cmp.Compare(b.Misses, a.Misses), cmp.Compare(a.Speed, b.Speed), cmp.Compare(a.Name, b.Name))
 }

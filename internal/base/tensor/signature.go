@@ -53,6 +53,8 @@ type Signature struct {
 	PerQuery []string `json:"per_query,omitempty"`
 	// Rowwise is what the operator has declared of the other tensors whose first dimension is Any.
 	Rowwise
+	// Repeated names the inputs whose single row a worker repeats for each product.
+	Repeated []string `json:"repeated,omitempty"`
 	// Ranker says that the workers can also make the model's inputs from a shopper, products and features.
 	Ranker  bool    `json:"ranker,omitempty"`
 	Ranking Ranking `json:"ranking,omitzero"`
@@ -73,6 +75,9 @@ type Ranking struct {
 	Width int `json:"width,omitempty"`
 	// Whole says that it is neither merged nor split.
 	Whole bool `json:"whole,omitempty"`
+	// OneShopper and OneEntry say that a call holds only one shopper, or only one query's request bytes.
+	OneShopper bool `json:"one_shopper,omitempty"`
+	OneEntry   bool `json:"one_entry,omitempty"`
 	// AsSent says that the model takes a ranking query's own tensors, with the shopper only once, where they fit its inputs.
 	AsSent bool `json:"as_sent,omitempty"`
 	// Renames says that the model declares no outputs, and gives none that is named Scores.
@@ -143,10 +148,11 @@ func SignatureOf(m *wire.Model) *Signature {
 	return s
 }
 
-// Brief returns as much of a model's signature as controllers need, which is whether its queries go whole.
-func Brief(m *wire.Model) string {
+// Brief returns as much of a model's signature as controllers need, which is whether its queries go whole, or take a call each
+// all the same.
+func Brief(m *wire.Model, callForEach bool) string {
 	if s := SignatureOf(m); s != nil {
-		return (&Signature{Whole: s.Whole}).Encode()
+		return (&Signature{Whole: s.Whole || callForEach}).Encode()
 	}
 	return ""
 }

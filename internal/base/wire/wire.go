@@ -33,10 +33,13 @@ const (
 	KindHeartbeat                  // dispatcher: a Heartbeat, after HeartbeatEvery without a batch or result; the worker answers with its own
 	KindWarn                       // worker: a Heartbeat that holds the time left until the machine is reclaimed
 	KindMove                       // dispatcher, a Move in one byte: please attach elsewhere
-	KindLeave                      // worker, the name of its next dispatcher if it has one: send no more batches
+	KindLeave                      // worker, the name of its next dispatcher if it has one, or LeavingUnwell: send no more batches
 	KindRelease                    // dispatcher, empty, in answer to Leave: no batch follows. Batches already sent still finish.
 	KindPark                       // dispatcher: a Heartbeat, which also says that the next frame may be ParkedHeartbeatEvery away
 )
+
+// LeavingUnwell says that a worker leaves because its model's server has failed. No dispatcher has that name.
+const LeavingUnwell = "\x00"
 
 // Limits on one query.
 const (

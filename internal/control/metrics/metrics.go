@@ -135,6 +135,9 @@ func (out sink) troubles(s *telemetry.Status) {
 	}
 	for _, w := range s.Workers.Workers {
 		out.gauge("worker_troubled", "1 for each of the first few workers that are silent, ejected, gone or slow.", 1, "worker", w.Name, "state", string(w.State))
+		if w.Lost {
+			out.gauge("worker_lost", "1 for a troubled worker of your own that is gone through a fault, and was not stopped.", 1, "worker", w.Name)
+		}
 		if w.Dispatcher != "" {
 			out.gauge("worker_speed_ratio", "A troubled worker's measured capacity over its profile's.", w.Speed, "worker", w.Name, "model", w.Model)
 		}

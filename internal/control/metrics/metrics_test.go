@@ -40,6 +40,7 @@ func scrapeOf(t *testing.T, controller telemetry.Controller) string {
 			Recent: telemetry.Recent{Machines: []telemetry.Culprit{{Name: "gpu-7", Causes: telemetry.Causes{"model": 4}}}},
 			Workers: telemetry.Workers{Workers: []telemetry.Worker{
 				{WorkerReport: config.WorkerReport{Name: "gpu-7", State: config.WorkerSlow, Speed: 0.3, Model: "ranker/2"}, Dispatcher: "0"},
+				{WorkerReport: config.WorkerReport{Name: "gpu-9", State: config.WorkerGone}, Lost: true},
 			}},
 			Models: []telemetry.Model{sharedModel("ads")}, Memory: new(telemetry.Memory),
 			Registrars: []telemetry.Registrar{{Name: "r2", Addr: "h:2", Answers: 1, Asking: 4, SlowestMS: 300}},
@@ -110,7 +111,7 @@ func TestTroublesAreNamed(t *testing.T) {
 	for _, want := range []string{
 		`misses_total{cause="trip"} 5`, `hop_seconds_bucket{hop="trip",le="0.002"} 0`, `hop_seconds_bucket{hop="trip",le="0.004"} 1`,
 		`worker_recent_misses{cause="model",worker="gpu-7"} 4`, `worker_troubled{state="slow",worker="gpu-7"} 1`,
-		`worker_speed_ratio{model="ranker/2",worker="gpu-7"} 0.3`,
+		`worker_speed_ratio{model="ranker/2",worker="gpu-7"} 0.3`, `worker_lost{worker="gpu-9"} 1`,
 		`registrar_answering_ratio{addr="h:2",registrar="r2"} 0.25`, `registrar_slowest_answer_seconds{addr="h:2",registrar="r2"} 0.3`,
 	} {
 		if !strings.Contains(text, "larkspur_"+want+"\n") {

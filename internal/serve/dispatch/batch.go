@@ -78,7 +78,19 @@ type company bool
 
 const merged, alone company = false, true
 
-func (s *sink) Send(m *match.Machine, parts []match.Part) { s.send(m, parts, merged) }
+// Send makes a batch of each call that the parts take, so that each is booked for its own time.
+func (s *sink) Send(m *match.Machine, parts []match.Part) {
+	var calls [][]match.Part
+	if s.snapshot.RealModel {
+		calls = byKind(parts)
+	}
+	if calls == nil {
+		s.send(m, parts, merged)
+	}
+	for _, call := range calls {
+		s.send(m, call, merged)
+	}
+}
 
 // send writes one batch of queries. It halves one that is too large for a frame.
 func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
@@ -121,7 +133,7 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 		s.policy.lane.hold(b, q.slotShare())
 	}
 	w.startSpans(now, b)
-	w.gaugeLink(now, size, b.products)
+	w.gaugeLink(now, size, b)
 	w.send(now, b, frame)
 	b.predicted = m.LastEnd()
 	for _, p := range parts {
@@ -200,10 +212,15 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		b.machine.FinishProbe(b.ticket, started, finished)
 	default:
 		r.Borrow(w.conn)
+		billed := w.billOverrun(now, b, finished-started) // first, since its queries may then be freed
 		if err := w.deliver(now, b, &r); err != nil {
 			return err
 		}
-		b.machine.Finish(b.ticket, started, finished)
+		if billed {
+			b.machine.FinishProbe(b.ticket, finished-b.takes, finished)
+		} else {
+			b.machine.Finish(b.ticket, started, finished)
+		}
 		w.survived(now, b)
 	}
 	if r.End == wire.Scored {

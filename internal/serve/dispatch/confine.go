@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"larkspur/internal/serve/share"
@@ -49,9 +50,13 @@ type slotShare struct {
 
 func (q *query) slotShare() slotShare { return slotShare{q.party, bits.Len64(uint64(q.limit))} }
 
-// freeSlots returns how many more batches the query's tenant may start while it is confined. Any number may if no other has a query.
+// freeSlots returns how many more batches the query's tenant may start while it is confined. Any number may if no other has a query,
+// unless they would outlast the next one that is to be expected.
 func (q *query) freeSlots() int {
-	if int64(q.d.queries.open) <= q.party.Open {
+	now := q.d.env.Now()
+	isAnother := func(p *share.Party) bool { return p != q.party && p.Active(now) }
+	outlasts := q.party.Failures.Waste(now) > q.d.shortest/2 && slices.ContainsFunc(q.d.tenants.accounts, isAnother)
+	if int64(q.d.queries.open) <= q.party.Open && !outlasts {
 		return q.version.slots
 	}
 	return max(1, int(q.party.Share*float64(q.version.slots))) - q.d.policy.lane.confined[q.slotShare()]

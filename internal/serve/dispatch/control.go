@@ -15,13 +15,14 @@ const (
 	specimenEvery = time.Second
 	// specimenLasts is how long rows are taken to stay valid.
 	specimenLasts = time.Minute
-	// maxSpecimenBytes bounds the memory that each version keeps, and the time that it takes to copy.
-	maxSpecimenBytes = 1 << 20
+	// Rows of over usualSpecimenBytes are renewed as much more seldom, and all versions together keep at most mostLargeSpecimens of those.
+	usualSpecimenBytes, mostLargeSpecimens = 1 << 20, 64 << 20
 )
 
 // specimen is the rows for a version's controls.
 type specimen struct {
 	rows    wire.Rows // with a Count of 0 if there are none
+	bytes   int
 	unsplit bool
 	at      time.Duration
 }
@@ -32,14 +33,25 @@ func (s *specimen) isFresh(now time.Duration) bool {
 
 // noteSpecimen offers a part that has just been scored to its version.
 func noteSpecimen(now time.Duration, p match.Part) {
-	s := &owner(p).version.specimen
-	if s.rows.Count > 0 && now-s.at < specimenEvery && 2*p.Count > s.rows.Count {
+	q := owner(p)
+	s := &q.version.specimen
+	if s.rows.Count > 0 && now-s.at < specimenEvery*time.Duration(1+s.bytes/usualSpecimenBytes) && 2*p.Count > s.rows.Count {
 		return
 	}
-	if rows := appendRows(nil, p)[0]; rows.PayloadBytes() <= maxSpecimenBytes {
-		rows.MoveTo(make([]byte, rows.PayloadBytes()))
-		*s = specimen{rows, isWholeList(p), now}
+	rows := appendRows(nil, p)[0]
+	if size := rows.PayloadBytes(); size <= usualSpecimenBytes || size+q.d.policy.largeSpecimens(q.version) <= mostLargeSpecimens {
+		rows.MoveTo(make([]byte, size))
+		*s = specimen{rows, size, isWholeList(p), now}
 	}
+}
+
+func (vs *versions) largeSpecimens(except *version) (bytes int) {
+	for _, v := range vs.list {
+		if v != except && v.specimen.bytes > usualSpecimenBytes {
+			bytes += v.specimen.bytes
+		}
+	}
+	return bytes
 }
 
 // awaitsControl reports whether one of the witnesses runs a control, or what will do as one. It sends one to the latest that needs it, if there is time.

@@ -7,9 +7,9 @@ import (
 )
 
 // gaugeLink comes before each batch is sent, and tells the policy if the link is slower than the machine.
-func (w *worker) gaugeLink(now time.Duration, bytes, products int) {
+func (w *worker) gaugeLink(now time.Duration, bytes int, b *batch) {
 	if p := &w.path; p.feed.Wants(bytes) {
-		p.feed.Note(now, node.Backlog(w.conn), bytes, products)
+		p.feed.Note(now, node.Backlog(w.conn), bytes, linkProducts(b, bytes))
 		p.link.Rate = p.feed.Limit()
 	}
 }

@@ -87,6 +87,7 @@ func (w *worker) report(state config.MachineState) {
 	speedChanged := slow != c.Slow || degraded != c.Degraded || tooSlow != c.TooSlow
 	healthChanged := speedChanged || outlier != c.Outlier
 	if state != c.State || (state == config.Serving && healthChanged) {
+		c.Lost = state == config.Gone && c.State != config.Drained && !w.leavesWell
 		c.State, c.Slow, c.Degraded, c.TooSlow, c.Outlier = state, slow, degraded, tooSlow, outlier
 		w.d.tally.note(*c)
 	}

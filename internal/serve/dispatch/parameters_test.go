@@ -13,7 +13,6 @@ import (
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/route"
 	"larkspur/internal/serve/worker"
-	"larkspur/lab/known"
 	"larkspur/lab/machine"
 	"larkspur/lab/twotower"
 )
@@ -110,12 +109,7 @@ func besideRandomSets(t *testing.T, sets uint64) {
 }
 
 func TestACallerWithFewOrManySetsOfParametersMakesNoOtherLate(t *testing.T) {
-	for _, sets := range []uint64{2, 6, 12, 100} {
+	for _, sets := range []uint64{2, 3, 4, 5, 6, 8, 12, 100} {
 		besideRandomSets(t, sets)
 	}
-}
-
-func TestKnownIssueACallerWithAsManySetsOfParametersAsAreMergedMakesNoOtherLate(t *testing.T) {
-	known.Issue(t, "a batch takes a call for each set, and its time is predicted as one call's")
-	besideRandomSets(t, 4)
 }

@@ -15,6 +15,7 @@ type ownRows struct {
 
 // keep makes rows that the query has been lent its own. Their memory counts against the dispatcher's limit and its party's.
 func (q *query) keep(rows *wire.Rows) {
+	q.needs.kept = true
 	pool := &q.d.queries
 	q.shopper, q.format = rows.Shopper, rows.Format
 	if rows.IsSmall() {

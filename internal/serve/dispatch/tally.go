@@ -147,6 +147,9 @@ func (t *tally) usageOf(machineType string) *config.Usage {
 }
 
 func (d *Dispatcher) summarize(full bool) config.Summary {
+	for _, w := range d.workers {
+		w.reportCalls()
+	}
 	t, now := &d.tally, d.env.Now()
 	t.outcomes[wire.Predicted] -= t.withdrawn.take(now, t.outcomes[wire.Predicted]-t.late-t.short.Queries)
 	s := config.Summary{
@@ -189,7 +192,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		*u = config.Usage{Type: u.Type}
 	}
 	for i := range s.Machines {
-		s.Machines[i].Model.Signature = tensor.Brief(&s.Machines[i].Model) // the rest is long, and controllers have no use for it
+		s.Machines[i].Model.Signature = tensor.Brief(&s.Machines[i].Model, s.Machines[i].CallForEach) // the rest is long, and controllers have no use for it
 	}
 	s.Offered = t.offered.take(nil, "")
 	d.listing.summarize(&s)

@@ -37,6 +37,10 @@ type version struct {
 	rating    share.Rating      // see short.go
 	debut     *debut
 	specimen  specimen // see control.go
+	calls     *calls   // nil unless it is real
+	// usualBytes is for each product, over usualBatches. See bulk.go.
+	usualBytes   float64
+	usualBatches int
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
 	booked  float64
@@ -61,6 +65,7 @@ type versions struct {
 	peersJSON, clientsJSON circular
 	lane                   lane
 	gate                   gate
+	arriving               wire.Rows     // of the query that is being admitted, until it keeps them. They are only lent.
 	askedUntil             time.Duration // see askedMemory
 }
 
@@ -107,6 +112,9 @@ func (vs *versions) add(w *worker, h *holding) {
 func (vs *versions) newVersion(m wire.Model, shared bool) *version {
 	v := &version{model: m, shared: shared, track: vs.d.listing.trackOf(m)}
 	v.rating.Sticks = shared
+	if m.Real {
+		v.calls = newCalls(&m)
+	}
 	v.workload = vs.workloadOf(v)
 	v.deadlines = deadlinesOf(v.workload)
 	v.Policy = vs.newPolicy(v)

@@ -11,17 +11,26 @@ import (
 
 // form is what decides whether a query may be divided.
 type form struct {
-	ranking    bool // the version's signature decides
-	undivided  bool // no version may divide it
-	parameters parameterSet
-	answerForm uint64 // the tensor.Form of the pieces that it has
+	ranking   bool // the version's signature decides
+	undivided bool // no version may divide it
+	needs     callNeeds
+	// bytes is the size of its rows if they have columns, and repeatedBytes is how many of those go with each of its parts.
+	bytes, repeatedBytes int32
+	answerForm           uint64 // the tensor.Form of the pieces that it has
 }
 
 // examine notes what must be known of a query's rows before it is admitted to a version.
 func (q *query) examine(rows *wire.Rows) {
 	q.ranking = !rows.Format.IsColumnar()
 	q.undivided = !q.ranking && !rows.HasRowColumns()
-	q.parameters = parameterSet{hash: tensor.HashParameters(rows)}
+	q.needs = callNeeds{}
+	if q.d.snapshot != nil && q.d.snapshot.RealModel {
+		q.d.policy.arriving = *rows
+	}
+	q.bytes, q.repeatedBytes = 0, 0
+	if len(rows.Columns) > 0 {
+		q.bytes, q.repeatedBytes = int32(rows.PayloadBytes()), int32(tensor.BytesForEachPart(rows))
+	}
 }
 
 // wholeTest returns the test of whether a query is a batch of its own, or nil if none of the version's is.
@@ -29,10 +38,9 @@ func (v *version) wholeTest() func(*match.Query) bool {
 	if !v.model.Real {
 		return nil
 	}
-	var sets parameterSets
 	return func(matched *match.Query) bool {
 		q := matched.Owner.(*query)
-		return v.takesWhole(q) || v.keepsApart(q) || sets.keepApart(v, q)
+		return v.takesWhole(q) || v.keepsApart(q) || v.sharesNoCall(q) || v.isTooBulkyToSplit(q)
 	}
 }
 

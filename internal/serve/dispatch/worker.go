@@ -38,6 +38,7 @@ type worker struct {
 	serving        bool      // it may get batches of the versions that it holds
 	weight         float64   // what it adds to the cell's capacity while serving
 	left           bool      // it has gone to another dispatcher, and is finishing its batches here
+	leavesWell     bool      // it has asked to, and not through a fault
 	asked          wire.Move // how it has been asked to move, or 0
 	askedAt        time.Duration
 	releaseAt      time.Duration // by when it may leave, if it has asked to and must wait
@@ -109,7 +110,8 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 	case wire.KindConfig:
 		return w.hearConfig(body)
 	case wire.KindLeave:
-		w.leave(now, len(body) > 0)
+		w.leavesWell = string(body) != wire.LeavingUnwell
+		w.leave(now, w.leavesWell && len(body) > 0)
 		return nil
 	default:
 		return fmt.Errorf("unknown frame kind %d", kind)

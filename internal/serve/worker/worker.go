@@ -57,6 +57,7 @@ type Worker struct {
 	nextWarning time.Duration
 	stopping    bool
 	stopped     func()
+	farewell    string // the body of its KindLeave, unless it is moving
 	stopDozing  func()
 }
 
@@ -163,6 +164,9 @@ func (w *Worker) Warn(left time.Duration) {
 		wire.SendHeartbeat(w.serving.conn, wire.KindWarn, left)
 	}
 }
+
+// SetUnwell has a later Stop say that the machine leaves through a fault.
+func (w *Worker) SetUnwell() { w.farewell = wire.LeavingUnwell }
 
 // Stop leaves the dispatcher, answers every batch that it has sent, and then calls done.
 func (w *Worker) Stop(done func()) {
@@ -272,7 +276,7 @@ func (w *Worker) welcome(l *link) {
 }
 
 func (w *Worker) leave() {
-	to := ""
+	to := w.farewell
 	if w.next != nil {
 		to = w.next.name
 	}

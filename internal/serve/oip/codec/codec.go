@@ -38,6 +38,8 @@ type Options struct {
 	Optional []string
 	// RawAnswers is as in tensor.Signature.
 	RawAnswers bool
+	// NamedRanker says that callers know the model by the name that ranking queries have.
+	NamedRanker bool
 }
 
 // Codec is for one version of one model. It is safe for concurrent use.
@@ -101,7 +103,13 @@ func (c *Codec) settle() (err error) {
 	if c.OwnSample() {
 		c.sample, err = c.newSample()
 	}
-	c.signature.Whole = c.Whole()
+	c.signature.Whole, c.signature.Repeated = c.Whole(), c.options.Repeat
+	if name := c.signature.Ranking.Roles[shopper]; name != "" && c.ranker.uses(name) && !c.signature.Ranking.Whole {
+		c.signature.Repeated = append(slices.Clip(c.options.Repeat), name) // a ranking query's shopper always is
+	}
+	if r := c.ranker; r != nil {
+		c.signature.Ranking.OneShopper, c.signature.Ranking.OneEntry = r.oneShopper, r.entries == oneEntry || r.entries == entryIfSent
+	}
 	c.encoded = c.signature.Encode()
 	return err
 }

@@ -85,7 +85,7 @@ func (c *Codec) prepare(m *member) error {
 
 // mayRepeat reports whether an input is a single row that may be repeated for that many rows.
 func (c *Codec) mayRepeat(t *tensor.Tensor, rows int) bool {
-	return t.Rows() == 1 && c.repeats(t.Name) && len(t.Raw)*rows <= maxRepeatedBytes
+	return t.Rows() == 1 && slices.Contains(c.signature.Repeated, t.Name) && len(t.Raw)*rows <= maxRepeatedBytes
 }
 
 // cuttable returns a query that has come whole with the rows that are declared for it, or nil if there are none.
@@ -95,14 +95,6 @@ func (c *Codec) cuttable(p *tensor.Part) *tensor.Part {
 		return &cut
 	}
 	return nil
-}
-
-// repeats reports whether an input's single row may be repeated. A ranking query's shopper always is.
-func (c *Codec) repeats(input string) bool {
-	if slices.Contains(c.options.Repeat, input) {
-		return true
-	}
-	return input == c.signature.Ranking.Roles[shopper] && c.ranker.uses(input) && !c.signature.Ranking.Whole
 }
 
 // Reshapes reports whether a part that runs by itself would be refused, cut or widened on account of its rows, so that the

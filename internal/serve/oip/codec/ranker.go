@@ -237,7 +237,7 @@ func (b *batch) rank(parts []wire.Rows) error {
 				group, members = append(group, parts[i]), append(members, i)
 			}
 		}
-		answer, err := b.rankTogether(group, parameters.of(first))
+		answer, err := b.rankInCalls(group, parameters.of(first))
 		if err != nil {
 			return err
 		}
@@ -305,8 +305,47 @@ func (b *batch) gather(in *input, parts []wire.Rows, rows int) (oip.Tensor, erro
 	return in.ids(b, parts, rows)
 }
 
+// rankInCalls is rankTogether, but where each row has a copy of its request bytes, it makes only one call's at a time.
+func (b *batch) rankInCalls(parts []wire.Rows, parameters *tensor.RankingParameters) (answer tensor.Answer, err error) {
+	c, calls := b.codec, [][]wire.Rows{parts}
+	if c.ranker.entries == entryForEachRow && !c.declared.Ranking.Whole {
+		calls = cutRows(parts, cmp.Or(c.ranker.fixed, c.options.MaxRows, math.MaxInt))
+	}
+	oneWholeQuery := len(calls) == 1 && (c.signature.Ranking.Whole || (b.unsplit && len(parts) == 1))
+	for i, call := range calls {
+		got, err := b.rankTogether(call, parameters, oneWholeQuery)
+		if err != nil {
+			return answer, err
+		}
+		if i > 0 {
+			got, err = concat(answer, got)
+			if err != nil {
+				return answer, AnswerError{err}
+			}
+		}
+		answer = got
+	}
+	return answer, nil
+}
+
+// cutRows divides parts into runs of that many rows, and a last one of the rest.
+func cutRows(parts []wire.Rows, most int) (runs [][]wire.Rows) {
+	room := 0
+	for i := range parts {
+		for from := 0; from < parts[i].Count; {
+			if room == 0 {
+				runs, room = append(runs, nil), most
+			}
+			count := min(room, parts[i].Count-from)
+			runs[len(runs)-1] = append(runs[len(runs)-1], parts[i].Slice(from, count))
+			from, room = from+count, room-count
+		}
+	}
+	return runs
+}
+
 // rankTogether returns an answer whose one output is the parts' scores.
-func (b *batch) rankTogether(parts []wire.Rows, parameters *tensor.RankingParameters) (answer tensor.Answer, err error) {
+func (b *batch) rankTogether(parts []wire.Rows, parameters *tensor.RankingParameters, oneWholeQuery bool) (answer tensor.Answer, err error) {
 	c := b.codec
 	p, err := b.rankingInputs(parts, parameters)
 	if err != nil {
@@ -317,7 +356,6 @@ func (b *batch) rankTogether(parts []wire.Rows, parameters *tensor.RankingParame
 		clear(p.ByRow)
 		fixed = 0
 	}
-	oneWholeQuery := c.signature.Ranking.Whole || (b.unsplit && len(parts) == 1)
 	answer, err = b.call(&p, fixed, oneWholeQuery, c.ranker.takeScores)
 	if err != nil {
 		return answer, err

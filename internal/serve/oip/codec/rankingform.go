@@ -41,19 +41,19 @@ func (c *Codec) learnRankingForm(one tensor.Part, trial wire.Rows, rows int, tak
 			c.ranker = new(*r)
 			c.ranker.oneShopper = true
 		}
-	case c.options.Features == "": // or else the operator has said what the model gets
+	case c.options.NamedRanker && c.options.Features == "": // or else the operator has said what the model gets
 		c.learnUndeclared(one.Pad(rows), trial, infer)
 	}
 }
 
-// learnUndeclared is learnRankingForm for a model that declares no inputs, given its request with features alone. That the probe sees
-// no use made of the IDs shows nothing, since the model may know only real ones. So it gets them if it takes them, unless per_row has
-// declared a row's score to depend on its features alone. Its answer keeps its own form where a ranking query's would lose something.
+// learnUndeclared is learnRankingForm for a model that declares no inputs, given its request with features alone. Such a request may be its
+// own, so it gets every tensor of it unless it refuses them. No probe could show that it has no use for the IDs, since it may know only
+// real ones. The probe finds only an order of the tensors that it takes, and whether its answer keeps its own form.
 func (c *Codec) learnUndeclared(plain tensor.Part, trial wire.Rows, infer Infer) {
 	r, ranking := c.ranker, &c.signature.Ranking
-	outputs := func(ids ...oip.Tensor) []oip.Tensor {
+	outputs := func(inputs ...[]oip.Tensor) []oip.Tensor {
 		p := plain
-		p.Inputs = append(ids, plain.Inputs...)
+		p.Inputs = slices.Concat(inputs...)
 		response, err := infer(request(p))
 		if err == nil {
 			_, err = r.takeScores(response, plain.Rows)
@@ -64,26 +64,37 @@ func (c *Codec) learnUndeclared(plain tensor.Part, trial wire.Rows, infer Infer)
 		}
 		return response.Outputs
 	}
-	with := func(first, second string) []oip.Tensor {
-		return outputs(sameIDs(first, trial.Shopper, 1), sameIDs(second, trial.Product(0), plain.Rows))
+	named := func(first, second string) []oip.Tensor {
+		return []oip.Tensor{sameIDs(first, trial.Shopper, 1), sameIDs(second, trial.Product(0), plain.Rows)}
 	}
-	withIDs, without := with("shopper", "products"), outputs()
-	scores := tensor.Find(slices.Concat(withIDs, without), tensor.Scores)
+	ids := named("shopper", "products")
+	idsFirst, idsLast, without := outputs(ids, plain.Inputs), outputs(plain.Inputs, ids), outputs(plain.Inputs)
+	scores := tensor.Find(slices.Concat(idsFirst, idsLast, without), tensor.Scores)
 	ranking.Renames = len(c.signature.Outputs) == 0 && scores == nil
-	if withIDs == nil { // one that takes other inputs, and refuses the IDs, reads them
-		ranking.AsSent = with("unused_1", "unused_2") != nil
+	differ := func(a, b []oip.Tensor) bool { return !alike(a, b) && alike(without, outputs(plain.Inputs)) } // a random model differs from itself too
+	id := func(name string, as role) input {
+		return input{Spec: tensor.Spec{Name: name, Datatype: oip.Uint64, Shape: []int64{tensor.Any}}, role: as}
+	}
+	inputs := []input{id("shopper", shopper), id("products", products)}
+	featuresLead := without != nil && idsLast != nil // it may read whichever input is first
+	switch {
+	case featuresLead:
+		inputs = slices.Concat(r.inputs, inputs)
+	case idsFirst != nil:
+		inputs = slices.Concat(inputs, r.inputs)
+	default: // one that takes other inputs, and refuses the IDs, reads them
+		ranking.AsSent = outputs(named("unused_1", "unused_2"), plain.Inputs) != nil
 		return
 	}
-	usesIDs := without == nil || (!alike(without, withIDs) && alike(without, outputs())) // a random model differs from itself too
-	sameForm := scores != nil && len(scores.Shape) == 1
-	ranking.AsSent = usesIDs || len(withIDs) > 1 || (ranking.Whole && sameForm)
-	if usesIDs || ranking.Whole { // the Go client's ranking queries never go as sent
-		id := func(name string, as role) input {
-			return input{Spec: tensor.Spec{Name: name, Datatype: oip.Uint64, Shape: []int64{tensor.Any}}, role: as}
-		}
-		c.ranker = new(*r)
-		c.ranker.inputs, c.ranker.oneShopper = append([]input{id("shopper", shopper), id("products", products)}, r.inputs...), true
+	c.ranker = new(*r)
+	c.ranker.inputs, c.ranker.oneShopper = inputs, true
+	telling := c.withoutZeros(plain).Inputs
+	goesByOrder := featuresLead && (differ(idsFirst, idsLast) || differ(outputs(ids, telling), outputs(telling, ids)))
+	if idsFirst == nil || goesByOrder {
+		return
 	}
+	sameForm := scores != nil && len(scores.Shape) == 1
+	ranking.AsSent = sameForm || len(idsFirst) > 1 || without == nil || differ(without, idsFirst)
 }
 
 func sameIDs(name string, id uint64, rows int) oip.Tensor {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestWhatARankingQueryGivesAModelThatDeclaresNoInputs(t *testing.T) {
-	for features, want := range map[string][]string{"": {"shopper", "products", "features"}, "x": {"x"}} {
+	for features, want := range map[string][]string{"": {"features", "shopper", "products"}, "x": {"x"}} {
 		var got []string
 		infer := func(r *oip.Request) (*oip.Response, error) {
 			got = nil
@@ -20,7 +20,7 @@ func TestWhatARankingQueryGivesAModelThatDeclaresNoInputs(t *testing.T) {
 			last := r.Inputs[len(r.Inputs)-1]
 			return &oip.Response{Outputs: []oip.Tensor{{Name: tensor.Scores, Datatype: oip.Float32, Shape: last.Shape[:1], Raw: make([]byte, 4*last.Rows())}}}, nil
 		}
-		var o Options
+		o := Options{NamedRanker: true}
 		o.Features = features
 		c := probed(t, oip.Metadata{}, o, infer)
 		if _, err := c.Run([]wire.Rows{trialRow}, infer); err != nil || !slices.Equal(got, want) {

@@ -24,16 +24,11 @@ type Weights struct {
 }
 
 // Fingerprint returns a probed model's answer to the request of its trial, however little that shows. It has only the outputs that
-// come twice alike, and is nil if none does. Features that are all 0 would hide most weights, so it has others. It makes up no ID.
+// come twice alike, and is nil if none does. It makes up no ID.
 func (c *Codec) Fingerprint(infer Infer) *Weights {
 	p := c.accepted(c.ranking, c.signature.HasRows)
 	if !c.OwnSample() {
-		p = c.ranking.Pad(c.ranker.fixed)
-		p.Inputs = slices.Clone(p.Inputs)
-		t := tensor.Find(p.Inputs, c.featuresInput().Name)
-		if t != nil && bytes.Count(t.Raw, []byte{0}) == len(t.Raw) {
-			t.Raw = invent(tensor.Spec{Datatype: t.Datatype, Shape: t.Shape}, 1, rand.New(rand.NewPCG(3, 3))).Raw
-		}
+		p = c.withoutZeros(c.ranking.Pad(c.ranker.fixed))
 	}
 	first, err := infer(request(p))
 	if err != nil {
@@ -48,6 +43,16 @@ func (c *Codec) Fingerprint(infer Infer) *Weights {
 		return nil
 	}
 	return &Weights{request: p, answer: steady}
+}
+
+// withoutZeros returns a ranking query's inputs with other features if those are all 0, which would hide most of what a model does.
+func (c *Codec) withoutZeros(p tensor.Part) tensor.Part {
+	p.Inputs = slices.Clone(p.Inputs)
+	t := tensor.Find(p.Inputs, c.featuresInput().Name)
+	if t != nil && bytes.Count(t.Raw, []byte{0}) == len(t.Raw) {
+		t.Raw = invent(tensor.Spec{Datatype: t.Datatype, Shape: t.Shape}, 1, rand.New(rand.NewPCG(3, 3))).Raw
+	}
+	return p
 }
 
 // lacks reports whether outputs have none that is like t.

@@ -164,3 +164,6 @@ func (c *Client) Infer(ctx context.Context, r *oip.Request, trace wire.Trace) (*
 	}
 	return response, c.checkName(response.Model)
 }
+
+// Address returns where the server listens, as net.Dial takes it.
+func (c *Client) Address() (network, address string) { return c.target.network, c.target.address }

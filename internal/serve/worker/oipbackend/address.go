@@ -2,7 +2,9 @@ package oipbackend
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"larkspur/internal/base/catalog"
@@ -41,4 +43,19 @@ func checkVacant(ctx context.Context, url string) error {
 		return fmt.Errorf("another server already answers for %s at its URL: %s", client.Name, addressAdvice)
 	}
 	return nil
+}
+
+var errNotStarted = errors.New("the server names no version, and was listening before the start command ran, so it may have another's weights: " + addressAdvice)
+
+// predatesCommand reports whether a printed URL leads only to sockets that were listening before its command ran. Its server must have answered.
+func (m *Model) predatesCommand() bool {
+	before := m.names.earlier
+	if before == nil || m.names.Basis != LoadedByName {
+		return false
+	}
+	now := listenersAt(m.client.Address())
+	isNew := func(l listener) bool {
+		return !slices.ContainsFunc(*before, func(old listener) bool { return old.inode == l.inode })
+	}
+	return len(now) > 0 && !slices.ContainsFunc(now, isNew)
 }

@@ -37,11 +37,15 @@ func (l *loader) open(ctx context.Context, id catalog.ModelID, known lineage, ex
 	if err := id.Check(); err != nil {
 		return nil, err
 	}
+	names := l.machine.Names.For(id, l.source.template())
+	if l.source.template() == "" {
+		names.earlier = new(listeners())
+	}
 	url, err := l.source.load(ctx, id, exited)
 	if err != nil {
 		return nil, err
 	}
-	model, err := Connect(ctx, url, l.machine.Names.For(id, l.source.template()))
+	model, err := Connect(ctx, url, names)
 	if err != nil {
 		return nil, err
 	}

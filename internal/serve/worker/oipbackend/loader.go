@@ -278,6 +278,7 @@ func (l *loader) sourceLost(cause error) {
 	}
 	l.over = true
 	l.env.Log().Warn("leaving the pool until the models' server answers", "cause", cause)
+	l.worker.SetUnwell()
 	l.catch()
 	for _, r := range l.caught {
 		if r.noteCrash(l.env.Now()) {

@@ -120,6 +120,7 @@ func (m *Machine) join() {
 						m.lineage.noteChange(m.env.Now())
 					}
 					m.complain("leaving the pool until the model answers", cause)
+					m.worker.SetUnwell()
 					m.leave()
 				}
 			}

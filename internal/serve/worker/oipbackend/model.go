@@ -27,6 +27,8 @@ type Names struct {
 	Basis            Basis
 	// As, unless it is zero, is what the cluster calls a model that has another name on its server. See For.
 	As catalog.ModelID
+
+	earlier *[]listener // from before the command that printed the server's URL, if one did
 }
 
 // Model is one model on one server. It is safe for concurrent use.
@@ -77,6 +79,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 		Names:    codec.Names{Shopper: n.Shopper, Products: n.Products, Features: n.Features, Scores: n.Scores},
 		PerQuery: m.client.PerQuery, PerRow: m.client.PerRow, Repeat: m.client.Repeat, KeepParameters: m.client.KeepParameters,
 	}
+	options.NamedRanker = cmp.Or(n.As.Model, m.client.Name) == catalog.FirstModel.Model
 	config, err := m.client.Negotiate(ctx)
 	if err != nil {
 		return nil, err
@@ -126,6 +129,12 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		return response, err
 	}
 	probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer)
+	if err == nil && !named && m.predatesCommand() {
+		_, err = probed.Run(trial.rows(1, &probed), infer) // the probe may have made no call
+		if !named {
+			return nil, cmp.Or(err, errNotStarted)
+		}
+	}
 	if err == nil && !named {
 		probed.meetNamesake(ctx, infer)
 		probed.unnamed = probed.unnamed && !named // those may have been the first calls

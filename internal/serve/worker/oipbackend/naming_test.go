@@ -2,15 +2,19 @@ package oipbackend_test
 
 import (
 	"io"
+	"net"
+	"net/http"
+	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"larkspur/client"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
-	"larkspur/lab/known"
 	"larkspur/lab/long"
+	"larkspur/lab/loopback"
 	"larkspur/lab/tiny"
 )
 
@@ -94,12 +98,54 @@ func TestTheCheckOfANameMakesUpNoIDAndIgnoresAnUnsteadyOutput(t *testing.T) {
 	}
 }
 
-func TestKnownIssueACommandThatPrintsAnotherServersURLIsNotTakenForIt(t *testing.T) {
-	known.Issue(t, "a server that is ready as soon as its URL is printed may be the command's own")
-	command := []string{"sh", "-c", `echo "$0"; exec sleep 600`, serve(t, unnamed(1)).url}
-	m, err := oipbackend.StartServer(t.Context(), command, oipbackend.Names{Version: "2", Basis: oipbackend.LoadedByName}, io.Discard, func(error) {})
-	if err == nil {
-		m.Close()
-		t.Error("the first version's server is taken for the second's")
+func TestACommandThatPrintsAnotherServersURLIsNotTakenForIt(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		network       string
+		script        script
+		early, usable bool
+	}{
+		{"tcp", unnamed(1), true, false}, {"unix", unnamed(1), true, false}, {"tcp", scaled(1), true, true},
+		{"tcp", unnamed(1), false, true}, {"unix", unnamed(1), false, true},
+	} {
+		folder, err := os.MkdirTemp("", "") // a socket's path must be short
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = os.RemoveAll(folder) })
+		address, scheme := strings.TrimSuffix(loopback.AnyPort(), "0")+"18099", "http"
+		if c.network == "unix" {
+			address, scheme = folder+"/socket", "http+unix"
+		}
+		listen := func() {
+			socket, err := net.Listen(c.network, address)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { _ = socket.Close() })
+			server := new(scripted)
+			server.Store(&c.script)
+			go func() { _ = http.Serve(socket, server) }()
+		}
+		if c.early {
+			listen()
+		}
+		verdict := make(chan error, 1)
+		go func() {
+			command := []string{"sh", "-c", `touch "$1"; echo "$0"; exec sleep 600`, scheme + "://" + address + "/v2/models/m", folder + "/ran"}
+			m, err := oipbackend.StartServer(t.Context(), command, oipbackend.Names{Version: "2", Basis: oipbackend.LoadedByName}, io.Discard, func(error) {})
+			if err == nil {
+				defer m.Close()
+				_, err = m.Probe(t.Context(), 100, &oipbackend.Trial{Features: []float64{0, 0}})
+			}
+			verdict <- err
+		}()
+		if !c.early {
+			tiny.Eventually(t, "the command runs", func() bool { _, err := os.Stat(folder + "/ran"); return err == nil })
+			listen()
+		}
+		if err := <-verdict; (err == nil) != c.usable {
+			t.Errorf("%s, version %q, listening before the command: %v. The worker got %v", c.network, c.script.version, c.early, err)
+		}
 	}
 }

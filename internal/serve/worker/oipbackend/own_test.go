@@ -14,7 +14,6 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
-	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
@@ -176,14 +175,35 @@ func TestARankingQueryGetsScoresAndItsIDsReachAModelThatDeclaresNothing(t *testi
 	expectBoost(t, "")
 }
 
-func TestKnownIssueUnderPerRowAModelThatDeclaresNothingGetsTheIDs(t *testing.T) {
-	known.Issue(t, "the probe sees no use of them, and shoppers could share no call if each had to go along")
+func TestUnderPerRowAModelThatDeclaresNothingGetsTheIDs(t *testing.T) {
+	t.Parallel()
 	expectBoost(t, "?per_row=*")
 }
 
-func TestRankingQueriesShareCallsToAModelThatDeclaresNothing(t *testing.T) {
+func TestShoppersShareCallsToAModelThatDeclaresNothingOnlyIfItIsNotNamedRanker(t *testing.T) {
 	t.Parallel()
-	if s := signatureOf(t, predicting); s.Ranking.Whole || s.TakesAsSent(rankingForm(1, 2), nil) {
-		t.Errorf("the signature is %s", s.Encode())
+	for name, apart := range map[string]bool{"ranker": true, "shop": false} {
+		model := predicting
+		model.name = name
+		if s := signatureOf(t, model); s.Ranking.Whole || s.Ranking.OneShopper != apart || s.TakesAsSent(rankingForm(1, 2), nil) {
+			t.Errorf("%s has the signature %s", name, s.Encode())
+		}
+	}
+}
+
+func TestARankerThatReadsOnlyItsFirstInputScoresTheFeatures(t *testing.T) {
+	t.Parallel()
+	s := script{name: "ranker", version: "1", model: func(in []oip.Tensor) []oip.Tensor {
+		values := make([]float32, in[0].Rows())
+		if in[0].Datatype.Float() {
+			values = firsts(in)
+		}
+		return scoresOf(values)
+	}}
+	for _, settings := range []string{"", "?max_batch_size=1", "?per_row=*&max_batch_size=1"} {
+		f := newFront(t, serve(t, s).url+settings)
+		f.awaitGateway()
+		got, err := f.post("ranker", rankingForm(42, 1)...)
+		f.expect(settings, scoresOf([]float32{1}), got, err)
 	}
 }

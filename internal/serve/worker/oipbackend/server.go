@@ -94,6 +94,9 @@ func StartServerAt(ctx context.Context, command []string, url string, names Name
 			return nil, err
 		}
 	}
+	if url == "" {
+		names.earlier = new(listeners())
+	}
 	p := launch(ctx, command, url == "", log)
 	context.AfterFunc(p.life, func() {
 		if ctx.Err() == nil {

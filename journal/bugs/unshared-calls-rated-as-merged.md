@@ -1,0 +1,19 @@
+# Queries that can't share a call were timed and rated as if they did
+
+**Found by** an independent tester. At a twelfth of the rating, 4 to 14% were in time, where queries differed in their shopper, their rows' length or their inputs' order. A caller with four sets of parameters left another 78%.
+
+**Cause.** The worker made a call for each kind of query in a batch. The dispatcher knew only of parameters, and booked every batch as one call.
+
+**Fix.** The dispatcher hashes all that queries need in common. A rare kind is a batch of its own, and a batch of several kinds is sent and booked as one for each.
+While most queries are rare, it reports the machines as taking queries whole. A model that takes one shopper, or rows of any length, starts so.
+
+| the tester's two machines | rating before | after |
+| --- | --- | --- |
+| shoppers, or lengths | about 2,500 | 0 for 2 s, then 74, and 53 to 64 under overload |
+| order | about 2,500 | 2,435 for 3 s, then 95 |
+
+**Cost.** Each real query's whole-query tensors are hashed once. The caller with four sets now has 64% in time, and the other 100%.
+
+**Left.** Nothing foretells the inputs' order, and sorting them would change what a server that reads by place answers. The rating also stays too high where under half of the queries are rare, on shared machines, and where some queries must be split.
+
+**Tests.** `TestQueriesThatCannotShareACallAreNotRatedAsMerged`, `TestTheSignatureForeseesWhichShoppersShareACall`, `TestACallerWithFewOrManySetsOfParametersMakesNoOtherLate`.
