@@ -258,14 +258,20 @@ func lacksMachines(f types.CreateFleetError) bool {
 // name tags instances with their seats and names, which ReadIdentity waits for. A fleet can only tag all its instances alike.
 // After maxLag it gives up, and returns nil.
 func (p *Provider) name(ctx context.Context, r provider.Request, f *fleet) error {
-	for batch := range slices.Chunk(f.Instances[f.named:], namesPerCall) {
+	for size := namesPerCall; f.named < len(f.Instances); {
+		batch := f.Instances[f.named:min(f.named+size, len(f.Instances))]
 		in := new(ec2.CreateTagsInput)
 		for i, instance := range batch {
 			m := r.Machines[f.named+i]
 			in.Resources = append(in.Resources, instance.ID)
 			in.Tags = append(in.Tags, tag(tagMachine+instance.ID, fmt.Sprintf("%d %s", m.Seat, m.Name)))
 		}
-		if _, err := p.api.CreateTags(ctx, in); err != nil && time.Since(f.since) >= maxLag {
+		_, err := p.api.CreateTags(ctx, in)
+		if answer, answered := errors.AsType[smithy.APIError](err); answered && answer.ErrorCode() == "TagLimitExceeded" && size > 1 {
+			size = 1 // an earlier release has named some, with other neighbors
+			continue
+		}
+		if err != nil && time.Since(f.since) >= maxLag {
 			p.env.Log().Warn("some instances got no name, and won't serve", "token", r.Token, "count", len(f.Instances)-f.named, "err", err)
 			break
 		} else if err != nil {

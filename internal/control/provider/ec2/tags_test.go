@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/ec2"
 	"github.com/aws/aws-sdk-go-v2/service/ec2/types"
+	"github.com/aws/smithy-go"
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
@@ -95,5 +97,38 @@ func TestATagWithAnIDWaitsForTheClustersName(t *testing.T) {
 	p.Sign("k3x:v8", "m9q")
 	if _, err := result(list); err != nil || filter != "shop-k3x,shop-m9q" {
 		t.Errorf("after a restore over another cluster, it listed %q: %v", filter, err)
+	}
+}
+
+func TestAFleetThatRelease040BeganToNameGetsAllItsNames(t *testing.T) {
+	const room = 25
+	p, names := stubbed(t), map[string]map[string]bool{}
+	f := fleet{since: time.Now()}
+	for i := range 60 {
+		id := fmt.Sprint("i-", i)
+		f.Instances, names[id] = append(f.Instances, provider.Instance{ID: id}), map[string]bool{}
+		for neighbor := 0; i < room && neighbor < room; neighbor++ {
+			names[id][fmt.Sprint(tagMachine, "i-", neighbor)] = true
+		}
+	}
+	p.api.CreateTags = func(_ context.Context, in *ec2.CreateTagsInput, _ ...func(*ec2.Options)) (*ec2.CreateTagsOutput, error) {
+		after := maps.Clone(names)
+		for _, id := range in.Resources {
+			after[id] = maps.Clone(names[id])
+			for _, tag := range in.Tags {
+				after[id][*tag.Key] = true
+			}
+			if len(after[id]) > room {
+				return nil, &smithy.GenericAPIError{Code: "TagLimitExceeded"}
+			}
+		}
+		names = after
+		return nil, nil
+	}
+	err := p.name(t.Context(), request("a", 60), &f)
+	for id, has := range names {
+		if err != nil || !has[tagMachine+id] {
+			t.Fatalf("%s may lack its name: %v", id, err)
+		}
 	}
 }
