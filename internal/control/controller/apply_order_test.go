@@ -28,3 +28,9 @@ func TestARestoreFromBeforeTheFirstRolloutKeepsItsRollback(t *testing.T) {
 	_, err := r.try(r.applying(file), false)
 	r.expect(errors.Is(err, edits.ErrConflict), "the old file got %v", err)
 }
+
+func TestASlowPlannerDoesNotHoldUpTheAnswerToAFile(t *testing.T) {
+	r := foundedFrom(t, sharedFile)
+	r.slowness = 25 * time.Second
+	r.apply(sharedFile.with("demand_qps: 500", "demand_qps: 600")) // the rig allows 10 s
+}

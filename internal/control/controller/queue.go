@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"larkspur/internal/control/consensus"
@@ -171,8 +172,11 @@ func (l *leader) answer(o edits.Outcome, err error) {
 	r.done(o, err)
 }
 
+// planWithin is how long the answer to an edit that is saved may wait for a leader that is short of CPU.
+const planWithin = 5 * time.Second
+
 // answerWithPlan answers an edit that was saved before the planner had finished. A cut is acknowledged at once, and any
-// other edit once its plan is known.
+// other edit once its plan is known, or after planWithin.
 func (l *leader) answerWithPlan(saved edits.Outcome, cut bool) {
 	r, held := l.requests[0], l.state.HeldPlan()
 	if cut {
@@ -181,11 +185,14 @@ func (l *leader) answerWithPlan(saved edits.Outcome, cut bool) {
 	}
 	l.requests = l.requests[1:]
 	l.wake()
+	saved.Plan = held
+	answer := sync.OnceFunc(func() { r.done(saved, nil) })
+	l.env.NewTimer(answer).Set(l.env.Now() + planWithin)
 	l.enqueue(&request{done: func(o edits.Outcome, err error) {
-		if err != nil {
-			o.Plan = held
+		if err == nil {
+			saved.Plan = o.Plan
 		}
-		r.done(edits.Outcome{Version: saved.Version, Plan: o.Plan, Report: saved.Report}, nil)
+		answer()
 	}}, true)
 }
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"larkspur/internal/control/members"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/store"
+	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
 )
 
@@ -65,4 +67,19 @@ func TestALaunchByReplacedControllersIsReleasedAndHaltsNothing(t *testing.T) {
 	r.await("the launch", time.Second, func() bool { return r.live["theirs"] != "" })
 	r.await("its release", 10*time.Second, func() bool { return r.live["theirs"] == "" })
 	r.change(edits.Edit{Budget: new(90 * catalog.Dollar)})
+}
+
+func TestAVersionOfReplacedControllersHaltsNothingAfterALaterChange(t *testing.T) {
+	r := ready(t, withoutReserve(quick(100, 100)))
+	theirs := uplink.UsedOf(r.leader().state.Published())
+	theirs.Epoch++
+	r.removeFollower()
+	r.killControllers()
+	r.startControllers()
+	r.RunFor(10 * time.Second)
+	voters := slices.DeleteFunc(r.leader().member.Roster().Voters(), func(addr string) bool { return addr == peers[r.leading()] })
+	r.change(edits.Edit{Members: &members.Edit{Role: node.Controller, Remove: voters[0]}})
+	r.RunFor(10 * time.Second)
+	s := &r.leader().state
+	r.expect(s.Settings.Members.Succession.Epoch > theirs.Epoch && s.SavedByReplaced(&theirs), "it would be taken for a lost version")
 }

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type Planner struct {
 	hurried bool          // it is to wait no more
 	running int           // late jobs included
 	closed  bool
+	// cores has a token for each job that is using the CPU. A job has several goroutines, and Go favours none over the node's own.
+	cores chan struct{}
 
 	waiting, started []*job // of the present round
 	next             func() // set while it waits
@@ -51,7 +54,7 @@ type job struct {
 
 // NewPlanner returns a planner for a leader's rounds, or if wake is nil, for a dry run, which holds nothing up.
 func NewPlanner(env node.Env, wake func()) *Planner {
-	p := &Planner{env: env, wake: wake}
+	p := &Planner{env: env, wake: wake, cores: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))}
 	p.timer = env.NewTimer(p.stopWaiting)
 	return p
 }
@@ -102,7 +105,11 @@ func (p *Planner) start() {
 		p.waiting, p.started = p.waiting[1:], append(p.started, j)
 		p.running++
 		*j.passedOver = 0
-		p.env.Go(j.work, func() { p.finish(j) })
+		p.env.Go(func() {
+			p.cores <- struct{}{}
+			j.work()
+			<-p.cores
+		}, func() { p.finish(j) })
 	}
 }
 

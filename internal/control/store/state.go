@@ -16,6 +16,7 @@ import (
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/limits"
 	"larkspur/internal/control/manifest"
+	"larkspur/internal/control/members"
 	"larkspur/internal/control/oldformat"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/scale"
@@ -111,6 +112,8 @@ type annals struct {
 	Key     string                  `json:"key,omitempty"`  // of the proofs of versions
 	Waits   Waits                   `json:"waits,omitzero"` // as a leader last gave them
 	Applied AppliedFile             `json:"applied,omitzero"`
+	// Successions are the changes of the controllers before the latest.
+	Successions []members.Succession `json:"successions,omitempty"`
 }
 
 // snapshot is the saved form of a whole State. A backup is one too.
@@ -226,6 +229,7 @@ func (s *State) Apply(command []byte) any {
 	}
 	if ch.Settings != nil {
 		s.noteLimits(&ch)
+		s.noteSuccession(&ch)
 		s.Settings = *ch.Settings
 		maps.DeleteFunc(s.Learnt, func(stream string, _ scale.Memory) bool { return stream != "" && s.Settings.Model(stream) == nil })
 	}
@@ -278,13 +282,13 @@ func (s *State) Snapshot() []byte {
 	c := s.Config
 	ch := (&Change{Settings: &s.Settings, Rating: &s.Rating, Membership: &s.Membership}).packed(new(Config))
 	c.Settings, c.Rating, c.Membership = *s.Settings.bare(), *ch.Rating, *ch.Membership
-	return Encode(snapshot{max(protocolFormat, s.format), c, ch.Patch, s.All(), s.annals})
+	return snapshot{max(protocolFormat, s.format), c, ch.Patch, s.All(), s.annals}.encode()
 }
 
 // Restore implements consensus.StateMachine.
 func (s *State) Restore(data []byte) error {
 	snap := snapshot{Config: NewConfig()}
-	if err := decode(data, &snap, &snap.Format); err != nil {
+	if err := snap.decode(data); err != nil {
 		return err
 	}
 	ch := Change{Settings: &snap.Config.Settings, Rating: &snap.Config.Rating, Membership: &snap.Config.Membership, Patch: snap.Patch}

@@ -3,7 +3,7 @@ package ilp
 import "slices"
 
 // manyVariables is the size from which a problem is worth narrowing.
-const manyVariables = 1000
+const manyVariables = 400
 
 // narrowed returns the ranges, with each variable fixed that some constraint leaves no room to rise. A pool of one type among 48 has
 // mostly such variables, and the simplex method would spend seconds on pivots that gain nothing.
