@@ -37,7 +37,7 @@ It has three controllers and stand-ins for dispatchers, so it judges ratings and
 | --- | --- | --- |
 | 520, with room in the budget | 3 | With no informant, machines of a type that the backup lacks were released, and those from before sharing got no weight |
 | 200, with tight budgets too | 15 | A backup's lower budget wasn't a pending cut (12), and a model's last stray went before its replacement (3) |
-| 1,000 new ones, run once | 1 | In seed 1789 a budget that was raised to $100 still showed as a pending cut, so the rig held $11 of rentals to the old $6. Nothing was overspent. That stale flag is a known issue |
+| 1,000 new ones, run once | 1 | In seed 1789 a budget that was raised to $100 still showed as a pending cut, so the rig held $11 of rentals to the old $6. Nothing was overspent. [That is fixed](bugs/raise-shown-as-a-pending-cut.md) |
 
 ## What stays
 
@@ -46,4 +46,5 @@ It has three controllers and stand-ins for dispatchers, so it judges ratings and
 - **So is an instance that EC2 denies and has never listed.** It looks just like one that ended and was forgotten while no controller could ask. It gets a day if this leader or the last saw it launched, and otherwise 10 minutes.
 - **A tag that no informant knows.** Taking it from the flags, and listing the backup's too, was considered. But a backup that is tried out under another tag would then adopt and release the live cluster's machines. So a controller with that tag stops, and says both readings.
   A tester pointed out that the instances' tokens name the cluster. A restore's count now reads the whole account, and counts such instances as a predecessor's, which ends none.
-- **A founding under `{id}` within a lag of a lost cluster's first launch** rents before that cluster's instances are listed, and evicts when they are. This one can be fixed, by making every such founding wait 5 minutes. Renting at once is all that `{id}` is for, and a plain tag has that wait, so it wasn't.
+
+[The bounds of promises 3 and 4](bounds-of-money.md) has the other cases, and [a wider schedule](mixed-schedule.md) now plays real roles too.

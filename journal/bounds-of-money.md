@@ -1,0 +1,42 @@
+# The bounds of promises 3 and 4
+
+*Model-written.* Each case here is still open. [An independent reader](changed-tests.md) has judged only the one on EC2's timers.
+
+## A founding under `{id}`
+
+| option | verdict |
+| --- | --- |
+| Wait one lag, as a plain tag does | It closes the case, and removes all that `{id}` is for. Release 0.5.0 documents that such a cluster rents at once, and five testers' set-ups and our own tests on an emulator would wait 5 minutes |
+| The first launch takes a shared token | [Dropped once](ledger.md) as no proof, since EC2 doesn't say how long it keeps a token |
+| **Every launch from an empty pool takes it** | Built. A cluster with machines is listed, so the token has to last only one lag. Repeats of a launch rest on longer than that |
+| A token for each day, which can't expire in its day | Not built. A founding in a day's first minutes would have to wait, and clocks would matter |
+
+Two histories are left that look like a first start. The lost cluster was of an earlier release. Or it found the token taken by an older launch, which EC2 forgot within that lag.
+Only the wait closes those, and a tag without `{id}` has it. None of this has run against EC2 itself.
+
+## EC2's timers
+
+A launch with no outcome that is never listed looks like one that never happened. So does an instance that EC2 denies and never listed.
+Either its money is freed by a time, or one lost reply shrinks the pool for good. An operator who freed it by hand would have no more evidence than the leader has. So [the timers stay](restore-facts.md#what-stays), and what is listed later is released as an orphan.
+
+## A restore with no witness
+
+Take two histories with one backup. In one a cut or a revocation follows, and in the other nothing does. Once every folder, dispatcher and registrar has lost its memory, the restore has the same input in both.
+It could only refuse every token and rent nothing, in both. More copies make the case rarer, and the cloud holds nothing at a budget of 0.
+
+A revocation that 0.4.0 inferred from a format 4 folder is such a case. That release stored neither the tenant nor the token, so the folder is its only witness.
+
+## A change without a ticket
+
+A request that is held up before any controller reads it is byte for byte a new one. Its base doesn't help, since the usual caller reads the versions and then sends just that base.
+Only a round trip shows that the caller still waits. A required ticket, or a redirect, would break every released caller that uses `curl`. A hang-up is now heeded, but a partition can hold that up for longer than the request.
+
+## The name of a node that is down
+
+A process with a role's certificate and a node's flags is all that a restart of that node is. Promise 3 lets it return with an empty disk, so no secret that it made earlier can be asked for.
+Only a credential that the operator gives to that node alone tells them apart, and [those exist](../docs/security.md). Rented machines start from one image, so they have none. The cloud's signed identity of an instance could serve, and wasn't built.
+
+## Followers whose disks have just slowed
+
+This one is no bound. The leader could wait some seconds for a silent majority before it steps down, at the cost of a later "nothing was saved" in every partition. That wasn't tried.
+If the leader freezes too, an election and a change take at least six saves in a row, which is 12 s at 1 s a sync.
