@@ -8,8 +8,8 @@ This replaces the title, but not the rule, of [A registrar keeps nothing on disk
 
 1. **A disk only adds keys.** It never moves the horizon, so the waits of 6 and 8 s and every proof of age stay. No state of a disk lets a key be won that a registrar without one would refuse.
 2. A turn's grants reach the kernel before their votes leave, unless that takes over 2 ms. Syncs follow within a second, and nothing waits for them.
-3. Votes don't count until the disk has been read, or has given nothing for 10 s.
-4. A run with its address's identity is a restart. Any other votes only once those that haven't accepted it are no majority, or no peer knows of an earlier one.
+3. Votes don't count until the disk has been read, or has given nothing for a minute.
+4. A run with its address's identity is a restart. Any other votes only once those that haven't accepted it are no majority, or nobody knows of an earlier one. A disk that ends 5 s before a peer last heard its writer has no identity. Until a replacement has caught up, its grant counts only beside both others'.
 5. A disk is *credible* if its chain of blocks has no gap, and it ends no more than 0.5 s before a peer or reserver last heard its writer. That is no proof. It lets a registrar be ready while a peer is down, and lets gateways use the slow proof of age.
 
 | fault | what is kept |
@@ -17,9 +17,9 @@ This replaces the title, but not the rule, of [A registrar keeps nothing on disk
 | A stop, a kill or a crash | Everything |
 | A loss of power | All but the last second |
 | A slow disk | All but the backlog, which is dropped past 16 MiB |
-| A full or failing disk | What came before and after. It is tried again each second, and the last 64 MiB are left to a controller |
+| A full or failing disk | What came before and after. It is tried again each second, and the last 1%, up to 64 MiB, is left to a controller |
 | Damage | Every other block |
-| An old copy | What it has. Its identity counts only if that is still the address's |
+| An old copy | Its keys, and not its identity |
 | A wall clock that is 30 minutes ahead at the start | Nothing, if the table is busy |
 
 ## Options
@@ -50,3 +50,4 @@ With one of three dead, a registrar that loses its folder serves only once the t
 
 - A registrar first locked all its folders as it started. In the shared default folder, that took the identity of a namesake in another cluster that was just restarting.
 - Keys on one disk seemed enough. But a registrar that had lost its disk, and one that had missed the key, outvoted it until they had copied it. A registrar with a credible disk now counts as a survivor, whose grant they need.
+- An independent tester then [broke it in more ways](bugs/first-keys-on-disk-were-broken.md).

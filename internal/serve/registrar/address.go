@@ -59,7 +59,7 @@ func (s *Server) isAnothers(addr string) bool {
 // reviewAddress gives the registrar another address if its own is another run's, and hangs up on those who have it by a wrong one.
 func (s *Server) reviewAddress(now time.Duration) {
 	for _, n := range s.sessions {
-		if s.isAnothers(s.briefing.addr) && s.peers.at(n.you) != nil && !s.isAnothers(n.you) {
+		if (s.isAnothers(s.briefing.addr) || (s.isAstray() && s.disowns(n.you))) && s.peers.at(n.you) != nil && !s.isAnothers(n.you) {
 			s.env.Log().Warn("this registrar's address is not the one that it was first dialled by", "addr", n.you, "was", s.briefing.addr)
 			s.briefing.addr, s.retired, s.tenure.insists = n.you, false, false
 			s.peers.follow()

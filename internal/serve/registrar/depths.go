@@ -5,6 +5,7 @@ type depths struct {
 	whole, stranded  voters
 	caughtUp, needed voters
 	deep, seemsDeep  voters
+	blank            voters
 }
 
 // note takes one registrar's standing.
@@ -12,6 +13,7 @@ func (d *depths) note(one voters, s *standing) {
 	d.whole, d.stranded = d.whole.with(one, s.remembers >= Recent), d.stranded.with(one, s.remembers >= LookBack && s.stranded)
 	d.caughtUp, d.needed = d.caughtUp.with(one, s.caughtUp), d.needed.with(one, s.needed)
 	d.deep, d.seemsDeep = d.deep.with(one, s.remembers >= Keep), d.seemsDeep.with(one, s.seemsDeep)
+	d.blank = d.blank.with(one, s.blank)
 }
 
 // counting returns the voters whose votes count, given their depths as they voted.

@@ -20,13 +20,13 @@ type Disk interface {
 	// blocks, newest first, until there are no more. That function may be slow, and is called off the node's goroutine.
 	Use(cluster uint64) (identity []byte, older func() (file []byte, ok bool))
 	KeepIdentity(identity []byte)
-	// Append adds a block, which outlasts the process from then on unless the disk is slow. Only one with keys needs a sync.
-	Append(block []byte, hasKeys bool)
+	// Append adds a block, which outlasts the process from then on unless the disk is slow.
+	Append(block []byte)
 }
 
 const (
-	// A disk that gives nothing for deadAfter is no longer waited for.
-	deadAfter = 10 * time.Second
+	// A disk that gives nothing for deadAfter is never waited for again.
+	deadAfter = time.Minute
 	// A disk is old if its writer was heard more than oldAfter later than its last block.
 	oldAfter = 2 * tickLength
 	// maxUnwritten bounds the changes that wait for the disk's last block to be read.
@@ -76,7 +76,9 @@ func (s *Server) isLoading() bool {
 func (a *archive) load() {
 	s := a.server
 	now := s.advance()
-	a.silence = 0
+	if a.silence < deadAfter {
+		a.silence = 0
+	}
 	for work := 0; len(a.unloaded) > 0; a.unloaded = a.unloaded[1:] {
 		if work >= pieceKeys {
 			a.timer.Set(s.env.Now() + 1) // in the next turn
@@ -162,7 +164,7 @@ func (a *archive) write() {
 	}
 	k := block{s.env.WallClock(), a.last, s.hasKeysFor(), s.recovery.caughtUp() || (a.hasAll && a.credible()), t.changes}
 	a.last, a.tick, a.scratch = k.stamp, t.now, k.encode(a.scratch)
-	s.opts.Disk.Append(a.scratch, len(t.changes) > 0)
+	s.opts.Disk.Append(a.scratch)
 	t.changes = t.changes[:0]
 }
 

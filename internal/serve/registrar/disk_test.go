@@ -33,7 +33,7 @@ func (d *fakeDisk) Use(uint64) ([]byte, func() ([]byte, bool)) {
 
 func (d *fakeDisk) KeepIdentity(identity []byte) { d.identity = identity }
 
-func (d *fakeDisk) Append(block []byte, _ bool) {
+func (d *fakeDisk) Append(block []byte) {
 	if last := &d.files[len(d.files)-1]; !d.isFull {
 		*last = append(*last, block...)
 	}
@@ -110,6 +110,32 @@ func TestAMajorityWithoutAKeyHeedsTheRegistrarThatHasItOnDisk(t *testing.T) {
 		t.Error("the key was won again")
 	}
 	c.expect(1, 8, Won, ms)
+}
+
+func TestAReplacementWinsNothingWhileItsPeerWithTheKeyIsLoading(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 2)
+	c.RunFor(time.Second)
+	c.winWithout(2)
+	c.disks[0], c.disks[1].delay = new(fakeDisk), 3*LookBack
+	c.restartAll()
+	for end := c.Now() + 2*LookBack; c.Now() < end; {
+		if c.verdictOn(7, 0) == Won {
+			t.Fatal("the key was won again")
+		}
+	}
+	c.expect(1, 8, Won, ms)
+}
+
+func TestADiskThatWasGivenUpIsNotWaitedForAgain(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.disks[0].delay = time.Minute
+	s := c.restart(0)
+	c.RunFor(time.Second)
+	s.archive.silence = deadAfter
+	c.RunFor(LookBack)
+	c.registrars[1].Kill()
+	c.expect(0, 7, Won, ms)
 }
 
 func TestAKeyFromTheDiskKeepsItsAge(t *testing.T) {

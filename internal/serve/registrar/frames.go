@@ -127,6 +127,7 @@ type standing struct {
 	caughtUp      bool // as recovery.caughtUp
 	needed        bool // as peers.needMe
 	seemsDeep     bool // as Server.hasKeysFor
+	blank         bool // it is a replacement, and has yet to catch up
 	seat          seat // see roster.go
 	introduced    bool
 	sinceLastRun  time.Duration // as member.sinceLastRun
@@ -146,7 +147,7 @@ func (s *standing) put(b []byte) {
 	le.PutUint64(b[34:], uint64(s.sinceLastRun))
 	le.PutUint64(b[42:], uint64(s.sinceNewcomer))
 	le.PutUint64(b[50:], uint64(s.wallClock))
-	b[58], b[59] = flag(s.caughtUp), flag(s.needed)|flag(s.seemsDeep)<<1
+	b[58], b[59] = flag(s.caughtUp), flag(s.needed)|flag(s.seemsDeep)<<1|flag(s.blank)<<2
 	s.seat.put(b[60:])
 	s.survey.put(b[60+seatBytes:])
 }
@@ -156,7 +157,7 @@ func readStanding(b []byte) standing {
 		uptime: readTime(b), remembers: readTime(b[8:]), tick: le.Uint32(b[16:]), excess: le.Uint16(b[20:]),
 		stranded: b[22] != 0, ready: b[23] != 0, briefed: b[24] != 0, introduced: b[25] != 0,
 		oldest: readTime(b[26:]), sinceLastRun: readTime(b[34:]), sinceNewcomer: readTime(b[42:]),
-		wallClock: readTime(b[50:]), caughtUp: b[58] != 0, needed: b[59]&1 != 0, seemsDeep: b[59]&2 != 0,
+		wallClock: readTime(b[50:]), caughtUp: b[58] != 0, needed: b[59]&1 != 0, seemsDeep: b[59]&2 != 0, blank: b[59]&4 != 0,
 		seat: readSeat(b[60:]), survey: readReport(b[60+seatBytes:]),
 	}
 }

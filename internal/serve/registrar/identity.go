@@ -3,46 +3,65 @@ package registrar
 import (
 	"cmp"
 	"encoding/json"
-	"math"
+	"maps"
 	"slices"
+	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
 )
 
 // A restart and a replacement look alike from outside. But a replaced process may run on behind a partition, and make a majority
 // there with the peers that haven't met the new one. So a registrar keeps an identity on its disk, which one process has at a time.
 //
 // A run that has its address's identity is a restart, and any majority that accepts it will do. Any other votes only once it is
-// accepted by so many that the rest are no majority. Peers remember each address's identity, so an earlier one doesn't pass.
+// accepted by so many that the rest are no majority. Peers remember each address's identity, and when they last heard it, so an old
+// disk doesn't pass.
+
+const (
+	// A disk is taken for a copy if a peer heard its writer more than copiedAfter later than its last block. A loss of power takes less.
+	copiedAfter = 5 * time.Second
+	// staleFor outlasts the caches of most name servers.
+	staleFor = 35 * time.Second
+)
 
 // identity is a registrar's claim to an address.
 type identity struct {
-	ID       uint64 `json:"id"` // the run that first had it
-	Addr     string `json:"addr"`
-	Restored uint64 `json:"restored,omitempty"` // as in its lineup
+	ID   uint64 `json:"id"` // the run that first had it
+	Addr string `json:"addr"`
 }
 
-// someIdentity is what a restarted registrar says of an address whose identity it may have known.
-const someIdentity = math.MaxUint64
+// record is what the disk has of identities.
+type record struct {
+	identity
+	Restored uint64            `json:"restored,omitempty"` // as in the lineup
+	Peers    map[string]uint64 `json:"peers,omitempty"`    // by address
+}
 
-// tenure is a registrar's identity.
+// tenure is how far a registrar has come with its identity.
 type tenure struct {
-	kept identity // from its disk, or zero
-	held identity // zero until the others have agreed
+	saved    record
+	kept     identity // from its disk. The ID is 0 if it had none, or that has been refuted
+	held     identity // zero until the others have agreed
+	replaces bool     // as Server.isReplacement
 	// insists says that it answers to no address but the kept one. A stale name may lead here, and must cost no one else their place.
 	insists bool
 }
 
 // enter takes the first lineup of a cluster, and the address by which the registrar was dialled. It returns its own address.
 func (s *Server) enter(lineup config.Lineup, dialled string) string {
-	var kept identity
-	if json.Unmarshal(s.useDisk(lineup.Founded), &kept) != nil {
-		kept = identity{}
+	var r record
+	if json.Unmarshal(s.useDisk(lineup.Founded), &r) != nil {
+		r = record{}
 	}
-	s.tenure = tenure{kept: kept, insists: slices.Contains(lineup.Addrs, kept.Addr) && slices.Contains(lineup.Addrs, dialled)}
-	s.archive.overtaken = kept.Restored != lineup.Restored
+	s.tenure = tenure{saved: r, kept: r.identity, insists: slices.Contains(lineup.Addrs, r.Addr) && slices.Contains(lineup.Addrs, dialled)}
+	s.archive.overtaken, s.lastRunHeard = r.Restored != lineup.Restored, longAgo
+	for _, p := range s.peers.all { // what it knows of them is from another cluster
+		p.identity, p.formerHeard, p.last.yours, p.last.sinceRival = r.Peers[p.addr], longAgo, 0, p.heard-longAgo
+		p.last.accepts = false
+	}
 	if s.tenure.insists {
-		return kept.Addr
+		return r.Addr
 	}
 	return dialled
 }
@@ -60,57 +79,72 @@ func (s *Server) awaitsAllPeers() bool {
 	return !s.hasTenure() && s.env.Now()-s.recovery.started > LookBack && s.peers.acceptMe(s.briefing.lineup.Voters())
 }
 
-// identityAt returns what this registrar knows of the identity at a peer's address: 0 if there has been none.
-func (s *Server) identityAt(p *peer) uint64 {
-	if p.identity == 0 && s.tenure.kept.ID != 0 {
-		return someIdentity
-	}
-	return p.identity
+// isAstray reports whether the address in the registrar's folder has long led nowhere. It has then been given a dead peer's.
+func (s *Server) isAstray() bool {
+	own := s.peers.at(s.briefing.addr)
+	return s.tenure.insists && !s.hasTenure() && s.env.Now()-s.recovery.started > staleFor && own != nil && own.accepted != s.run
 }
 
-// reviewTenure takes up the address's identity, once it may.
+// reviewTenure takes up the address's identity once it may, and keeps the disk's record up to date.
 func (s *Server) reviewTenure() {
-	t, b := &s.tenure, &s.briefing
-	if s.opts.Disk == nil || b.addr == "" || s.retired {
+	t, b, a := &s.tenure, &s.briefing, s.archive
+	if s.opts.Disk == nil || b.addr == "" || s.retired || (a.last == 0 && s.isLoading()) {
 		return
 	}
-	own := identity{t.held.ID, b.addr, b.lineup.Restored}
 	if t.held.Addr != b.addr {
-		own.ID = s.agreedIdentity()
-	}
-	if own.ID != 0 && own != t.held {
-		if own != t.kept || t.held.ID != 0 {
-			text, _ := json.Marshal(own) // it has only numbers and a string
-			s.opts.Disk.KeepIdentity(text)
+		if s.isReplacement() {
+			t.replaces, t.kept.ID, a.overtaken = true, 0, true
 		}
-		s.archive.overtaken = s.archive.overtaken || (own.ID != t.kept.ID && s.archive.until <= s.started)
-		t.held = own
+		if id := s.agreedIdentity(); id != 0 {
+			t.held = identity{id, b.addr}
+			a.overtaken = a.overtaken || (id != t.kept.ID && a.until <= s.started)
+		}
 	}
+	r := record{cmp.Or(t.held, t.kept), b.lineup.Restored, map[string]uint64{}}
+	for _, p := range s.peers.all {
+		if p.identity != 0 && p.addr != b.addr {
+			r.Peers[p.addr] = p.identity
+		}
+	}
+	if r.identity != t.saved.identity || r.Restored != t.saved.Restored || !maps.Equal(r.Peers, t.saved.Peers) {
+		text, _ := json.Marshal(r) // it has only numbers and strings
+		s.opts.Disk.KeepIdentity(text)
+		t.saved = r
+	}
+}
+
+// claim returns the identity that the disk gives this run at its address, or 0.
+func (s *Server) claim() uint64 {
+	return s.tenure.kept.ID * uint64(flag(s.tenure.kept.Addr == s.briefing.addr))
+}
+
+// isReplacement reports whether this address is known to have had a process whose disk this run lacks.
+func (s *Server) isReplacement() bool {
+	claim, until := s.claim(), s.archive.until
+	if until == node.Never {
+		until = longAgo / 2
+	}
+	disputes := func(p *peer) bool {
+		lastRun := min(p.heard-p.last.sinceRival, s.started)
+		return (p.last.yours != 0 && p.last.yours != claim) || lastRun-until > copiedAfter
+	}
+	return (claim == 0 && s.lastRunHeard > longAgo/2) || s.peers.count(s.briefing.lineup.Voters(), disputes) > 0
 }
 
 // agreedIdentity returns the one that the others let this run have, or 0.
 func (s *Server) agreedIdentity() uint64 {
-	ps, voters, claimed := &s.peers, s.briefing.lineup.Voters(), uint64(0)
-	if s.tenure.kept.Addr == s.briefing.addr {
-		claimed = s.tenure.kept.ID
-	}
-	disputes := func(p *peer) bool {
-		return p.last.yours != 0 && p.last.yours != claimed && (claimed == 0 || p.last.yours != someIdentity)
-	}
+	ps, voters := &s.peers, s.briefing.lineup.Voters()
 	// A peer that is new itself doesn't speak for the process that it has replaced.
 	settled := ps.count(voters, func(p *peer) bool { return p.last.accepts && p.last.identity != 0 })
 	isMissing := func(p *peer) bool {
 		return slices.Contains(voters, p.addr) && p.addr != ps.self && p.accepted != s.run && (p.accepted == 0 || !p.last.accepts)
 	}
-	switch {
-	case s.recovery.firstRun, s.recovery.tookOver():
-		return cmp.Or(claimed, s.run)
-	case !slices.Contains(voters, s.briefing.addr):
-		return 0
-	case ps.acceptMe(voters) && ps.count(voters, disputes) == 0:
-		return cmp.Or(claimed, s.run)
-	case len(voters)-settled < majorityOf(len(voters)), !slices.ContainsFunc(ps.all, isMissing):
-		return s.run
+	agreed := ps.acceptMe(voters)
+	if s.tenure.replaces {
+		agreed = len(voters)-settled < majorityOf(len(voters)) || !slices.ContainsFunc(ps.all, isMissing)
+	}
+	if s.recovery.firstRun || s.recovery.tookOver() || (agreed && slices.Contains(voters, s.briefing.addr)) {
+		return cmp.Or(s.claim(), s.run)
 	}
 	return 0
 }

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,17 +40,25 @@ func (c *cluster) replaceBehindAPartition(cutOff, replaced int, disks ...*fakeDi
 
 func TestAReplacementBehindATotalPartitionMakesNoSecondMajority(t *testing.T) {
 	for _, size := range [][2]int{{3, 1}, {5, 1}, {5, 2}} {
-		for _, twist := range []string{"none", "the last restarts", "it has an earlier identity"} {
+		for _, twist := range []string{"none", "a restart", "an earlier identity", "an earlier identity and a restart", "a snapshot", "a restart with no disk"} {
 			registrars, replaced := size[0], size[1]
 			c := newDiskCluster(t, 1, registrars, 1)
 			c.RunFor(time.Second)
 			disk := new(fakeDisk)
-			if twist == "it has an earlier identity" {
+			if twist == "a snapshot" {
+				disk = c.disks[0].copy()
+				c.RunFor(2 * copiedAfter)
+			}
+			if strings.Contains(twist, "identity") {
 				disk, c.disks[0] = c.disks[0], disk
 				c.RunUntil(time.Minute, c.restart(0).Voting)
 			}
 			heal := c.replaceBehindAPartition(majorityOf(registrars), replaced, disk)
-			if twist == "the last restarts" {
+			if strings.Contains(twist, "no disk") {
+				c.RunFor(time.Second)
+				c.disks[registrars-1] = new(fakeDisk)
+			}
+			if strings.Contains(twist, "restart") {
 				c.restart(registrars - 1)
 			}
 			if won := c.race(0, 1, 20*time.Second); won[0] == 0 {
@@ -86,6 +95,32 @@ func TestAClusterIsFoundedWithOneRegistrarMissing(t *testing.T) {
 	c.joinAs("first")
 	c.RunFor(LookBack + 2*heartbeatEvery)
 	c.expect(0, 7, Won, ms)
+}
+
+func TestAClusterIsFoundedAgainOnTwoRegistrarsOfWhichOneHasRestarted(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 0)
+	first := c.joinCluster(1, c.addrs)
+	c.registrars[2].Kill()
+	c.RunUntil(time.Minute, c.restart(0).Voting)
+	c.nodes[first].Kill()
+	for _, d := range c.disks {
+		*d = fakeDisk{files: make([][]byte, 1)} // as each is for the next cluster
+	}
+	second := c.joinCluster(2, c.addrs)
+	c.RunFor(LookBack)
+	c.expect(second, 7, Won, ms)
+}
+
+func TestARegistrarWithADeadPeersDiskFindsItsOwnAddress(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.registrars[2].Kill()
+	c.disks[0] = c.disks[2]
+	s := c.restart(0)
+	c.RunFor(staleFor + LookBack)
+	if s.briefing.addr != c.addrs[0] || !s.peers.acceptMe(c.addrs) {
+		t.Errorf("it takes itself for %s", s.briefing.addr)
+	}
 }
 
 // The second has restarted on the IP address that the first once had.

@@ -67,7 +67,7 @@ type presence struct {
 	// sinceRival is how long ago it last heard from another run at the caller's address.
 	sinceRival        time.Duration
 	accepts, caughtUp bool // it accepts the caller; as recovery.caughtUp
-	// identity is the one that it holds, if any, and yours is as Server.identityAt the caller's address.
+	// identity is the one that it holds, if any, and yours is the one that it knows at the caller's address.
 	identity, yours uint64
 	disowns         bool // the address by which it was called
 }
@@ -96,7 +96,7 @@ func (ps *peers) follow() {
 	for _, addr := range addrs {
 		if ps.at(addr) == nil {
 			p := &peer{peers: ps, addr: addr, asked: node.Never, heard: longAgo, formerHeard: longAgo, contested: longAgo, unseated: longAgo}
-			p.timer = s.env.NewTimer(p.call)
+			p.identity, p.timer = s.tenure.saved.Peers[addr], s.env.NewTimer(p.call)
 			p.timer.Set(s.env.Now())
 			ps.all = append(ps.all, p)
 		}
@@ -187,7 +187,7 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 	s, now, rival, accepts := ps.server, ps.server.env.Now(), longAgo, false
 	var yours uint64
 	if p := ps.at(addr); p != nil && run != s.run {
-		rival, accepts, yours = p.formerHeard, p.accepted == run, s.identityAt(p)
+		rival, accepts, yours = p.formerHeard, p.accepted == run, p.identity
 		if p.last.run != run && !ps.isReplaced(addr, run) {
 			rival = p.rivalHeard()
 			p.contest(now)

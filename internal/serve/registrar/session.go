@@ -94,7 +94,7 @@ func (n *session) greet(body []byte) {
 func (n *session) hearRosters(h *hello) {
 	s, now := n.server, n.heard
 	s.roster.acknowledge(&n.member, h.Roster, now)
-	if h.Seat.Size > 0 {
+	if h.Seat.Size > 0 && h.Lineup.Founded == s.briefing.lineup.Founded {
 		s.hearOfLastRun(now - h.SeatAge)
 	}
 	if h.Seat.Size > 0 && now-s.started < LookBack {
@@ -155,7 +155,8 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 		uptime: now - s.started, remembers: s.recovery.remembers(), tick: s.keys.now, excess: uint16(s.strain.excess * wholeShare),
 		stranded: s.recovery.stranded(), ready: s.voting, briefed: s.counts() && s.hasTenure(), survey: s.overall, oldest: s.oldest(now),
 		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(), seemsDeep: s.archive.older == nil && s.hasKeysFor() >= Keep,
-		seat: s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
+		blank: s.tenure.replaces && !caughtUp,
+		seat:  s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
 		sinceLastRun: n.member.sinceLastRun(now), sinceNewcomer: now - s.roster.lastNewcomer, wallClock: s.env.WallClock(),
 	}
 	own.put(b)

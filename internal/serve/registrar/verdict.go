@@ -70,6 +70,10 @@ func (c *Reserver) suffice(b *batch, cl *reservation, grants voters) bool {
 	if !b.cards.meet(c.voters, grants) || !c.voters.inTheOpen(grants&b.introduced, recorded) {
 		return false
 	}
+	// The blank ones may have made a majority for the key with those whose grants are missing.
+	if blank := grants & b.depths.blank; blank != 0 && !c.voters.areAllIn(grants) && c.voters.metBy(blank|^grants) {
+		return false
+	}
 	if c.survivors(b)&^recorded != 0 && !b.cards.meet(c.voters, grants&b.depths.caughtUp) {
 		return false
 	}

@@ -166,14 +166,14 @@ func (f *Folder) KeepIdentity(identity []byte) {
 }
 
 // Append implements registrar.Disk.
-func (f *Folder) Append(block []byte, hasKeys bool) {
+func (f *Folder) Append(block []byte) {
 	s, size, done := f.shelf, int64(len(block)), make(chan struct{})
 	block = slices.Clone(block)
 	ahead := f.queued.Add(size) - size
 	isPrompt := ahead == 0 && !f.isSlow.Load()
 	write := func() {
 		began := time.Now()
-		f.warn(s.append(block, hasKeys))
+		f.warn(s.append(block))
 		f.isSlow.Store(time.Since(began) > f.patience)
 		f.queued.Add(-size)
 		close(done)

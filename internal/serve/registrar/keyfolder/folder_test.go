@@ -45,7 +45,7 @@ func run(t *testing.T, dir, block string, want ...string) {
 	defer f.Close()
 	expect(t, f, 1, want...)
 	f.KeepIdentity([]byte("me"))
-	f.Append([]byte(block), true)
+	f.Append([]byte(block))
 }
 
 func TestEachOwnerAndClusterGetsItsOwnFilesBackNewestFirst(t *testing.T) {
@@ -67,7 +67,7 @@ func TestABlockIsInTheKernelWhenAppendReturns(t *testing.T) {
 	f := open(t, dir, "a")
 	defer f.Close()
 	expect(t, f, 1, "")
-	f.Append([]byte("one"), true)
+	f.Append([]byte("one"))
 	if got, err := os.ReadFile(filepath.Join(dir, "a@1.ids", "000000000000.keys")); string(got) != "one" {
 		t.Errorf("the file has %q: %v", got, err)
 	}
@@ -91,7 +91,7 @@ func TestAStuckDiskCostsNoTimeAndBoundedMemory(t *testing.T) {
 	f.do(func() { <-stuck })
 	block := make([]byte, 1<<20)
 	for range 100 {
-		f.Append(block, false)
+		f.Append(block)
 	}
 	if queued := f.queued.Load(); queued > maxQueued+1<<20 {
 		t.Errorf("%d bytes wait", queued)

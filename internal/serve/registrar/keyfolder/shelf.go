@@ -41,7 +41,7 @@ type shelf struct {
 	open     *os.File // the last of the files, or nil
 	opened   time.Time
 	size     int
-	syncAt   time.Time // zero unless keys wait for a sync
+	synced   time.Time
 	failedAt time.Time
 }
 
@@ -127,7 +127,7 @@ func (s *shelf) saveIdentity() error {
 	return nil
 }
 
-func (s *shelf) append(block []byte, hasKeys bool) (err error) {
+func (s *shelf) append(block []byte) (err error) {
 	now := time.Now()
 	if s.size >= fileBytes || now.Sub(s.opened) >= fileAge {
 		s.endFile()
@@ -147,11 +147,9 @@ func (s *shelf) append(block []byte, hasKeys bool) (err error) {
 		return err
 	}
 	s.size, s.files[len(s.files)-1].written = s.size+len(block), now
-	if hasKeys && s.syncAt.IsZero() {
-		s.syncAt = now.Add(syncEvery)
-	}
-	if now.After(s.syncAt) {
-		s.syncKeys()
+	if now.Sub(s.synced) >= syncEvery {
+		s.synced = now
+		s.sync(s.open.Name())
 	}
 	return nil
 }
@@ -173,7 +171,7 @@ func (s *shelf) beginFile(now time.Time) (err error) {
 		return err
 	}
 	var disk unix.Statfs_t
-	if unix.Statfs(s.path, &disk) == nil && disk.Blocks > 0 && disk.Bavail < min(leastFree/uint64(disk.Bsize), disk.Blocks/10) {
+	if unix.Statfs(s.path, &disk) == nil && disk.Blocks > 0 && disk.Bavail < min(leastFree/uint64(disk.Bsize), disk.Blocks/100) {
 		return fmt.Errorf("%s: %w", s.path, unix.ENOSPC)
 	}
 	path := filepath.Join(s.path, fmt.Sprintf("%012d%s", s.next, fileSuffix))
@@ -183,21 +181,15 @@ func (s *shelf) beginFile(now time.Time) (err error) {
 		return err
 	}
 	s.files, s.opened, s.size = append(s.files, file{path, now}), now, 0
+	s.sync(s.path)
 	return nil
 }
 
 func (s *shelf) endFile() {
 	if s.open != nil {
-		s.syncKeys()
+		s.sync(s.open.Name())
 		s.folder.warn(s.open.Close())
 		s.open = nil
-	}
-}
-
-func (s *shelf) syncKeys() {
-	if !s.syncAt.IsZero() {
-		s.syncAt = time.Time{}
-		s.sync(s.open.Name(), s.path)
 	}
 }
 
