@@ -55,12 +55,15 @@ func (c *bootstrapCmd) Run() error {
 	}
 	file := xds.NewBootstrap(c.Zone, credentials, c.Servers...)
 	if c.CA != "" {
+		if len(c.Servers) > 1 {
+			fmt.Fprintln(os.Stderr, "Once the first of these servers has answered, gRPC's libraries never ask another. Prefer one name that leads to all the dispatchers.")
+		}
 		key, err := c.discoveryKey()
 		switch {
 		case err == nil:
 			file.Node.Metadata = map[string]string{xds.KeyField: key}
 		case c.Zone != "":
-			fmt.Fprintf(os.Stderr, "This file has no discovery key, so its callers won't stay in their zone. Give --credentials a folder that has client.token: %v\n", err)
+			fmt.Fprintf(os.Stderr, "This file has no discovery key, so its callers are steered only after their first call, and not through a balancer that hides their address. Give --credentials a folder that has client.token: %v\n", err)
 		}
 	}
 	out := json.NewEncoder(os.Stdout)
@@ -88,9 +91,6 @@ func (c *bootstrapCmd) checkServer(addr string) error {
 	onLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
 	if !onLoopback && c.CA == "" {
 		return fmt.Errorf("%s is off loopback, where dispatchers speak only TLS: give --ca", addr)
-	}
-	if !onLoopback && len(c.Servers) > 1 {
-		return errors.New("give one name that leads to all the dispatchers: once the first of a list has answered, gRPC's libraries never ask another")
 	}
 	return nil
 }

@@ -17,9 +17,9 @@ func TestABootstrapFileNamesOnlyPortsThatExist(t *testing.T) {
 	}
 }
 
-func TestABootstrapFileOffLoopbackHasOneName(t *testing.T) {
+func TestABootstrapFileMayListServers(t *testing.T) {
 	c := bootstrapCmd{Servers: []string{"a.example.com:8001", "b.example.com:8001"}, CA: "ca.crt"}
-	if err := c.Run(); err == nil || !strings.Contains(err.Error(), "one name") {
+	if err := c.Run(); err != nil {
 		t.Errorf("a list got %v", err)
 	}
 }

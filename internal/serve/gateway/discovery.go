@@ -124,6 +124,9 @@ func (c *discoveryCall) poll(now time.Time) time.Duration {
 	if c.writing || c.exchange.Answered() {
 		return 0
 	}
+	if !c.session.Steered() && c.conn.hostHasToken() {
+		c.session.Vouch()
+	}
 	var out []byte
 	for _, response := range c.session.Poll(now) {
 		var prefix [prefixBytes]byte

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,11 +32,12 @@ type listener struct {
 	plainREST  bool
 	turnedAway *atomic.Uint64 // the gateway's count of unavailable
 
-	mu      sync.Mutex
-	conns   map[*conn]struct{}
-	bound   int                // of those
-	unbound map[origin][]*conn // the others, oldest first
-	idle    []idleConn         // at the last look, idlest first
+	mu        sync.Mutex
+	conns     map[*conn]struct{}
+	bound     int // of those
+	boundFrom map[netip.Addr]int
+	unbound   map[origin][]*conn // the others, oldest first
+	idle      []idleConn         // at the last look, idlest first
 }
 
 // listen takes the protocols to offer by ALPN.

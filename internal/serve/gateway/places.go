@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -132,11 +134,35 @@ func (c *conn) bind(t *tenant) *failure {
 	}
 	if _, listed := l.conns[c]; listed {
 		l.unlistUnbound(c)
-		l.bound++
+		l.countBound(c, 1)
 		c.tenant.Store(t)
 		account{t, c.sender}.add(l.resource, 1)
 	}
 	return nil
+}
+
+// countBound needs the lock.
+func (l *listener) countBound(c *conn, more int) {
+	if l.boundFrom == nil {
+		l.boundFrom = map[netip.Addr]int{}
+	}
+	l.bound += more
+	l.boundFrom[c.remote()] += more
+	if l.boundFrom[c.remote()] == 0 {
+		delete(l.boundFrom, c.remote())
+	}
+}
+
+func (c *conn) remote() netip.Addr {
+	addr, _ := c.socket.RemoteAddr().(*net.TCPAddr)
+	return addr.AddrPort().Addr()
+}
+
+// hostHasToken reports whether some connection from the same address is bound.
+func (c *conn) hostHasToken() bool {
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	return c.listener.boundFrom[c.remote()] > 0
 }
 
 // replacesIdle ends the idlest bound connection whose share this one may take, if there is any. The lock is held.
@@ -230,7 +256,7 @@ func (l *listener) drop(c *conn) {
 	}
 	delete(l.conns, c)
 	if t := c.tenant.Load(); t != nil {
-		l.bound--
+		l.countBound(c, -1)
 		account{t, c.sender}.add(l.resource, -1)
 	} else {
 		l.unlistUnbound(c)

@@ -70,6 +70,7 @@ func TestACallerWhoseEveryCallFailsEjectsNoGateway(t *testing.T) {
 		}
 		return picked.Addr.String() == server
 	}
+	tiny.Eventually(t, "its token has had it steered, though its file has no key", func() bool { return !reachesServer() })
 	const calls = 600
 	reached := 0
 	for range calls {

@@ -71,3 +71,6 @@ func TestAnXDSCallerIsSentOnByADispatcherWithNoConfiguration(t *testing.T) {
 		t.Error("the caller's next connection is greeted, so its library would try no other address")
 	}
 }
+
+// Steers reports whether any caller has an xDS session here.
+func (g *Gateway) Steers() bool { return g.steering.server.HasSessions() }

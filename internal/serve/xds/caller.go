@@ -15,8 +15,8 @@ const KeyField = "larkspur_discovery_key"
 
 // Caller is what a gateway knows of the peer that opens a session.
 //
-// One that isn't trusted, and shows no key, learns only what a name for all the dispatchers would tell it: addresses that take
-// queries. It is told no names, zones or weights, and its own zone and target make no difference.
+// One that isn't trusted, and shows no key, is told only of the gateway that it has reached. Its calls then come here. Once its host has
+// shown a token on those, it is steered like any other, though it is told no names or zones.
 type Caller struct {
 	Trusted bool       // it is on loopback, or has shown a token
 	Key     string     // by which it can become so
@@ -32,29 +32,41 @@ func (s *Session) introduce(node *core.Node) {
 	if key != "" && subtle.ConstantTimeCompare([]byte(key), []byte(s.caller.Key)) == 1 {
 		s.caller.Trusted = true
 	}
-	if s.caller.Trusted {
-		s.zone = node.GetLocality().GetZone()
-	}
+	s.zone = node.GetLocality().GetZone()
+}
+
+// Steered reports whether the caller is told of other gateways.
+func (s *Session) Steered() bool { return s.caller.Trusted || s.vouched }
+
+// Vouch says that the caller's host has shown a token.
+func (s *Session) Vouch() {
+	s.vouched, s.endpoints.owed = true, len(s.endpoints.names) > 0
 }
 
 // groupOf returns the group in which the caller chooses gateways for a target.
 func (s *Session) groupOf(target string) group {
-	if !s.caller.Trusted {
+	if !s.Steered() {
 		return group{target: target, bare: true}
 	}
 	return group{zone: s.zone, target: target}
 }
 
-// bare returns the view that a caller which isn't trusted is served from.
+// bare returns the view of a caller that isn't steered. A server that isn't listed itself names one other.
 func (v *View) bare() *View {
-	bare := &View{Snapshot: new(config.Snapshot)}
-	for _, w := range v.Gateways {
-		bare.Gateways = append(bare.Gateways, Gateway{Name: w.Addr.String(), Addr: w.Addr, Health: w.Health, Erring: w.Erring})
-		if v.isSelf(w) {
-			bare.Self = w.Addr.String()
-		}
+	only := v.healthiest()[0]
+	if i := slices.IndexFunc(v.Gateways, v.isSelf); i >= 0 {
+		only = v.Gateways[i]
 	}
-	return bare
+	return &View{Self: only.Name, Gateways: []Gateway{only}, Snapshot: new(config.Snapshot)}
+}
+
+// shown returns the shares as the caller may see them.
+func (c *Caller) shown(shares []share) []share {
+	shares = c.reachable(shares)
+	for i := 0; !c.Trusted && i < len(shares); i++ {
+		shares[i].name, shares[i].zone = shares[i].addr.String(), ""
+	}
+	return shares
 }
 
 // reachable gives the gateways on this host the address by which the caller has reached it. To a caller on another host,

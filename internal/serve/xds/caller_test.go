@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"larkspur/internal/base/config"
-	"larkspur/lab/known"
 )
 
 func TestACallerWithoutTheKeyLearnsNothingOfZonesModelsOrWeights(t *testing.T) {
@@ -87,11 +86,17 @@ func TestManyPausesHaveACallerBuildOnlyAFewBalancers(t *testing.T) {
 	}
 }
 
-func TestKnownIssueACallerWithoutTheKeyLearnsOfNoOtherGateway(t *testing.T) {
-	known.Issue(t, "a bootstrap file from an earlier release has no key, and its callers must still fail over")
-	s := subscribe(t, serverOf(viewOf("a", "a")), "", endpointsType, subsetPrefix)
-	s.caller.Trusted = false
-	if told := sharesOf(t, s)[subsetPrefix]; len(told) > 1 {
-		t.Errorf("it is told of %v", told)
+func TestACallerWithoutTheKeyLearnsOfNoOtherGatewayUntilItsHostShowsAToken(t *testing.T) {
+	v := viewOf("a", "b", "c")
+	s, _ := serverOf(v).Open(Caller{Key: "key"})
+	_ = s.Receive(request("b", endpointsType, "", subsetPrefix, sparesPrefix))
+	for _, want := range v.Gateways[:2] { // the server, and then its zone's
+		told := sharesOf(t, s)
+		for _, cluster := range []string{subsetPrefix, sparesPrefix} {
+			if !maps.Equal(told[cluster], map[string]float64{want.Addr.String(): 1}) {
+				t.Errorf("it is told %v, and not only of %v", told, want.Addr)
+			}
+		}
+		s.Vouch()
 	}
 }

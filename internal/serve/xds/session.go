@@ -55,10 +55,11 @@ const (
 
 // Session is one caller's stream of requests and responses. Use it on one goroutine.
 type Session struct {
-	server *Server
-	caller Caller
-	zone   string
-	named  bool // the first request has come, which alone names the zone
+	server  *Server
+	caller  Caller
+	vouched bool
+	zone    string
+	named   bool // the first request has come, which alone names the zone
 
 	listeners, clusters, endpoints subscription
 
@@ -253,18 +254,19 @@ func (s *Session) reshare(now time.Time) bool {
 		return false
 	}
 	view := s.server.view.Load()
-	if !s.caller.Trusted {
+	if !s.Steered() {
 		view = s.server.bare.Load()
 	}
 	s.work += time.Duration(len(s.groups)) * resourceWork
 	shares, used := map[string][]share{}, map[string]bool{}
 	for _, g := range s.groups {
 		seat := s.server.seatOf(g, s)
-		shares[subsetPrefix+g.target] = s.caller.reachable(subset(view.candidates(g), seat, view.Self))
-		shares[sparesPrefix+g.target] = s.caller.reachable(view.endWithSelf(subset(view.spares(g.zone), seat, view.Self)))
-		for _, own := range shares[subsetPrefix+g.target] {
-			used[own.name] = true
+		own := subset(view.candidates(g), seat, view.Self)
+		for _, w := range own {
+			used[w.name] = true
 		}
+		shares[subsetPrefix+g.target] = s.caller.shown(own)
+		shares[sparesPrefix+g.target] = s.caller.shown(view.endWithSelf(subset(view.spares(g.zone), seat, view.Self)))
 	}
 	s.erring = slices.ContainsFunc(view.Gateways, func(w Gateway) bool { return w.Erring && used[w.Name] })
 	changed := !maps.EqualFunc(shares, s.shares, slices.Equal)

@@ -1,0 +1,69 @@
+package gateway_test
+
+import (
+	"context"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
+	grpcxds "google.golang.org/grpc/xds"
+
+	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/internal/serve/xds"
+	"larkspur/lab/calm"
+	"larkspur/lab/known"
+	"larkspur/lab/tiny"
+)
+
+// steeredBy returns what makes a call with that timeout, once a first has been answered.
+func steeredBy(t *testing.T, servers ...string) (call func(time.Duration) error) {
+	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.Plaintext(), servers...)))
+	steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
+	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials())))
+	orPanic(service.ServerLive(t.Context(), &pb.ServerLiveRequest{}))
+	return func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := service.ServerLive(ctx, &pb.ServerLiveRequest{})
+		return err
+	}
+}
+
+func TestKnownIssueACallerWithAListOfServersAsksTheNext(t *testing.T) {
+	known.Issue(t, "by gRFC A71 a library does so only while it lacks some resource")
+	d := start(t, tiny.Options{}).Dispatchers
+	steeredBy(t, d[0].GRPC, d[1].GRPC)
+	d[0].Kill()
+	d[0].Gateway.Close()
+	calm.Within(t, 5*time.Second, "it asks the second", d[1].Gateway.Steers)
+}
+
+func TestKnownIssueACallerLeavesItsFrozenXDSServerInTime(t *testing.T) {
+	known.Issue(t, "its library ejects a gateway only after a whole round of failures")
+	d := start(t, tiny.Options{}).Dispatchers
+	call := steeredBy(t, d[0].GRPC)
+	for began := time.Now(); time.Since(began) < 500*time.Millisecond; {
+		_ = call(time.Second)
+	}
+	defer d[0].Gateway.FreezeFronts()()
+	for frozen := time.Now(); time.Since(frozen) < time.Second; {
+		if sent := time.Since(frozen); call(30*time.Millisecond) != nil && sent > 250*time.Millisecond {
+			t.Fatalf("a call failed that was sent %v after the freeze", sent)
+		}
+	}
+}
+
+func TestKnownIssueACallerWhoseXDSServerStaysFrozenFindsAnother(t *testing.T) {
+	known.Issue(t, "its library's keepalive takes 320 s, and no server can set that")
+	d := start(t, tiny.Options{}).Dispatchers
+	name := manual.NewBuilderWithScheme("frozen")
+	name.InitialState(resolver.State{Addresses: []resolver.Address{{Addr: d[0].GRPC}, {Addr: d[1].GRPC}}})
+	resolver.Register(name)
+	steeredBy(t, "frozen:///")
+	defer d[0].Gateway.FreezeFronts()()
+	calm.Within(t, 10*time.Second, "it asks the other", d[1].Gateway.Steers)
+}
