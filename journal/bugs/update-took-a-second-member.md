@@ -5,6 +5,7 @@
 - **Cause:** A StatefulSet whose pods start together waits only for those with higher numbers, and heeds no disruption budget.
 - **Fix:** Two admission policies refuse the StatefulSet's deletion of a serving pod while another of its role isn't serving. An upgrade whose settings are unchanged also runs no `apply`, so it needs no leader.
 - **Cost:** The chart makes cluster-wide objects, as it already did to watch the nodes. An update waits for a lost node, and each step can leave a `FailedDelete` event.
+- **A fault of the first fix,** found by another tester: once the policies had been removed while a pod was down, and added again, every update waited for good. The API server had stopped its cache of StatefulSets. The policy now passes over such an entry. Until the API server restarts, only the policy on pods then guards, which can miss a pod in the moment between its end and its successor. The same holds after a second install.
 - **Not chosen,** by reasoning:
   - Pods that start in order. The first can't turn ready alone, and a lost first node would keep the others from being made again.
   - A role that delays its own stop. The grace period ends that, and a whole cluster could no longer be stopped one node at a time.

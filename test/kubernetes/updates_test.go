@@ -32,20 +32,30 @@ func (u *user) expectSpared(pod *core.Pod, set, command string) {
 	}
 }
 
-func TestNoUpdateOrRollbackStopsAPodWhileAnotherOfItsRoleIsDown(t *testing.T) {
-	u := newUser(t, "guarded")
-	roles := []string{"controller", "registrar", "dispatcher"}
+var statefulRoles = []string{"controller", "registrar", "dispatcher"}
+
+func (u *user) installFakes() {
 	install := `helm install larkspur deploy/helm --set image="$IMAGE"`
-	for _, role := range roles {
+	for _, role := range statefulRoles {
 		install += " --set " + role + ".podAnnotations.standin/fake=yes"
 	}
 	u.run(install)
-	for _, role := range roles {
+}
+
+// mayDelete returns a command that succeeds if a StatefulSet could delete the pod.
+func (u *user) mayDelete(pod string) string {
+	return fmt.Sprintf("kubectl delete --raw '/api/v1/namespaces/%s/pods/%s?dryRun=All' >/dev/null", u.namespace, pod)
+}
+
+func TestNoUpdateOrRollbackStopsAPodWhileAnotherOfItsRoleIsDown(t *testing.T) {
+	u := newUser(t, "guarded")
+	u.installFakes()
+	for _, role := range statefulRoles {
 		set := "larkspur-" + role
 		u.setReady(set+"-0", core.ConditionFalse)
 		second, third := u.setReady(set+"-1", core.ConditionTrue), u.setReady(set+"-2", core.ConditionTrue)
 		// The API server takes a second to load a policy.
-		u.run(fmt.Sprintf("while kubectl delete --raw '/api/v1/namespaces/%s/pods/%s?dryRun=All' >/dev/null; do sleep 0.2; done", u.namespace, third.Name))
+		u.run("while " + u.mayDelete(third.Name) + "; do sleep 0.2; done")
 		u.expectSpared(third, set, "kubectl rollout restart")
 
 		u.setReady(set+"-0", core.ConditionTrue)
@@ -58,4 +68,20 @@ func TestNoUpdateOrRollbackStopsAPodWhileAnotherOfItsRoleIsDown(t *testing.T) {
 	}
 	// No controller runs, so this would fail if it waited for one.
 	u.run(`helm upgrade larkspur deploy/helm --reset-then-reuse-values --set image="$NEW_IMAGE"`)
+}
+
+// The API server may keep showing a StatefulSet as it was when the policies were last removed.
+func TestAnUnguardedStatefulSetsCountHoldsUpNoUpdate(t *testing.T) {
+	u := newUser(t, "unguarded")
+	u.installFakes()
+	const set = "larkspur-registrar"
+	u.run("kubectl wait --timeout 1m --for jsonpath='{.status.replicas}'=3 statefulset/" + set)
+	for i := range 3 {
+		u.setReady(fmt.Sprint(set, "-", i), core.ConditionTrue)
+	}
+	// A pod that is never made shows only in the count.
+	u.run("kubectl delete serviceaccount larkspur-node && kubectl scale --replicas 4 statefulset/" + set)
+	u.run("while " + u.mayDelete(set+"-2") + "; do sleep 0.2; done")
+	u.run("kubectl annotate --overwrite statefulset/" + set + " larkspur/guarded=false")
+	u.run("until " + u.mayDelete(set+"-2") + "; do sleep 0.2; done")
 }

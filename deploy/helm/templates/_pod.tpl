@@ -184,6 +184,7 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   {{- include "larkspur.metadata" $who | nindent 2 }}
+  annotations: {larkspur/guarded: {{ quote (first .).Values.guardUpdates }}}
 spec:
   {{- with index . 2 }}
   replicas: {{ . }}

@@ -7,9 +7,11 @@ been told to stop as ready. The pods say nothing of one that has ended and hasn'
 */}}
 {{- if .Values.guardUpdates }}
 {{- $serves := "!has(%[1]s.metadata.deletionTimestamp) && %[1]s.status.?conditions.orValue([]).exists(c, c.type == 'Ready' && c.status == 'True')" }}
+{{- /* Once no policy reads StatefulSets, the API server stops that cache for good. It then shows one that was deleted, or unguarded. */}}
+{{- $stale := "!oldObject.metadata.ownerReferences.exists(o, o.uid == params.metadata.uid) || params.metadata.annotations['larkspur/guarded'] != 'true'" }}
 {{- $allServe := dict
   "Pod" (printf $serves "params")
-  "StatefulSet" "!oldObject.metadata.ownerReferences.exists(o, o.uid == params.metadata.uid) || params.status.?readyReplicas.orValue(0) >= params.spec.replicas" }}
+  "StatefulSet" (print $stale " || params.status.?readyReplicas.orValue(0) >= params.spec.replicas") }}
 {{- range $kind, $rule := $allServe }}
 {{- $policy := printf "%s.%s.%s" (include "larkspur.name" $) $.Release.Namespace (lower $kind) }}
 ---
