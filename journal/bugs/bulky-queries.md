@@ -10,3 +10,5 @@
 | A pool that fell sick called good queries `invalid` if all had over 1 MiB | It kept no rows that large for its controls | A cell keeps up to 64 MiB of them |
 
 **Tests.** `TestLargeRequestBytesAreNotSentWithEveryPart`, `TestATenantsLongHistoriesTakeNoOthersMachines`, `TestTheLimitOnRequestBytesIsForEachCall`, `TestASickPoolBlamesNoQueryThoughAllAreLarge`.
+
+**Left.** Simulated machines take no query whole. On those, the first case now sends 2 GB, and costs the others about a second of their queries.

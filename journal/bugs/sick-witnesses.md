@@ -15,3 +15,5 @@ Each version keeps a copy of up to 1 MiB of rows in each cell, which it renews a
 **What a second test found.** With nothing scored yet, a bad query asked on past its deadline; it now stops in time. A pool that stayed sick blamed queries once its control's rows had expired; a failed control now stands until the machine scores again.
 
 **Left.** With no control to send, as when every query is over 1 MiB, the word of all who were asked stands. Sick servers that still have the control's products in a cache pass it. Two machines that reject the same queries and score others are, in every call that they answer, like well machines with a bad query. Only asking every machine tells those apart, which would let one bad query take a slot on each. `TestKnownIssueTwoMachinesThatAreSickForAFewQueriesMakeNoneInvalid`.
+
+Queries of over 1 MiB [now have controls](bulky-queries.md). The caches have no fix: such a pool answers every call just as a well one would whose model knows only the products that it has scored, and there the queries are rightly `invalid`. `TestKnownIssueASickPoolThatCachesScoresBlamesNoQuery`.

@@ -124,6 +124,16 @@ func (w *Weights) Differ(other *Weights) bool {
 	return reflect.DeepEqual(w.request, other.request) && !alike(w.answer, other.answer)
 }
 
+// SharesARow reports whether two answers to one request agree in some row.
+func (w *Weights) SharesARow(other *Weights) bool {
+	for i := range w.request.Rows {
+		if a, b := w.Row(i), other.Row(i); a != nil && b != nil && alike(a.answer, b.answer) {
+			return true
+		}
+	}
+	return false
+}
+
 // Divides reports whether any query may be split.
 func (c *Codec) Divides() bool {
 	return len(c.signature.RowInputs) > 0 || (c.ranker != nil && !c.signature.Ranking.Whole)

@@ -93,7 +93,7 @@ func (c *caller) call(ctx context.Context, m *message, use func(answer) error) e
 }
 
 // exchange sends a message and reads its answer. A server may close an idle connection at any time, so a message that gets
-// no answer on a used connection is sent again on another.
+// no answer on a used connection is sent again on another. If the server had read it, it may have died of it, and been restarted.
 func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a answer, err error) {
 	ctx, cancel := limited(ctx)
 	defer cancel()
@@ -102,12 +102,14 @@ func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(got httptrace.GotConnInfo) {
 			conn.Store(socketOf(got.Conn))
+			conn.Load().beginCall()
 			stale.Store(got.Reused)
 		},
 		GotFirstResponseByte: func() { stale.Store(false) },
 	})
 	// The transport would itself send again only a message that it has written whole, or not at all.
-	for again := true; again; again = err != nil && stale.Swap(false) && ctx.Err() == nil {
+	metIdleClose := func() bool { return stale.Swap(false) && !conn.Load().closedOnRequest() }
+	for again := true; again; again = err != nil && metIdleClose() && ctx.Err() == nil {
 		var request *http.Request
 		request, err = http.NewRequestWithContext(traced, m.method, c.origin+m.path, nil)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -23,6 +24,31 @@ type socket struct {
 	raw syscall.RawConn
 	// inAnswer says that an answer's head has come, and that its body is being read.
 	inAnswer atomic.Bool
+
+	mu      sync.Mutex
+	written bool // since beginCall
+	taken   bool // see closedOnRequest
+}
+
+func (s *socket) beginCall() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.written, s.taken = false, false
+}
+
+// closedOnRequest reports whether the server had read the call's request when it closed the connection. One that closes an idle
+// connection leaves a late request unacknowledged, or resets it for being unread.
+func (s *socket) closedOnRequest() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.taken
+}
+
+func (s *socket) noteClosed(fd uintptr) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	unacknowledged, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+	s.taken = s.written && err == nil && unacknowledged == 0
 }
 
 func newSocket(c net.Conn) *socket {
@@ -54,6 +80,9 @@ func (s *socket) Read(b []byte) (n int, err error) {
 		var got uintptr
 		got, _, errno = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)))
 		n = int(got)
+		if n == 0 {
+			s.noteClosed(fd)
+		}
 		if errno == unix.EAGAIN && s.inAnswer.Load() {
 			acknowledge(fd)
 		}
@@ -101,7 +130,10 @@ func (s *socket) writeParts(parts [][]byte) (written int, err error) {
 				return true
 			}
 			var n uintptr
+			s.mu.Lock()
 			n, _, errno = unix.RawSyscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
+			s.written = errno == 0
+			s.mu.Unlock()
 			if errno != 0 {
 				return errno != unix.EAGAIN
 			}

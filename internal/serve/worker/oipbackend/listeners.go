@@ -22,8 +22,9 @@ func listeners() (all []listener) {
 	if err != nil {
 		return nil
 	}
-	v4, _ := proc.NetTCP() // a kernel may lack any of the three
-	v6, _ := proc.NetTCP6()
+	// A kernel may lack any of the three lists.
+	v4, _ := proc.NetTCP()  //nolint:staticcheck // netlink is quicker, but this is seldom read, and sandboxes often forbid that
+	v6, _ := proc.NetTCP6() //nolint:staticcheck // the same
 	for _, s := range slices.Concat(v4, v6) {
 		if s.St == tcpListen {
 			all = append(all, listener{inode: s.Inode, ip: s.LocalAddr, port: int(s.LocalPort)})

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"larkspur/client"
 	"larkspur/internal/base/tensor"
@@ -156,8 +156,8 @@ func TestTheRoutineCheckOfWeightsTakesOneRowAndStillSeesAChange(t *testing.T) {
 	tiny.Eventually(t, "it has seen the change", func() bool { return joins.Load() > before })
 }
 
-func TestKnownIssueAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins(t *testing.T) {
-	known.Issue(t, "the routine check sees one row of 16 every 3 s, so the change is taken for one made while the server was down")
+func TestAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins(t *testing.T) {
+	t.Parallel()
 	var lastRow atomic.Uint32
 	var changed, down atomic.Bool
 	s := unnamed(1)
@@ -180,11 +180,67 @@ func TestKnownIssueAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins(t *te
 		}
 		return refuses
 	}
-	ready := newFront(t, serve(t, s).url+"?per_row=*").await(features(1, 1)).cluster.Dispatchers[0].Gateway.Ready
+	f := newFront(t, serve(t, s).url+"?per_row=*").await(features(1, 1))
+	ready := f.cluster.Dispatchers[0].Gateway.Ready
 	changed.Store(true)
-	time.Sleep(8 * time.Second)
 	down.Store(true)
 	tiny.Eventually(t, "it has left", func() bool { return !ready() })
 	down.Store(false)
-	tiny.Eventually(t, "it is back", ready)
+	if version, _ := f.await(features(1, 1)).namedWeight(); version != wire.UnknownVersion {
+		t.Errorf("it answers as %q", version)
+	}
+}
+
+// underOneName returns the weights that answer as version 1, of two servers whose workers are both given that name.
+func underOneName(t *testing.T, settings string) map[float64]bool {
+	f, seen, named := newFront(t, serve(t, unnamed(1)).url+settings, serve(t, unnamed(2)).url+settings), map[float64]bool{}, map[float64]bool{}
+	var mu sync.Mutex
+	for range 2 { // the second time, both have joined
+		clear(seen)
+		clear(named)
+		tiny.Eventually(t, "both answer", func() bool {
+			together(10, func(int) {
+				version, weight := f.namedWeight()
+				mu.Lock()
+				defer mu.Unlock()
+				seen[weight] = true
+				if version == "1" {
+					named[weight] = true
+				}
+			})
+			return seen[1] && seen[2]
+		})
+	}
+	return named
+}
+
+func TestTwoSetsOfWeightsInACellDoNotAnswerUnderOneName(t *testing.T) {
+	t.Parallel()
+	if named := underOneName(t, "?per_row=*"); len(named) > 0 {
+		t.Errorf("version 1 has the weights %v", named)
+	}
+}
+
+func TestKnownIssueTwoSetsOfWeightsThatTakeQueriesWholeDoNotAnswerUnderOneName(t *testing.T) {
+	known.Issue(t, "machines compare their weights only under per_row, and only within a cell")
+	if named := underOneName(t, ""); len(named) > 1 {
+		t.Errorf("version 1 has the weights %v", named)
+	}
+}
+
+func TestKnownIssueAReloadThatAFixedRequestDoesNotShowTakesTheNameAway(t *testing.T) {
+	known.Issue(t, "a server that names no version shows its weights only by its answers")
+	s := unnamed(1)
+	server := serve(t, s)
+	f := newFront(t, server.url).await(features(1, 1))
+	s.model = func(in []oip.Tensor) []oip.Tensor {
+		if firsts(in)[0] == 1 {
+			return unnamed(2).model(in)
+		}
+		return unnamed(1).model(in)
+	}
+	server.Store(&s)
+	if version, weight := f.namedWeight(); version != wire.UnknownVersion {
+		t.Errorf("weight %v answers as %q", weight, version)
+	}
 }

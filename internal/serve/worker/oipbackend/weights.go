@@ -42,9 +42,14 @@ func (l *lineage) noteChange(now time.Duration) {
 }
 
 // admit says why a model that has just been probed mustn't join under the name that it had, if it mustn't. Once the answer has
-// changed while the server ran, a change is no sign of another version.
+// changed while the server ran, a change is no sign of another version. Nor is one in only some rows, which the routine checks may not
+// have come to. Its answers then name no version.
 func (l *lineage) admit(m *Model) error {
-	if l.changedAt == 0 && l.latest.Differ(m.weights) {
+	switch {
+	case l.changedAt != 0 || !l.latest.Differ(m.weights):
+	case m.unnamed && l.latest.SharesARow(m.weights):
+		m.namesake.replaced.Store(true)
+	default:
 		return errRenamed
 	}
 	return nil
