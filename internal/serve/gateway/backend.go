@@ -20,8 +20,8 @@ type Backend interface {
 
 // learner is a Backend that can be Uninformed.
 type learner interface {
-	// Learn connects with a caller's token.
-	Learn(token string)
+	// Learn connects with a caller's token, and reports whether that is still under way.
+	Learn(token string) (opening bool)
 }
 
 // State is what a backend can serve. Request handlers read it without asking the loop.

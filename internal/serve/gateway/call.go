@@ -112,6 +112,9 @@ func (c *call) authorize() *failure {
 	if c.denied != nil {
 		return c.denied
 	}
+	if c.informs {
+		return unavailable.because(causeNoConfiguration)
+	}
 	return c.conn.bind(c.tenant)
 }
 
@@ -120,7 +123,7 @@ func (c *call) authorizeQuery() *failure {
 	if f := c.queryDenied(); f != nil {
 		return f
 	}
-	return c.authorize()
+	return c.conn.bind(c.tenant)
 }
 
 // chargeTo counts that many bytes as the tenant's, if there is room.

@@ -63,6 +63,10 @@ func (c *call) newJob(by caller, size int64) *Job {
 // take decodes and submits a job whose whole body has come, that long ago. Its deadline runs from then.
 func (f *front) take(j *Job, encoding string, age time.Duration) {
 	now := time.Now()
+	if j.request.failure == nil && f.g.state.Load().Deadline == 0 {
+		f.takeOnceInformed(j, encoding, now.Add(-age))
+		return
+	}
 	j.arrived, j.trip = now.Add(-age), j.conn.trip(now)
 	j.request.open = j.request.failure == nil
 	if j.request.open {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -139,7 +138,11 @@ func (c *restCall) fail(f *failure) {
 // infer admits a query, whose body is then read.
 func (c *restCall) infer(model, version string) *failure {
 	g, x := c.conn.front.g, c.exchange
-	switch f := cmp.Or(c.queryDenied(), c.admit(model, version)); {
+	f := c.authorizeQuery()
+	if f == nil && !c.informs {
+		f = g.checkServed(model, version)
+	}
+	switch {
 	case f != nil:
 		return g.refused(f)
 	case c.conn.turnsAway(c.tenant):

@@ -98,6 +98,8 @@ type identity struct {
 	denied *failure
 	// onlyAsks is for the operator's token once the default tenant is revoked. It may ask about queries, and send none.
 	onlyAsks bool
+	// informs is for a token that may bring a proxy its first configuration. Its queries wait for that.
+	informs bool
 }
 
 // queryDenied returns why no query is taken from this caller, or nil.
@@ -127,8 +129,10 @@ func (g *Gateway) identify(c *conn, header string) identity {
 	switch {
 	case who.token == "" && s.Refused:
 		who.denied = unauthenticated.because("this proxy's own token is wrong, or has been revoked")
+	case s.Deadline == 0 && s.Uninformed:
+		t, who.informs, who.denied = &g.tenants.groups[c.sender.group], true, l.authorize(header)
 	case s.Deadline == 0:
-		who.denied = unavailable.because("this server has no configuration yet")
+		who.denied = unavailable.because(causeNoConfiguration)
 	case who.token != "" && who.table != nil:
 		t = byHash[auth.Hash(who.token)]
 		if t == nil {

@@ -100,14 +100,16 @@ func (b *Backend) liveSession() *session {
 	return b.informed
 }
 
-// Learn opens a caller's session, for what the dispatchers say on it.
-func (b *Backend) Learn(token string) {
+// Learn opens a caller's session, for what the dispatchers say on it. It reports whether that is still opening.
+func (b *Backend) Learn(token string) (opening bool) {
 	if b.refused[token] {
-		return
+		return false
 	}
-	if s := b.sessionOf(token); s != nil {
+	s := b.sessionOf(token)
+	if s != nil {
 		s.used = b.env.Now()
 	}
+	return s != nil && !s.settled
 }
 
 // Err says why no dispatcher can be reached, or is nil if one can.
