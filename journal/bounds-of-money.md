@@ -24,7 +24,13 @@ Either its money is freed by a time, or one lost reply shrinks the pool for good
 Take two histories with one backup. In one a cut or a revocation follows, and in the other nothing does. Once every folder, dispatcher and registrar has lost its memory, the restore has the same input in both.
 It could only refuse every token and rent nothing, in both. More copies make the case rarer, and the cloud holds nothing at a budget of 0.
 
+It could be narrower, as a tester showed: a registrar doesn't write its keepsake to its folder, so a restart of every node loses that witness.
+
 A revocation that 0.4.0 inferred from a format 4 folder is such a case. That release stored neither the tenant nor the token, so the folder is its only witness.
+
+## An unsaved raise in the restored log
+
+A survivor's last entry may have been acknowledged, so a restore from that log takes it. The other folders could show that it wasn't, where a majority of them is left. That wasn't built.
 
 ## A change without a ticket
 

@@ -5,3 +5,4 @@
 - **Cause:** An empty first listing passed for proof.
 - **Fix:** A cluster with no machines sends its next launch under a token that all of its pattern share. A new one waits for the count unless EC2 takes that. Its other first requests go one call later. [What is left](../bounds-of-money.md).
 - **Test:** `TestAFoundingUnderANewTagCountsALostClusterThatIsNotListedYet`.
+- **The first fix had a fault.** A tester showed that one server error on a claim stopped renting for a lag. Only a claim from an earlier leader now waits for the listings (`TestAServerErrorOnAClaimDoesNotStopTheRenting`).

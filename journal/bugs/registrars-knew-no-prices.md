@@ -5,3 +5,4 @@
 - **Cause:** Prices came only with a dispatcher's or a folder's types, at the roll call, and only from the latest epoch. A restore that had been run once already passed for that.
 - **Fix:** Prices are in the legacy, and any witness raises one unless the operator has set it since. A restore that never ran claims no epoch.
 - **Test:** `TestAnyWitnessKeepsARaisedPriceUnlessTheOperatorHasSetItSince`, `TestARestoreThatIsRunTwiceStillHearsTheDispatchers`.
+- **The first fix was incomplete.** Machines that were rented before a late witness kept the old price. They are now counted at the new one, or evicted (`TestALateWitnessRaisesThePriceOfWhatWasRentedMeanwhile`).

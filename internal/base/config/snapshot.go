@@ -46,6 +46,8 @@ type Snapshot struct {
 	Models []Model `json:"models,omitempty"`
 	// Draining names the machines that must get no more batches.
 	Draining []string `json:"draining,omitempty"`
+	// Returning names the rented machines that were draining, and are to serve again.
+	Returning []string `json:"returning,omitempty"`
 }
 
 // OtherCluster reports whether two values of Snapshot.Cluster are known to name different clusters, whose version numbers

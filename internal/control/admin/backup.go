@@ -153,7 +153,7 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 	switch {
 	case damaged:
 		log = consensus.State{}
-		state, own, _ = store.Replay(&log) // an empty log has nothing to fail on
+		own = store.Version{}
 	case err != nil:
 		return r, err
 	case opts.File == "" && own.Number == 0:

@@ -104,8 +104,10 @@ func TestAnyWitnessKeepsARaisedPriceUnlessTheOperatorHasSetItSince(t *testing.T)
 	}
 }
 
-func TestARaiseThatOnlyOneFolderHoldsUndoesNoCut(t *testing.T) {
-	r := ready(t, quick(10, 0))
+func TestARaiseThatOnlyOneFolderHoldsUndoesNoCut(t *testing.T) { restoreAfterAnUnsavedRaise(t, false) }
+
+func restoreAfterAnUnsavedRaise(t *testing.T, fromThatFolder bool) {
+	r := ready(t, quick(10, 50))
 	backup := r.leader().Snapshot()
 	r.change(edits.Edit{Budget: new(3 * catalog.Dollar)})
 	r.RunFor(10 * time.Second)
@@ -114,6 +116,10 @@ func TestARaiseThatOnlyOneFolderHoldsUndoesNoCut(t *testing.T) {
 	_, err := r.try(edits.Edit{Budget: &r.initial.Budget}, false)
 	r.expect(errors.Is(err, consensus.ErrInDoubt), "the raise ended with %v", err)
 	r.killControllers()
+	if fromThatFolder {
+		log, _ := r.disks[alone].Load()
+		backup, _, _ = store.Replay(&log)
+	}
 	r.restore((alone+1)%len(peers), backup, time.UnixMilli(1<<40))
 	r.startControllers()
 	r.RunFor(20 * time.Second)
@@ -150,4 +156,31 @@ func TestANewClusterLacksTheVersionsOfALostOnesBackup(t *testing.T) {
 	r.foundAnew()
 	r.RunFor(10 * time.Second)
 	r.expect(store.Lacks(r.leader().Snapshot(), backup), "its backup would replace that one")
+}
+
+func TestTheFoldersShowThatTheLastRaiseWasSaved(t *testing.T) {
+	r := ready(t, withoutReserve(quick(10, 50)))
+	backup := r.leader().Snapshot()
+	r.change(edits.Edit{Budget: new(5 * catalog.Dollar)})
+	r.RunFor(10 * time.Second)
+	r.change(edits.Edit{Budget: &r.initial.Budget})
+	r.RunFor(time.Second)
+	r.restoreWith(anotherFolder, backup)
+	r.RunFor(10 * time.Second)
+	r.expect(r.latest().Budget == r.initial.Budget, "the raise is undone")
+}
+
+func TestALateWitnessRaisesThePriceOfWhatWasRentedMeanwhile(t *testing.T) {
+	s := quick(32, 0)
+	s.Catalog.Types = s.Catalog.Types[:1]
+	r := onEC2(t, s)
+	backup := r.leader().Snapshot()
+	r.change(edits.Edit{Prices: map[string]catalog.Money{"dear": 16 * catalog.Dollar}})
+	keepsake := r.leader().state.Keepsake()
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
+	r.RunFor(10 * time.Second)
+	r.restoreWith(noInformant, backup)
+	r.await("the pool at the old price", 2*time.Minute, func() bool { return len(r.live) == 4 && r.steady() })
+	r.leader().leader.vetKeepsake("r0", keepsake)
+	r.await("what the budget buys at the new one", 10*time.Second, func() bool { return len(r.live) == 2 && r.latest().Spend == s.Budget })
 }

@@ -47,6 +47,15 @@ func TestAFoundingUnderANewTagCountsALostClusterThatIsNotListedYet(t *testing.T)
 	}
 }
 
+func TestAServerErrorOnAClaimDoesNotStopTheRenting(t *testing.T) {
+	e := onEC2(t, quick(10, 0))
+	e.launch = func(provider.Request) error {
+		e.heal()
+		return errServer
+	}
+	e.launchFromNothing()
+}
+
 func TestKnownIssueAFoundingCountsAnUnlistedClusterWhoseClaimIsForgotten(t *testing.T) {
 	known.Issue(t, "it rents at once if its first listing is empty and the shared token is free")
 	e := onEC2(t, quick(10, 0))

@@ -162,6 +162,7 @@ func (l *leader) round() {
 		}
 		l.rebuildPool(d)
 		l.fleet.Advance(d, now)
+		l.fleet.TakeBackProtected(d, l.state.SetIn)
 		realmodel.Follow(d, l.presence, l.holdings, l.env.Now())
 		l.fleet.DropRetired(d)
 		l.readGauges(d, now)
@@ -224,8 +225,12 @@ func (l *leader) conclude(d *store.Draft, r *request, p plan.Plan) {
 	if l.fleet.AwaitsMachines() && d.Settings().Budget < d.Base.Settings.Budget {
 		ch.CutUnmet, ch.CutFrom = true, d.Base.Settings.Budget
 	}
+	loosens := loosensLimits(d)
 	l.propose(ch, func(result any, err error) {
 		l.endRound()
+		if loosens && err == nil {
+			l.recordCommit()
+		}
 		if err == nil {
 			err, _ = result.(error)
 		}

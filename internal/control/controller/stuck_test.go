@@ -87,8 +87,8 @@ func TestACutIsMetBesideAnyProtectedMachinesThatFitItsBudget(t *testing.T) {
 		least := catalog.Money(max(5, protected)) * catalog.Dollar
 		r.await("the least bill", 10*time.Second, func() bool { return r.billed == least && r.cutPending == (protected > 5) })
 		r.RunFor(3 * time.Minute)
-		serving := catalog.Money(c.state.InStage(store.Serving)+min(2, protected)) * catalog.Dollar
-		r.expect(r.billed == least && serving == least, "with %d protected, a machine that is billed has stopped serving", protected)
+		serving := catalog.Money(c.state.InStage(store.Serving)) * catalog.Dollar
+		r.expect(r.billed == least && serving == 5*catalog.Dollar, "with %d protected, less serves than the budget buys", protected)
 		*names = nil
 		r.await("the budget's pool", 2*time.Minute, func() bool { return r.steady() && r.billed == 5*catalog.Dollar })
 	}

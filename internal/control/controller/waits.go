@@ -36,10 +36,14 @@ func (l *leader) shareWaits(now time.Duration) {
 	if now < l.sharedWaits+pause || l.state.Version.Number == 0 {
 		return
 	}
-	was, is := l.state.Waits, store.Waits{Waits: l.ledger.Waits(l.state.Epoch), Missing: l.presence.Missing()}
+	was, is := l.state.Waits, l.waits()
 	due := now >= l.sharedWaits+waitsEvery && !bytes.Equal(store.Encode(is.Waits), store.Encode(was.Waits))
 	if due || countIsNews || !slices.Equal(sets.Sorted(is.Missing), sets.Sorted(was.Missing)) {
 		l.sharedWaits = now
 		l.propose(&store.Change{Waits: &is}, func(any, error) {})
 	}
+}
+
+func (l *leader) waits() store.Waits {
+	return store.Waits{Waits: l.ledger.Waits(l.state.Epoch), Missing: l.presence.Missing()}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
 )
 
@@ -46,15 +45,15 @@ func (l *Ledger) OwesClaim(open []provider.Request) bool {
 
 // claimed learns from the end of a call for a claim, and reports whether another request is sure to have the token.
 //
-// A copy in doubt may have taken it, and this one differ because a controller has other flags. The listings then tell.
-func (l *Ledger) claimed(try *attempt, err error) (refused bool) {
+// An earlier leader's copy may have taken it, and this one differ because that controller has other flags. The listings then tell.
+func (l *Ledger) claimed(r provider.Request, try *attempt, err error) (refused bool) {
 	now := l.env.Now()
 	switch {
 	case err == nil:
 		l.winClaim()
 	case errors.Is(err, provider.ErrTokenReused):
 		l.claims.lost, try.takenBy = true, min(try.takenBy, now)
-		refused = try.firstDoubt == node.Never || l.holdsClaim() || (l.listedFrom >= try.takenBy+l.terms.Lag && !try.spent())
+		refused = r.Version > l.launches.inherited || l.holdsClaim() || (l.listedFrom >= try.takenBy+l.terms.Lag && !try.spent())
 	default:
 		return false
 	}

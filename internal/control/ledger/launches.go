@@ -190,7 +190,7 @@ func (l *Ledger) confirmed(desist, send func()) {
 func (l *Ledger) launched(r provider.Request, try *attempt, outcome provider.Outcome, err error) {
 	now, throttled := l.env.Now(), errors.Is(err, provider.ErrThrottled)
 	try.calling = false
-	claimRefused := r.Claim && l.claimed(try, err)
+	claimRefused := r.Claim && l.claimed(r, try, err)
 	switch {
 	case l.end("launch", err):
 	case claimRefused:

@@ -57,6 +57,9 @@ func (l *Ledger) Release(id, machineType string, price catalog.Money) {
 	}
 }
 
+// Keep stops trying to end an instance.
+func (l *Ledger) Keep(id string) { delete(l.releases.waiting, id) }
+
 // SetStandIns has some instances ended, and stops trying to end those of the previous call.
 func (l *Ledger) SetStandIns(ids []string) {
 	r := &l.releases

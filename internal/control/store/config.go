@@ -46,6 +46,8 @@ type Machine struct {
 	// Stray marks one that a restore found running what it gave up, or that is from before the models shared machines.
 	// It serves until it is replaced.
 	Stray bool `json:"stray,omitempty"`
+	// Returned marks one that was evicted, and that the cloud wouldn't end. It is Booting until it serves again.
+	Returned bool `json:"returned,omitempty"`
 }
 
 // CloudID returns the name by which the cloud and the ledger know the machine.
@@ -189,11 +191,14 @@ func (c *Config) ConfigSnapshot() *config.Snapshot {
 	v.Models = c.listModels()
 	v.Handover, v.Controllers = c.Settings.Members.Handover, c.Settings.Members.ControllerAddrs()
 	for name := range c.passing {
-		if c.machines[name].Leaving() {
+		if m := c.machines[name]; m.Leaving() {
 			v.Draining = append(v.Draining, name)
+		} else if m.Returned {
+			v.Returning = append(v.Returning, name)
 		}
 	}
 	slices.Sort(v.Draining)
+	slices.Sort(v.Returning)
 	return v
 }
 

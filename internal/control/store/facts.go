@@ -176,8 +176,27 @@ func (s *State) keepPrices(d *Draft, heard map[string]catalog.Money) {
 	}
 	if len(raised) > 0 {
 		d.EditSettings().Catalog.SetPrices(raised)
+		d.repriceMachines(raised)
 	}
 	d.rememberPrices(heard)
+}
+
+// repriceMachines is for a witness that comes after machines have been rented at the old prices. It evicts those that no longer fit.
+func (d *Draft) repriceMachines(prices map[string]catalog.Money) {
+	free := d.Free()
+	for _, m := range d.Find(func(m Machine) bool { return m.InPool() && m.Stage != Requested }) {
+		t := d.Settings().Catalog.Find(m.Type)
+		if t == nil || prices[t.Offer()] <= m.Price {
+			continue
+		}
+		free, m.Price = free+m.Price, prices[t.Offer()]
+		if m.Price <= free {
+			free -= m.Price
+			d.Move(m, m.Stage, "counted at the raised price")
+		} else {
+			d.Move(m, Evicted, "evicted")
+		}
+	}
 }
 
 // keepRegistrars writes an informant's registrars into a draft, if they are the latest that the restore has heard of. The backup's

@@ -1,6 +1,9 @@
 package dispatch
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // drain takes the machines that a new config snapshot lists as draining, and reconsiders which machines may serve.
 func (d *Dispatcher) drain(names []string) {
@@ -12,7 +15,7 @@ func (d *Dispatcher) drain(names []string) {
 	// A rented machine leaves the list only once it has been released, and its connection outlives that by some
 	// milliseconds. It would take queries then, and die with them. An operator's machine does return to service.
 	for _, w := range d.workers {
-		if was[w.config.Name] && !w.config.Own {
+		if was[w.config.Name] && !w.config.Own && !slices.Contains(d.snapshot.Returning, w.config.Name) {
 			d.draining[w.config.Name] = true
 		}
 	}
