@@ -29,6 +29,8 @@ type Stake struct {
 	Spent, Kept catalog.Money
 	// Each is the least that one of those costs, and Unit the least that another would. Either is 0 if there is none.
 	Each, Unit catalog.Money
+	// Least is the price of the cheapest new machines that are sure to serve it by themselves, or 0 if none are.
+	Least catalog.Money
 	// It is entitled to no more than the Ceiling that it could spend, and if the budget allows, to the Floor without which it fails.
 	// Floors are given in the order of their Rank.
 	Floor, Ceiling catalog.Money
@@ -165,12 +167,13 @@ func entitle(all []*Stake, budget catalog.Money) {
 	at(fits)
 }
 
-// fitFloors lowers the floors that the budget has no room for. Every stake gets its cheapest machine before any keeps a dearer one.
+// fitFloors lowers the floors that the budget has no room for. Every stake gets the cheapest machines that serve it before any keeps a
+// dearer one.
 func fitFloors(all []*Stake, left catalog.Money) {
 	ranked := slices.SortedStableFunc(slices.Values(all), func(a, b *Stake) int { return a.Rank - b.Rank })
 	least := make([]catalog.Money, len(ranked))
 	for i, k := range ranked {
-		if cheapest := min(k.Floor, cmp.Or(k.Unit, k.Floor)); cheapest <= left {
+		if cheapest := min(k.Floor, cmp.Or(k.Least, k.Floor)); cheapest <= left {
 			least[i], left = cheapest, left-cheapest
 		}
 	}

@@ -11,7 +11,9 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/sets"
 	"larkspur/internal/control/edits"
+	"larkspur/internal/control/provider"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 )
 
 // sizedModels returns a file whose models m0, m1, ... have one size, and share machines of 8 GB at a light load.
@@ -53,6 +55,8 @@ func TestARunningMachineKeepsItsMemoryWhenItsTypeGetsMore(t *testing.T) {
 	t.Parallel()
 	r := foundedFrom(t, sizedModels(6, 3.5))
 	old := sets.Sorted(r.live)
+	r.reportMemory(8, func(name string) bool { return slices.Contains(old, name) })
+	r.RunFor(time.Second)
 	r.change(r.edited(func(c *catalog.Catalog) { c.Types[1].MemoryGB = 16 }))
 	feed := canaryOf("feed/1", 0, 0)
 	feed.DemandQPS, feed.Rollout.MemoryGB = new(5.0), 3.5
@@ -245,11 +249,7 @@ func TestASharedPoolIsRentedForEachModelsOwnSizes(t *testing.T) {
 func TestMachinesWithLessMemoryThanTheirTypeHoldEveryModel(t *testing.T) {
 	t.Parallel()
 	r := foundedFrom(t, sizedModels(6, 3.5))
-	r.edit = func(s *config.Summary) {
-		for i := range s.Holdings {
-			s.Holdings[i].MemoryGB = 4
-		}
-	}
+	r.reportMemory(4, func(string) bool { return true })
 	r.reclaim(1, 0, 0)
 	r.RunFor(time.Minute)
 	for i := range 6 {
@@ -258,4 +258,84 @@ func TestMachinesWithLessMemoryThanTheirTypeHoldEveryModel(t *testing.T) {
 	for _, name := range sets.Sorted(r.live) {
 		r.expect(len(r.holdings[name].Held) <= 1, "a machine of 4 GB holds %v", r.holdings[name].Held)
 	}
+}
+
+func TestACutSwapsNoMachineForOneThatCannotServe(t *testing.T) {
+	t.Parallel()
+	s := quick(100, 60)
+	s.Catalog.Types[0].Price, s.Catalog.Types[1].Price = 3*catalog.Dollar, 2*catalog.Dollar
+	s.Workload.Classes[0].Sizes = []catalog.Size{{Products: 1500, Weight: 1}}
+	var first []store.ModelShare
+	for i := range 6 {
+		first = append(first, store.ModelShare{ModelID: catalog.ModelID{Model: fmt.Sprint("m", i), Version: "1"}, Share: 1})
+	}
+	sold := s.Catalog
+	s.DemandQPS = 6
+	s.ListModels(first)
+	r := newRigOn(t, 1, s, nil, func(r *rig) { r.sold = &sold })
+	r.await("the first pool", time.Minute, r.steady)
+	r.change(edits.Edit{Budget: new(13 * catalog.Dollar)})
+	r.RunFor(time.Minute)
+	served := 0
+	for _, m := range first {
+		served += sets.OneIf(r.modelRating(m.Model) > 0)
+	}
+	r.expect(served == 4, "%d models are served", served)
+}
+
+func TestATypeIsNotRentedAgainForMemoryThatItsMachinesLacked(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, sizedModels(6, 3.5))
+	r.reportMemory(8, func(name string) bool { return r.live[name] == "cheap" })
+	r.change(r.edited(func(c *catalog.Catalog) {
+		c.Types[0].MemoryGB, c.Types[0].Price, c.Types[1].MemoryGB = 32, 2*catalog.Dollar, 32
+	}))
+	r.RunFor(time.Minute)
+	r.keepsItsPool(func() { r.RunFor(time.Minute) })
+}
+
+func TestMachinesThatWaitForLargerOnesStillLoadModels(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, sharedFile)
+	r.change(edits.Edit{Budget: new(r.latest().Spend)})
+	r.change(r.edited(func(c *catalog.Catalog) { c.Types[1].MemoryGB = 16 }))
+	feed := canaryOf("feed/1", 0, 0)
+	feed.DemandQPS, feed.Rollout.MemoryGB = new(5.0), 1
+	r.change(feed)
+	r.await("its copies", 2*time.Second, func() bool { return r.copiesOf("feed/1") >= 2 })
+}
+
+// reportMemory has some machines say how much memory they have, as real workers do.
+func (r *rig) reportMemory(gigabytes float64, does func(name string) bool) {
+	r.edit = func(s *config.Summary) {
+		for i := range s.Holdings {
+			if h := &s.Holdings[i]; does(h.Machine) {
+				h.MemoryGB = gigabytes
+			}
+		}
+	}
+}
+
+func TestASmallWorkerOfTheOperatorsRentsNothing(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, sizedModels(6, 3.5))
+	r.reportMemory(4, func(name string) bool { return name == "mine" })
+	r.startOwn("mine", r.initial.Catalog.Types[1], false)
+	mine, rented := r.running["mine"], len(r.live)
+	mine.Runs = &provider.Runs{ModelID: catalog.SharedModels}
+	r.running["mine"] = mine
+	r.RunFor(30 * time.Second)
+	r.expect(len(r.holdings["mine"].Held) == 1 && len(r.live) <= rented, "%d machines became %d", rented, len(r.live))
+}
+
+func TestANewLeaderLeavesTheOtherModelsTheirTimeWhileMachinesBoot(t *testing.T) {
+	t.Parallel()
+	r := sharing(t, 2, 500)
+	feed, was := canaryOf("feed/1", 0, 0), r.modelRating("m0")
+	feed.DemandQPS, feed.Rollout.MemoryGB = new(2000.0), 1
+	r.change(feed)
+	r.RunFor(2 * time.Second)
+	r.nodes[r.leading()].Kill()
+	r.RunFor(15 * time.Second)
+	r.expect(r.modelRating("m0") >= 0.9*was, "m0 is rated for %.0f, and was for %.0f", r.modelRating("m0"), was)
 }

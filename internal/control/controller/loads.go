@@ -43,16 +43,27 @@ func plannedWork(m *store.Model, v *store.ModelVersion) float64 {
 	return m.Traffic.PlannedWorkload().MeanSize() * cmp.Or(v.Cost, 1)
 }
 
-// grantDemands takes the models' demands as rented for, once the pool holds them or can grow no more. A new leader knows of no rise.
+// grantDemands takes the models' demands as rented for, once the pool holds them or can grow no more.
 func (l *leader) grantDemands(d *store.Draft, p *poolRound) {
 	coming := d.Ordered+d.Base.InStage(store.Requested)+d.Base.InStage(store.Booting) > 0
-	if grows := p.rating.QPS < p.demandQPS && (coming || !p.target.Short); grows && l.gauges.granted != nil {
+	grows := p.rating.QPS < p.demandQPS && (coming || !p.target.Short)
+	if grows && l.gauges.granted != nil {
 		return
 	}
-	l.gauges.granted = make(map[string]float64, len(d.Settings().Models))
-	for i := range d.Settings().Models {
-		m := &d.Settings().Models[i]
+	models, best := d.Settings().Models, 0.0
+	met := func(m *store.Model) float64 {
+		return min(1, m.Rating(d.Base.VersionRating).QPS/max(1, (1-2*ratingSlack)*wholeDemand(m)))
+	}
+	for i := 0; grows && i < len(models); i++ {
+		best = max(best, met(&models[i]))
+	}
+	l.gauges.granted = make(map[string]float64, len(models))
+	for i := range models {
+		m := &models[i]
 		l.gauges.granted[m.Name] = wholeDemand(m)
+		if best > 0 { // a new leader tells the rises by which models are rated for less of their demands than another
+			l.gauges.granted[m.Name] *= met(m) / best
+		}
 	}
 }
 

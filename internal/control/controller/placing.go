@@ -102,7 +102,7 @@ func describeTypes(s *store.Settings) map[string]place.Machine {
 // withRealMemory returns some types with no more memory than their running machines have.
 func (l *leader) withRealMemory(types []catalog.Type) []catalog.Type {
 	for i := range types {
-		if has := l.holdings.LeastMemory(types[i].Name); has > 0 && has < types[i].MemoryGB {
+		if has := l.holdings.RealMemory(types[i].Name, types[i].MemoryGB); has < types[i].MemoryGB {
 			types = slices.Clone(types)
 			types[i].MemoryGB = has
 		}
@@ -116,7 +116,8 @@ func (l *leader) describeMachines(d *store.Draft, now time.Duration) holdings.De
 		described := types[store.PlainType(machineType)]
 		m, listed := d.Machine(name)
 		_, own := l.presence.OwnMachine(name)
-		described.Leaving = m.Stage == store.Warned || l.fleet.Condemned(name)
+		// A stray may wait long for the money to replace it. It leaves once that is done, as any spare machine does.
+		described.Leaving = m.Stage == store.Warned || (l.fleet.Condemned(name) && !m.Stray)
 		stays := (listed || own) && !m.Leaving()
 		return described, stays && described.Capacity > 0 && l.fleet.Rated(name, now)
 	}

@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/sets"
 	"larkspur/internal/control/budget"
 	"larkspur/internal/control/fleet"
+	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
 	"larkspur/internal/control/store"
 )
@@ -31,7 +32,7 @@ func (l *leader) divideBudget(d *store.Draft, c *fleet.Census, pools []*poolRoun
 		p, k := pools[i], stakes[i]
 		p.spent, p.downsized = k.Spent, d.Free() < 0 && k.Floor > 0 && allowance < k.Each
 		if k.Kept == 0 {
-			p.awaited = min(k.Floor, k.Unit)
+			p.awaited = min(k.Floor, cmp.Or(k.Least, k.Unit))
 		}
 		if p.model.WantsMachines(p.version) {
 			p.allowance = allowance
@@ -66,6 +67,9 @@ func (l *leader) stakeOf(d *store.Draft, c *fleet.Census, p *poolRound) *budget.
 		}
 		if room > 0 {
 			k.Unit, k.Ceiling = least(k.Unit, t.Price), k.Ceiling+catalog.Money(room)*t.Price
+			if n := plan.FewestMachines(t, p.settings.PlannedWorkload()); n > 0 && n <= room {
+				k.Least = least(k.Least, catalog.Money(n)*t.Price)
+			}
 		}
 		if room > 0 || has.Kept.Count > 0 {
 			best = max(best, limit/float64(max(1, t.Price)))
@@ -75,12 +79,12 @@ func (l *leader) stakeOf(d *store.Draft, c *fleet.Census, p *poolRound) *budget.
 	if best > 0 {
 		k.Work = p.carriesQPS / best
 	}
-	switch first := cmp.Or(k.Each, k.Unit); {
+	switch {
 	case len(p.rating.Healthy) > 0 && k.Spent == 0: // the operator's own machines serve it
 	case p.rollsBackAtOnce():
-		k.Floor = first
+		k.Floor = cmp.Or(k.Each, k.Unit)
 	case p.model.Indispensable(p.version):
-		k.Floor, k.Rank = first, 1+sets.OneIf(k.Kept == 0)
+		k.Floor, k.Rank = cmp.Or(max(k.Each, min(k.Kept, k.Least)), k.Least, k.Unit), 1+sets.OneIf(k.Kept == 0)
 	}
 	return k
 }

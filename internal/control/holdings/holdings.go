@@ -5,6 +5,7 @@
 package holdings
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -46,7 +47,7 @@ type Tracker struct {
 	placed      []place.Machine
 	divided     []place.Version // as of the latest Orders
 	usable      float64
-	leastGB     map[string]float64 // see LeastMemory
+	realGB      map[sizedType]float64 // see RealMemory
 }
 
 type machine struct {
@@ -62,6 +63,7 @@ type machine struct {
 	joinedLate                bool // the pool was serving by then
 	stocked                   bool // it has had all of some order loaded
 	releasable                bool
+	own                       bool // it is the operator's, and says nothing of the machines that can be rented
 }
 
 type version struct {
@@ -78,7 +80,10 @@ type version struct {
 
 // New returns a tracker that has heard nothing.
 func New() *Tracker {
-	return &Tracker{machines: map[string]*machine{}, versions: map[string]*version{}, crashes: map[string]crash{}, debuts: map[string]debut{}, dispatchers: map[string]spell{}}
+	return &Tracker{
+		machines: map[string]*machine{}, versions: map[string]*version{}, crashes: map[string]crash{}, debuts: map[string]debut{}, dispatchers: map[string]spell{},
+		realGB: map[sizedType]float64{},
+	}
 }
 
 // Hear takes one dispatcher's summary.
@@ -93,7 +98,7 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 		}
 		if reported.State == config.Serving {
 			m := t.machine(reported.Name, now)
-			m.machineType = reported.Type
+			m.machineType, m.own = reported.Type, reported.Own
 			m.attach(dispatcher, now)
 			m.pinned = nil
 			if !reported.Shared {
@@ -236,7 +241,8 @@ type Describe func(name, machineType string) (place.Machine, bool)
 // Place works out what each machine should hold next. idOf gives the ID of a version that a worker has declared, perhaps by an alias.
 // Call Orders afterwards.
 func (t *Tracker) Place(wanted []place.Version, describe Describe, idOf func(catalog.ModelID) string, now time.Duration) {
-	t.due, t.placed, t.leastGB = node.Never, nil, map[string]float64{}
+	t.due, t.placed = node.Never, nil
+	realGB := map[sizedType]float64{}
 	versions := t.withLingering(wanted, now)
 	t.barCrashers(versions, now)
 	for _, name := range slices.Sorted(maps.Keys(t.machines)) {
@@ -246,9 +252,10 @@ func (t *Tracker) Place(wanted []place.Version, describe Describe, idOf func(cat
 		if !serves {
 			continue
 		}
+		sized := sizedType{m.machineType, described.MemoryGB}
 		described.MemoryGB = m.memoryOf(described.MemoryGB)
-		if !described.Leaving {
-			t.noteMemory(m)
+		if !described.Leaving && !m.own && m.report.MemoryGB > 0 {
+			realGB[sized] = min(described.MemoryGB, cmp.Or(realGB[sized], described.MemoryGB))
 		}
 		if now < m.vacateUntil {
 			described.Leaving = true
@@ -260,6 +267,7 @@ func (t *Tracker) Place(wanted []place.Version, describe Describe, idOf func(cat
 		}
 		t.placed = append(t.placed, described)
 	}
+	maps.Copy(t.realGB, realGB)
 	t.followSpeeds(now)
 	step := place.Next(t.placed, versions)
 	for i := range t.placed {

@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -96,4 +97,21 @@ func CheckZoneInsurance(c *catalog.Catalog, demandQPS float64) error {
 		return errors.New("insurance against a lost zone needs a demand: a fixed pool, or one that spends the whole budget, can't be made larger")
 	}
 	return nil
+}
+
+// FewestMachines returns how many machines of a type score any one query of a workload with time to spare, or 0 if no number would.
+// It is only arithmetic, so it errs on the side of more.
+func FewestMachines(t *catalog.Type, w *catalog.Workload) (n int) {
+	const usedShare = 0.7 // of the time that the network leaves
+	for _, class := range w.Classes {
+		usable := time.Duration(usedShare * float64(class.Deadline-rehearsal.Overhead(w.Delay)))
+		each := t.Limit(usable) * usable.Seconds()
+		for _, size := range class.Sizes {
+			if each <= 0 || (t.Whole && t.Curve.Time(size.Products) > usable) {
+				return 0
+			}
+			n = max(n, int(math.Ceil(float64(size.Products)/each)))
+		}
+	}
+	return n
 }

@@ -36,8 +36,8 @@ func (p *Path) Observe(d time.Duration) {
 	p.count = uint8(len(slices.Insert(sorted, i, sample)))
 	p.latest[p.next], p.next = sample, (p.next+1)%window
 	// A queue makes delays uneven. If they have all risen by much more than they differ, the path itself is longer.
-	// Where the hosts also stall, only the quicker half shows that.
-	longer := p.count == window && p.rank(0)-p.baseline > min(4*(p.rank(0.8)-p.rank(0)), 8*(p.rank(0.5)-p.rank(0)))
+	// Where the hosts also stall, only the quicker half shows that. It must then be far more even than a standing queue leaves it.
+	longer := p.count == window && p.rank(0)-p.baseline > min(4*(p.rank(0.8)-p.rank(0)), 24*(p.rank(0.5)-p.rank(0)))
 	if quick := p.rank(0.25); quick < p.baseline || p.baseline == 0 || longer {
 		p.baseline = max(quick, 1)
 	}
