@@ -10,6 +10,6 @@
 | A registrar with a dead peer's folder held a move up for good | It insisted on that address | It gives it up after 35 s | `TestARegistrarWithADeadPeersDiskFindsItsOwnAddress` |
 | A disk stalled for 11 s on each file, and a rolling restart made a third of the queries `unavailable` | The registrar gave the disk up, said that it voted, and then waited for it again | It gives up once, after a minute | `TestADiskThatWasGivenUpIsNotWaitedForAgain` |
 
-The cost is that an old or full disk, like an empty one, stops IDs if its registrar restarts while another is dead. An idle registrar now syncs each second.
+The cost is that an old disk, like an empty one, stops IDs if its registrar restarts while another is dead. The tester found that a full one did too, so the time of each failed write is now noted in place (`TestADiskThatWasFullIsNotTakenForACopy`). An idle registrar now syncs each second.
 
 **Left.** One registrar is replaced behind a partition, and the operator then moves the other that is there. That replaces a running majority. And a key is lost if its only sound copy is at a registrar that stays down, while no peer can tell that another's disk is old.

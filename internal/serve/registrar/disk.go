@@ -20,6 +20,8 @@ type Disk interface {
 	// blocks, newest first, until there are no more. That function may be slow, and is called off the node's goroutine.
 	Use(cluster uint64) (identity []byte, older func() (file []byte, ok bool))
 	KeepIdentity(identity []byte)
+	// FailedUntil returns the wall clock at which an earlier run last couldn't append, or 0. It tells a full disk from an old copy.
+	FailedUntil() time.Duration
 	// Append adds a block, which outlasts the process from then on unless the disk is slow.
 	Append(block []byte)
 }

@@ -16,6 +16,7 @@ type fakeDisk struct {
 	identity []byte
 	files    [][]byte // oldest first
 	isFull   bool
+	failed   time.Duration
 	delay    time.Duration // before it gives its first file
 }
 
@@ -36,8 +37,12 @@ func (d *fakeDisk) KeepIdentity(identity []byte) { d.identity = identity }
 func (d *fakeDisk) Append(block []byte) {
 	if last := &d.files[len(d.files)-1]; !d.isFull {
 		*last = append(*last, block...)
+	} else {
+		d.failed = soundBlocks(block)[0].stamp
 	}
 }
+
+func (d *fakeDisk) FailedUntil() time.Duration { return d.failed }
 
 func (d *fakeDisk) copy() *fakeDisk {
 	other := &fakeDisk{identity: d.identity}

@@ -124,6 +124,9 @@ func (s *Server) isReplacement() bool {
 	if until == node.Never {
 		until = longAgo / 2
 	}
+	if failed := s.opts.Disk.FailedUntil(); failed != 0 {
+		until = max(until, s.env.Now()-(s.env.WallClock()-failed))
+	}
 	disputes := func(p *peer) bool {
 		lastRun := min(p.heard-p.last.sinceRival, s.started)
 		return (p.last.yours != 0 && p.last.yours != claim) || lastRun-until > copiedAfter

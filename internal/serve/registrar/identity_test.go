@@ -87,6 +87,17 @@ func TestRegistrarsThatKeepTheirDisksServeWhileAnotherIsDead(t *testing.T) {
 	}
 }
 
+func TestADiskThatWasFullIsNotTakenForACopy(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.registrars[2].Kill()
+	c.disks[0].isFull = true
+	c.RunFor(2 * copiedAfter)
+	c.restart(0)
+	c.RunFor(LookBack + 2*heartbeatEvery)
+	c.expect(0, 7, Won, ms)
+}
+
 func TestAClusterIsFoundedWithOneRegistrarMissing(t *testing.T) {
 	c := newDiskCluster(t, 1, 3, 0)
 	c.registrars[2].Kill()

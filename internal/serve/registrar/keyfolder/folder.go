@@ -31,6 +31,8 @@ const (
 	maxJobs, maxQueued = 1 << 15, 16 << 20
 
 	shelfSuffix, identityFile = ".ids", "identity"
+	// failedFile is made with the identity and overwritten in place, which needs no free space.
+	failedFile = "failed"
 )
 
 // Folder implements registrar.Disk. Its methods are for one goroutine.
@@ -164,6 +166,9 @@ func (f *Folder) KeepIdentity(identity []byte) {
 		f.warn(s.saveIdentity())
 	})
 }
+
+// FailedUntil implements registrar.Disk.
+func (f *Folder) FailedUntil() time.Duration { return f.shelf.failedUntil }
 
 // Append implements registrar.Disk.
 func (f *Folder) Append(block []byte) {

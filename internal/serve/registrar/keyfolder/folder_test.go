@@ -100,6 +100,21 @@ func TestAStuckDiskCostsNoTimeAndBoundedMemory(t *testing.T) {
 	f.Close()
 }
 
+func TestTheNextRunLearnsWhenAnAppendFailed(t *testing.T) {
+	dir, began := t.TempDir(), time.Now()
+	f := open(t, dir, "a")
+	expect(t, f, 1, "")
+	check(t, os.Mkdir(filepath.Join(dir, "a@1.ids", "000000000000.keys"), 0o700))
+	f.Append([]byte("one"))
+	f.Close()
+	f = open(t, dir, "a")
+	defer f.Close()
+	f.Use(1)
+	if got := time.Unix(0, int64(f.FailedUntil())); got.Before(began.Add(-time.Minute)) {
+		t.Errorf("it failed at %v", got)
+	}
+}
+
 func TestOldFilesAndAbandonedClustersAreDeleted(t *testing.T) {
 	dir, long := t.TempDir(), time.Now().Add(-2*abandonedAfter)
 	run(t, dir, "one", "")

@@ -2,6 +2,7 @@ package keyfolder
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -27,11 +28,12 @@ const (
 	abandonedAfter = 2 * time.Hour
 )
 
-// shelf is one owner's folder for one cluster. Only the Folder's caller uses recalled, and only its jobs use the fields after that.
+// shelf is one owner's folder for one cluster. Only the Folder's caller uses recalled and failedUntil, and only its jobs use the fields after those.
 type shelf struct {
-	folder   *Folder
-	path     string
-	recalled []byte // the identity
+	folder      *Folder
+	path        string
+	recalled    []byte // the identity
+	failedUntil time.Duration
 
 	lock     *os.File // nil unless it has been taken
 	identity []byte
@@ -61,6 +63,9 @@ func (f *Folder) recall(name string) *shelf {
 	if held, err := lock(s.path, unix.LOCK_SH); err == nil {
 		s.recalled, _ = os.ReadFile(filepath.Join(s.path, identityFile)) // without it, the registrar is a new one
 		s.identity, s.isSaved = s.recalled, true
+		if b, _ := os.ReadFile(filepath.Join(s.path, failedFile)); len(b) == 8 {
+			s.failedUntil = time.Duration(binary.LittleEndian.Uint64(b))
+		}
 		_ = held.Close()
 	}
 	return s
@@ -124,7 +129,19 @@ func (s *shelf) saveIdentity() error {
 	}
 	s.isSaved = true
 	s.sync(path, s.path, s.folder.dir)
-	return nil
+	return s.noteFailure(0)
+}
+
+func (s *shelf) noteFailure(wallClock int64) error {
+	if s.lock == nil {
+		return nil
+	}
+	f, err := os.OpenFile(filepath.Join(s.path, failedFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer s.sync(f.Name())
+	return errors.Join(binary.Write(f, binary.LittleEndian, wallClock), f.Close())
 }
 
 func (s *shelf) append(block []byte) (err error) {
@@ -144,7 +161,7 @@ func (s *shelf) append(block []byte) (err error) {
 	if err != nil {
 		s.endFile()
 		s.failedAt = now
-		return err
+		return errors.Join(err, s.noteFailure(now.UnixNano()))
 	}
 	s.size, s.files[len(s.files)-1].written = s.size+len(block), now
 	if now.Sub(s.synced) >= syncEvery {
@@ -208,7 +225,7 @@ func (f *Folder) tidy(ending string) (failure error) {
 			continue
 		}
 		if held, err := lock(path, unix.LOCK_EX); err == nil {
-			for _, own := range append(namesIn(path, fileSuffix), identityFile) {
+			for _, own := range append(namesIn(path, fileSuffix), identityFile, failedFile) {
 				_ = os.Remove(filepath.Join(path, own)) // if any is left, the next step fails
 			}
 			failure = cmp.Or(failure, os.Remove(path), held.Close())
