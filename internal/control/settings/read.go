@@ -62,8 +62,8 @@ func (s *Cluster) ReadValue(v input.Value) {
 	s.readFloors(v.Get("floors"))
 	s.readPool(v.Get("pool"))
 	s.readZones(v.Get("client_zones"), v.Get("insure_zone"))
-	isScenario := !s.running && v.Get("load").Given() // whose models may be a mapping
-	if models := v.Get("models"); models.IsList() || (models.Given() && !isScenario) {
+	// A scenario gives a count of models, which the simulated cloud reads too.
+	if models := v.Get("models"); models.IsList() || (models.Given() && (s.running || !models.Get("count").Given())) {
 		s.readModels(models)
 	}
 	for _, key := range []string{"demand_qps", "pool"} {
