@@ -81,6 +81,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [long-id-memory](long-id-memory.md) | Registrars remember an ID for a minute, and copy each other | its times are superseded by [half-an-hour-of-ids](half-an-hour-of-ids.md) |
 | [half-an-hour-of-ids](half-an-hour-of-ids.md) | Registrars remember for 30 minutes, and a vote belongs to one run | stands |
 | [bounds-of-one-response](bounds-of-one-response.md) | The second responses that no design prevents | stands |
+| [keys-on-disk](keys-on-disk.md) | A registrar keeps its IDs and its identity in a folder | stands |
 | [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands, as [resends](resends.md) amends it |
 | [resends](resends.md) | No design covers every resend, so gateways reset less, and registrars keep expired IDs while they have room | stands |
 
@@ -175,6 +176,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [old-members](old-members.md) | Registrars, dispatchers and the cloud record a change of controllers, and a restarted majority or a restore asks them | stands |
 | [rival-clusters](rival-clusters.md) | A controller asks before it acts, and yields to any later list | stands |
 | [restore-facts](restore-facts.md) | A restore takes intent from the backup and facts from every informant, and rolls out from what runs | stands |
+| [bounds-of-money](bounds-of-money.md) | The lost changes and overspends that are left, and why | stands |
+| [mixed-schedule](mixed-schedule.md) | One seeded schedule mixes every edit with every fault of the controllers | stands |
 
 ## Running it
 
