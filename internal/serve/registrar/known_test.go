@@ -69,3 +69,14 @@ func TestKnownIssueARegistrarThatHasLostItsDiskServesWhileAnotherIsDead(t *testi
 	c.RunFor(time.Minute)
 	c.expect(0, 7, Won, ms)
 }
+
+func TestKnownIssueARegistrarWithALargeFolderServesWithin10sWhileAnotherIsDead(t *testing.T) {
+	known.Issue(t, "its votes wait until it has read its keys")
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.registrars[1].Kill()
+	c.disks[0].delay = 30 * time.Second
+	c.restart(0)
+	c.RunFor(10 * time.Second)
+	c.expect(0, 7, Won, ms)
+}
