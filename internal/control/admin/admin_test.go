@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/telemetry"
+	"larkspur/lab/calm"
 	"larkspur/lab/cut"
 	"larkspur/lab/long"
 )
@@ -23,15 +23,14 @@ func wantError(t *testing.T, err error, text string) {
 	}
 }
 
-// fetch is fetchOnce, but waits out an election.
+// fetch is fetchOnce, but waits out an election that a stall has caused.
 func fetch(t *testing.T, caller *http.Client, url, authorization, body string) (code int, text string) {
 	t.Helper()
-	for began := time.Now(); ; time.Sleep(retryPause) {
+	code = calm.Try(func() (int, bool) {
 		code, text = fetchOnce(t, caller, url, authorization, body)
-		if code < http.StatusServiceUnavailable || time.Since(began) > time.Minute {
-			return code, text
-		}
-	}
+		return code, code >= http.StatusServiceUnavailable
+	})
+	return code, text
 }
 
 // fetchOnce gets a URL, or posts to it if there is a body.
@@ -51,16 +50,19 @@ func fetchOnce(t *testing.T, caller *http.Client, url, authorization, body strin
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }
 
-// fetchFromLeader asks again unless the same term has lasted through the request.
+// fetchFromLeader asks again if a stall has ended the term meanwhile.
 func (c *cluster) fetchFromLeader(path, authorization, body string) (code int, text string) {
-	for {
+	deposed := calm.Try(func() (bool, bool) {
 		leader := must(c.client().Status(c.t.Context())).Controller
 		c.awaitMachines(4)
 		code, text = fetch(c.t, http.DefaultClient, "http://"+c.admins[leader.Name[0]-'0']+path, authorization, body)
-		if must(c.client().Status(c.t.Context())).Controller == leader {
-			return code, text
-		}
+		changed := must(c.client().Status(c.t.Context())).Controller != leader
+		return changed, changed
+	})
+	if deposed {
+		c.t.Logf("the leader changed during %s", path)
 	}
+	return code, text
 }
 
 func TestChangesThroughAFollower(t *testing.T) {

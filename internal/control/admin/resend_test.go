@@ -6,16 +6,17 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"larkspur/lab/calm"
 )
 
 // sendUntilDecided sends a request again while the answer is that of an election, which a stall of the host can cause.
 func (c *cluster) sendUntilDecided(x exchange) error {
-	for began := time.Now(); ; time.Sleep(retryPause) {
+	return calm.Try(func() (error, bool) {
 		err := c.client().send(c.t.Context(), c.admins[0], x)
-		if e, _ := errors.AsType[*Error](err); e == nil || e.Code < http.StatusServiceUnavailable || time.Since(began) > time.Minute {
-			return err
-		}
-	}
+		e, _ := errors.AsType[*Error](err)
+		return err, e != nil && e.Code >= http.StatusServiceUnavailable
+	})
 }
 
 func TestAResentChangeIsConfirmedButUndoesNoLaterOne(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larkspur/internal/control/consensus"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 )
 
@@ -28,14 +29,26 @@ func (d slowDisk) Save(change consensus.State) error {
 	return d.Disk.Save(change)
 }
 
+// expectRaise has a command, with its usual patience, raise the budget within a time. Only a stall of the host earns it another try.
+func (c *cluster) expectRaise(within time.Duration, controllers ...int) {
+	var r Result
+	var err error
+	took := calm.Try(func() (time.Duration, bool) {
+		span := calm.Begin()
+		r, err = c.command(controllers...).SetBudget(c.t.Context(), 6)
+		return span.Ran(), err != nil || span.Ran() > within
+	})
+	if err != nil || r.BudgetUSD != 6 || took > within {
+		c.t.Errorf("after %v, got %+v, %v", took, r, err)
+	}
+}
+
 func TestChangesAreSavedOnSlowDisks(t *testing.T) {
 	c := startCluster(t)
 	for i := range c.saveTimes {
 		c.saveTimes[i].Store(int64(1250 * time.Millisecond)) // past the longest election timeout
 	}
-	if r, err := c.client().SetBudget(t.Context(), 6); err != nil || r.BudgetUSD != 6 {
-		t.Errorf("got %+v, %v", r, err)
-	}
+	c.expectRaise(time.Hour)
 }
 
 func TestACommandLeavesAStuckLeaderForTheNext(t *testing.T) {
@@ -45,11 +58,7 @@ func TestACommandLeavesAStuckLeaderForTheNext(t *testing.T) {
 			c := startCluster(t)
 			stuck := c.leader()
 			c.saveTimes[stuck].Store(int64(time.Hour))
-			ctx, cancel := context.WithTimeout(t.Context(), requestTimeout*9/10) // so it can't have waited that out
-			defer cancel()
-			if r, err := c.client((stuck+first)%3, (stuck+1-first)%3, (stuck+2)%3).SetBudget(ctx, 6); err != nil || r.BudgetUSD != 6 {
-				t.Errorf("got %+v, %v", r, err)
-			}
+			c.expectRaise(requestTimeout/3, (stuck+first)%3, (stuck+1-first)%3, (stuck+2)%3)
 		})
 	}
 }
