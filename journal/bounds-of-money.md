@@ -1,6 +1,6 @@
 # The bounds of promises 3 and 4
 
-*Model-written.* Each case here is still open. [An independent reader](changed-tests.md) has judged only the one on EC2's timers.
+*Model-written.* Each case here is still open. [An independent tester's verdicts](#verdicts) are at the end.
 
 ## A founding under `{id}`
 
@@ -8,7 +8,7 @@
 | --- | --- |
 | Wait one lag, as a plain tag does | It closes the case, and removes all that `{id}` is for. Release 0.5.0 documents that such a cluster rents at once, and five testers' set-ups and our own tests on an emulator would wait 5 minutes |
 | The first launch takes a shared token | [Dropped once](ledger.md) as no proof, since EC2 doesn't say how long it keeps a token |
-| **Every launch from an empty pool takes it** | Built. A cluster with machines is listed, so the token has to last only one lag. Repeats of a launch rest on longer than that |
+| **Every launch from an empty pool takes it** | Built. A cluster with machines is listed, so the token has to last only one lag, or two if the claim launches nothing. Repeats of a launch rest on longer than that |
 | A token for each day, which can't expire in its day | Not built. A founding in a day's first minutes would have to wait, and clocks would matter |
 
 Two histories are left that look like a first start. The lost cluster was of an earlier release. Or it found the token taken by an older launch, which EC2 forgot within that lag.
@@ -46,3 +46,16 @@ Only a credential that the operator gives to that node alone tells them apart, a
 
 This one is no bound. The leader could wait some seconds for a silent majority before it steps down, at the cost of a later "nothing was saved" in every partition. That wasn't tried.
 If the leader freezes too, an election and a change take at least six saves in a row, which is 12 s at 1 s a sync.
+
+## Verdicts
+
+An independent tester judged these, and the edges on the page of promises. A verdict comes from reading unless it says **ran**.
+
+| case | verdict |
+| --- | --- |
+| EC2's timers; the name of a node that is down; 0.4.0's inferred revocation | Hold |
+| No majority; the wait for the count; replaced controllers; damage in format 1; a dispatcher's certificate | Hold |
+| A founding under `{id}` | No overspend was found, beyond the two histories |
+| A change without a ticket | Holds as a choice for compatibility, and isn't impossible. **Ran** it: after a hang-up at a paused controller, 0 of 9 were saved |
+| A restore with no witness, and lost versions that bring no halt | **Too wide.** Registrars now have folders, which could hold the keepsake. **Ran** it: a restart of every node lost a cut. A release could also mark the budget on the machines that stay |
+| Followers' slow disks | No bound, as it says |

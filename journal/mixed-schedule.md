@@ -15,4 +15,5 @@ a change of members; a host that never returns; old or empty disks at a minority
 | Every listed model answers | at the end |
 
 The first 221 seeds had three failures: [a stray founder](bugs/stray-founder-waits-for-an-election.md) twice, and [a member that stayed out](bugs/member-on-a-disk-from-before-a-restore.md).
+Seeds 5000 to 5999 were then played once, at `69efeaef`, and all passed.
 It plays no real model, no EC2 tag and no upheaval during another.
