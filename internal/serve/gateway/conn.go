@@ -186,6 +186,8 @@ func (c *conn) hangUp(end func(*httploop.Conn)) {
 // Closed implements httploop.Handler.
 func (c *conn) Closed() {
 	c.settle()
+	c.setBetween(false)
+	c.overhead.closed = true
 	if c.used.Load() == c.firstUsed {
 		c.listener.door.unanswered(time.Since(c.born))
 	}

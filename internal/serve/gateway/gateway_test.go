@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -164,7 +165,9 @@ func TestRacingCopiesGetOneResponse(t *testing.T) {
 		}
 		wg.Wait()
 		// A stall can take the verdict from the copy that the others have lost to.
-		if sum := got[0] + got[1] + got[2] + got[3]; sum != 200+3*409 && (sum != 4*409 || !span.Disturbed()) {
+		slices.Sort(got)
+		noneWon := got[0] == 409 && span.Disturbed()
+		if !slices.Equal(got[1:], []int{409, 409, 409}) || (got[0] != 200 && !noneWon) {
 			t.Fatalf("four copies got %v", got)
 		}
 	}

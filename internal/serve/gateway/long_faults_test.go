@@ -303,3 +303,16 @@ func TestAFarCallerIsServedForLongerThanTheRegistrarsRemember(t *testing.T) {
 	long.Test(t)
 	callFromAfar(stage(t), registrar.LongestMemory)
 }
+
+func TestACopyOnANewConnectionJustAfterAPausePastTheMemoryGetsNoResponse(t *testing.T) {
+	s := stage(t)
+	first := s.ask("a")
+	s.node.Pause()
+	meanwhile["past the end of the memory"](s)
+	s.node.Resume()
+	s.RunFor(afterPause * 9 / 10)
+	accepting := s.state.Accepting
+	if second, later := s.ask("a"), s.ask("a"); !accepting || first != responded || second != wire.Unavailable.String() || later != responded {
+		t.Errorf("accepting is %v; the attempts ended %q and %q, and a later query with the ID %q", accepting, first, second, later)
+	}
+}

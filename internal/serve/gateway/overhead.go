@@ -15,14 +15,16 @@ import (
 // closed instead, and the others from its host go on: they may be a probe, or a tenant's that has yet to show its token.
 //
 // By HTTP/1.1 the next request may be another caller's, behind a balancer, or may come on a new connection. So there an owner waits for
-// the answer to the request that took the work, and a connection is always read between requests.
+// the answer to the request that took the work, and that connection is then read again. So that no burst can use
+// that, it holds for only maxBetween at once.
 
 const (
 	overheadDivisor = 4
 	// An owner is over its part once it has used that for overheadAhead from now, and far over at twice that.
 	overheadAhead = 50 * time.Millisecond
 	// Nothing is added once an owner is mostAhead, so that a flood's cost to it ends soon after the flood.
-	mostAhead = time.Second
+	mostAhead  = time.Second
+	maxBetween = 256
 	// A connection is wasteful once it has used up fullGrace, which comes back at 1/graceDivisor of the time that passes.
 	fullGrace, graceDivisor = 2 * time.Millisecond, 10_000
 	// otherCallWork is for a call that is no query.
@@ -44,6 +46,7 @@ type overheads struct {
 	usedUntil map[spender]time.Duration // each has had its part of the time until then
 	many      int                       // of them, at the last review
 	reviewed  time.Duration
+	between   int // connections; see overhead
 }
 
 func (o *overheads) charge(s spender, work, now time.Duration) {
@@ -66,7 +69,8 @@ type overhead struct {
 	wastedAt time.Duration
 	// These are for HTTP/1.1.
 	requests int
-	between  bool // nothing has come since its last answer
+	closed   bool
+	between  bool // its last answer has waited, and nothing has come since
 }
 
 // earn has a query of that much work cover its own frames and headers.
@@ -119,8 +123,20 @@ func (c *conn) settle() {
 		return
 	}
 	work := c.served.TakeWork()
-	c.overhead.between = c.overhead.between && work == 0
+	if work > 0 {
+		c.setBetween(false)
+	}
 	c.spend(work)
+}
+
+func (c *conn) setBetween(on bool) {
+	switch all := &c.front.overheads; {
+	case on == c.overhead.between:
+	case !on:
+		c.overhead.between, all.between = false, all.between-1
+	case all.between < maxBetween && !c.overhead.closed:
+		c.overhead.between, all.between = true, all.between+1
+	}
 }
 
 // changeHands makes an HTTP/1.1 connection's overhead that of its new request's tenant, which is nil for a stranger. A tenant that
@@ -153,10 +169,10 @@ func (c *conn) isCutOff() bool { return c.isWasteful() && c.ahead() > 2*overhead
 // rests reports whether the connection must be left unread for its owner's overhead.
 func (c *conn) rests() bool {
 	c.settle()
+	ahead := c.ahead()
 	if c.overhead.between {
 		return false
 	}
-	ahead := c.ahead()
 	over := c.isWasteful() && ahead > overheadAhead
 	if c.known.Load() {
 		return over || ahead > 2*overheadAhead

@@ -257,11 +257,9 @@ func (c *restCall) Deaf() { c.exchange.Cancel() }
 
 func (c *restCall) Done() {
 	c.call.Done()
-	if c.conn.http1 {
-		c.conn.settle()
-		c.conn.overhead.between = true
-	}
 	if c.delayed != nil {
+		c.conn.settle()
+		c.conn.setBetween(true)
 		c.delayed.Set(node.Never)
 	}
 	if c.answered != nil {

@@ -318,3 +318,26 @@ func (g *Gateway) Overspend(name string) {
 		}
 	}
 }
+
+func TestATenantsIdleConnectionsWaitForItsOverhead(t *testing.T) {
+	for waited, want := range map[bool]int{false: 0, true: maxBetween} {
+		g, web, _ := withTenants()
+		f, read := idleFront(t, g), 0
+		f.overheads.charge(spender{tenant: web}, time.Hour, f.loop.Now())
+		for range 1000 {
+			c := &conn{front: f, owner: web, http1: true}
+			c.known.Store(true)
+			last := &restCall{call: &call{conn: c}}
+			if waited {
+				last.delayed = f.loop.NewTimer(func() {})
+			}
+			last.Done()
+			if !c.rests() {
+				read++
+			}
+		}
+		if read != want {
+			t.Errorf("%d are read; their last answers had waited: %v", read, waited)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
+	"larkspur/lab/calm"
 	"larkspur/lab/tiny"
 )
 
@@ -57,4 +58,27 @@ func TestAFarClientIsAnsweredSoonerByItsRoundTrip(t *testing.T) {
 	if age := <-backend.ages; age < 2*delay {
 		t.Errorf("%v was kept for a round trip of %v", age, 2*delay)
 	}
+}
+
+func TestTheTimeThatAClientStandsStillIsNotTakenOffItsNextDeadline(t *testing.T) {
+	t.Parallel()
+	cases := map[string]func(*testing.T){}
+	for name, connect := range stockClients {
+		cases[name] = func(t *testing.T) {
+			gone := calm.Try(func() (most time.Duration, explained bool) {
+				backend := ager{ages: make(chan time.Duration, 1)}
+				ask := connect(t, before(t, func(loop *netloop.Loop) gateway.Backend { backend.loop = loop; return backend }))
+				for _, idle := range []time.Duration{0, 2500 * time.Millisecond, 0} {
+					time.Sleep(idle)
+					ask("a")
+					most = max(most, <-backend.ages)
+				}
+				return most, most >= tiny.Deadline
+			})
+			if gone >= tiny.Deadline {
+				t.Errorf("%v of a deadline was gone on arrival", gone)
+			}
+		}
+	}
+	atOnce(t, cases)
 }
