@@ -55,3 +55,7 @@ Its queue is on its own host, where a request's age leaves no trace. If we serve
 | Holds of over 20 minutes | One response, for any length that a date or a connection shows | `TestACopyWhoseAgeIsSeenNeverWinsPastTheMemoryOrAfterALoss`, `TestAnAnswerOnItsWayIsHeldForHoweverLongThatTakes` |
 | An untrue `members forget` | Case 5: both sides win the ID | `TestKnownIssueAnUntrueForgetGivesNoSecondResponse` |
 | [Two double predictions that were never traced](bugs/answers-on-their-way.md) | The record is gone. Both causes that were proposed are waits of seconds, far within K | `TestBusyRegistrarsCoverEveryWaitInARow` |
+
+The first two rows were then played once on real processes, for 27 minutes, with every registrar killed twice. One gateway was stopped with an answer on its way, another woke for an instant now and then, and a Go client was stopped with open queries. Copies then came with a new date, as from a wrong clock. All 453 were duplicates. Neither gateway's answer had survived so long. No host's own clock was changed.
+
+In that run the woken client ended its next 449 queries `unavailable`, though one dispatcher ran. That wasn't traced. In two earlier tries a client's process failed without a message, so they gave no verdict.
