@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -162,14 +163,24 @@ func TestHalfSentMessagesAreDropped(t *testing.T) {
 
 func TestUnreadUnaryAnswersCountUntilTheyAreDropped(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	d := start(t, tiny.Options{}).Dispatchers[0]
+	untilPremiseHolds(t, func() bool { return leaveAnswersUnread(t) })
+}
+
+// leaveAnswersUnread must fill the room before the first answers are dropped, so it can't share the CPU with other tests.
+func leaveAnswersUnread(t *testing.T) (held bool) {
+	d, began := start(t, tiny.Options{}).Dispatchers[0], time.Now()
+	late := func() bool { return time.Since(began) >= gateway.TransferTimeout }
 	for d.Gateway.CallBytes() < gateway.MaxCallBytes*3/4 {
 		call, before := rudeClient(t, d.GRPC), d.Gateway.CallBytes()
 		for range 1000 {
 			call(pb.GRPCInferenceService_ServerLive_FullMethodName, make([]byte, 5), true)
 		}
-		tiny.Eventually(t, "the answers count", func() bool { return d.Gateway.CallBytes() >= min(before+10<<20, gateway.MaxCallBytes*3/4) })
+		tiny.Eventually(t, "the answers count", func() bool { return d.Gateway.CallBytes() >= min(before+10<<20, gateway.MaxCallBytes*3/4) || late() })
+		if late() {
+			return false
+		}
 	}
+	t.Log("the room was full after", time.Since(began))
 	awaitDropped(t, "there is room again", func() bool { return d.Gateway.CallBytes() <= gateway.MaxCallBytes/2 })
+	return true
 }
