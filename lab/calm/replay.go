@@ -17,7 +17,7 @@ func (s Span) Allow(t testing.TB, most time.Duration) {
 
 // Replay plays a scenario until Allow lets it finish. A failure is never played again. The scenario mustn't call t.Parallel.
 func Replay(t *testing.T, play func(t *testing.T)) {
-	const plays = 8
+	const plays = 30
 	for i := range plays {
 		void := false
 		passed := t.Run(fmt.Sprint("play ", i+1), func(t *testing.T) {
@@ -28,5 +28,5 @@ func Replay(t *testing.T, play func(t *testing.T)) {
 			return
 		}
 	}
-	t.Skipf("the host stalled in each of %d plays", plays)
+	t.Fatalf("the host stalled in each of %d plays", plays)
 }

@@ -22,6 +22,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
@@ -268,9 +269,9 @@ func TestABrokenServerLeavesAndComesBack(t *testing.T) {
 			t.Parallel()
 			p := startPool(t, tiny.Deadline, habits{}).serving("1")
 			p.servers[0].Set(c.fault)
-			tiny.Eventually(t, "the pool is empty", func() bool {
+			calm.Within(t, excused, "the pool is empty", func() bool {
 				if !c.idle {
-					if _, err := p.ask(1); errors.Is(err, client.ErrInvalid) {
+					if _, err := p.client.Client.Score(t.Context(), query(1)); errors.Is(err, client.ErrInvalid) {
 						t.Fatalf("a good query got %v", err)
 					}
 				}

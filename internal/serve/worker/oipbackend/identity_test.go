@@ -14,6 +14,7 @@ import (
 	"larkspur/client"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -90,7 +91,7 @@ func staysOut(t *testing.T, s, other script) {
 	}
 	down.Store(true)
 	server.Store(&other)
-	tiny.Eventually(t, "it has left", func() bool { return joins.Load() > 1 })
+	calm.Within(t, excused, "it has left", func() bool { return joins.Load() > 1 })
 	down.Store(false)
 	tiny.Eventually(t, "the worker has tried to join three times", func() bool {
 		if w := f.weights(); w != nil {
@@ -180,7 +181,7 @@ func TestAWorkerThatIsOutOfThePoolFollowsItsTokensFile(t *testing.T) {
 	write()
 	f := newFront(t, serve(t, s).url+"?token_file="+file).await(features(1, 1))
 	token.Store("new")
-	tiny.Eventually(t, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
+	calm.Within(t, excused, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
 	write()
 	f.await(features(1, 1))
 }
@@ -216,7 +217,7 @@ func TestAWorkerJoinsAgainAfterItsConnectionsHaveGoneSilent(t *testing.T) {
 			}
 			down.Store(true)
 			time.Sleep(time.Second) // for the worker's next poll
-			tiny.Eventually(t, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
+			calm.Within(t, excused, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
 			cutAt.Store(time.Now().UnixNano())
 			down.Store(false)
 			f.await(features(1, 1))

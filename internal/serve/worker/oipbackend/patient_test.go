@@ -13,6 +13,9 @@ import (
 // patience is the deadline wherever that isn't a test's subject.
 const patience = 20 * time.Second
 
+// excused is the time that the pool has to follow a fault.
+const excused = 10 * time.Second
+
 var refusal = regexp.MustCompile(`overloaded|deadline.exceeded|unavailable: `)
 
 // pastStalls sends a refused query again, for a few seconds, if the host has stalled in the cluster's life. Its dispatchers may have

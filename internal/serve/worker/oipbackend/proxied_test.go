@@ -63,14 +63,24 @@ func TestAFatalQueryBehindAProxyThatTellsOfTheResetLeavesOneOfTwoServers(t *test
 
 func TestAQueryThatADrainingServerTurnsAwayGoesToTheLastServer(t *testing.T) {
 	t.Parallel()
-	f, _ := twoThatSay503(t, 1, "shutting down", "shutting down")
-	got, err := f.own(features(-7, 1))
-	f.expect("the query", scoresOf([]float32{-7}), got, err)
+	calm.Replay(t, func(t *testing.T) {
+		f, _ := twoThatSay503(t, 1, "shutting down", "shutting down")
+		calm.Await()
+		span := calm.Begin()
+		r, err := f.once(features(-7, 1))
+		span.Allow(t, 0)
+		f.expect("the query", scoresOf([]float32{-7}), r.Outputs, err)
+	})
 }
 
 func TestADrainIsNoCrashThoughEachTextHasAnIDOfItsOwn(t *testing.T) {
 	t.Parallel()
-	f, _ := twoThatSay503(t, 1, "shutting down ($ID)", "shutting down ($ID)")
-	got, err := f.own(features(-7, 1))
-	f.expect("the query", scoresOf([]float32{-7}), got, err)
+	calm.Replay(t, func(t *testing.T) {
+		f, _ := twoThatSay503(t, 1, "shutting down ($ID)", "shutting down ($ID)")
+		calm.Await()
+		span := calm.Begin()
+		r, err := f.once(features(-7, 1))
+		span.Allow(t, 0)
+		f.expect("the query", scoresOf([]float32{-7}), r.Outputs, err)
+	})
 }

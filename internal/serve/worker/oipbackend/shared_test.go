@@ -1,6 +1,7 @@
 package oipbackend_test
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
+	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/mocktriton"
 	"larkspur/lab/tiny"
@@ -221,6 +223,7 @@ func TestALoadThatHangsHoldsNoOtherUp(t *testing.T) {
 	b := newSharedBox(t, "grpc", apart, mocktriton.Options{})
 	b.put("a", 1, mocktriton.Weights{Fault: mocktriton.HangsInLoad})
 	b.order("a/1", "b/1")
+	calm.Within(t, time.Minute/10+excused, "b/1 is loaded", func() bool { return len(b.report.Load().Held) == 1 })
 	b.awaitAnswers("b/1")
 	tiny.Eventually(t, "the load is overdue", func() bool { return len(b.report.Load().Overdue) == 1 })
 }
@@ -302,11 +305,14 @@ func TestAnOrderedNameIsNeverAPath(t *testing.T) {
 
 func TestASharedMachineMeasuresEachVersionsSpeed(t *testing.T) {
 	b := newSharedBox(t, "http", apart, mocktriton.Options{})
-	b.put("a", 1, mocktriton.Weights{PerCall: 5 * time.Millisecond, PerProduct: time.Millisecond}) // 205 ms where the curve ends at 6
+	b.put("a", 1, mocktriton.Weights{PerCall: 100 * time.Millisecond, PerProduct: time.Millisecond}) // 300 ms where the curve ends at 6
 	b.order("a/1", "b/1")
 	tiny.Eventually(t, "both are measured", func() bool { return len(b.report.Load().Costs) == 2 })
-	// A busy host can make either look slower. TestAVersionsCost has the figures, in virtual time.
-	if h := b.report.Load(); h.Costs["a/1"] < 5 || h.Costs["a/1"] == h.Costs["b/1"] {
+	// A busy host's noise is multiplied up to the largest batch, so the order is that of the smallest.
+	// TestAVersionsCost has the figures, in virtual time.
+	h := b.report.Load()
+	smallest := func(id string) float64 { return h.Costs[id] * cmp.Or(h.Tilts[id], 1) }
+	if h.Costs["a/1"] < 15 || (smallest("a/1") <= smallest("b/1") && !b.client.life.Disturbed()) {
 		t.Errorf("it reports %+v", h)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/calm"
 	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
@@ -98,7 +99,7 @@ func TestAnUnnamedServerWhoseQueriesGoWholeMayComeBackWithFresherData(t *testing
 		return down
 	}
 	server.Store(&fresher)
-	tiny.Eventually(t, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
+	calm.Within(t, excused, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
 	up.Store(true)
 	f.neverMixes(func(w []float32) bool { return slices.Equal(w, []float32{1.001}) })
 }
@@ -184,7 +185,7 @@ func TestAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins(t *testing.T) {
 	ready := f.cluster.Dispatchers[0].Gateway.Ready
 	changed.Store(true)
 	down.Store(true)
-	tiny.Eventually(t, "it has left", func() bool { return !ready() })
+	calm.Within(t, excused, "it has left", func() bool { return !ready() })
 	down.Store(false)
 	if version, _ := f.await(features(1, 1)).namedWeight(); version != wire.UnknownVersion {
 		t.Errorf("it answers as %q", version)
