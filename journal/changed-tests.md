@@ -70,3 +70,38 @@ These are from [the bounds of one response](bounds-of-one-response.md) and [what
 | f7786d00, ef025722; ce6f647d; 643a98ac and the four beside it | No: a withdrawn feature, a changed reading, and set-up.* | |
 
 \* Judged from an earlier review's account, without reading these commits again.
+
+## 4. From f8c4a6fb to 1265bb82
+
+The last commit judged is 1265bb82. **Ran** marks what was run. The rest was only read. No stall was injected.
+
+| test or rig | verdict | what would mend it |
+| --- | --- | --- |
+| Gateway: the tests of idle clients, whose deadline went from 2 s to 20 s | They became weaker, and a new test makes up for it. **Ran** with idle time charged to the deadline: six fail at f8c4a6fb, and none at cab0bcdf. The new `TheTimeThatAClientStandsStillIsNotTakenOffItsNextDeadline` fails with that fault, and passes without it. | |
+| Gateway: `untilPremiseHolds` | Mended. It took a slow gateway for a slow host, and skipped. It now needs a measured stall, and fails after 20 plays. **Ran** with a half-closed connection left open and reset after 10 s: `AnIDIsHeldForACallerThatHasClosedItsHalf` fails at f8c4a6fb, was skipped at cab0bcdf, and fails again now. | |
+| `tiny.Eventually`, from 10 s to a minute | Weaker. It was these tests' only bound on how soon a broken server leaves. **Ran** with the trial batch after 30 s: `ABrokenServerLeavesAndComesBack` fails at f8c4a6fb, and passes now. | Keep 10 s unless the host has stalled. |
+| `calm.Replay` | As strict on a calm host. It never plays a failure again. After eight stalled plays it skips, which CI shows as a pass. | Fail after the eighth. |
+| `calm.Try`, `fetch`, `askOn`, `served`, and their uses in client, route, stock and e2e | As strict on a calm host. They repeat only after a measured stall. They repeat no prediction and no held copy, so they hide no second response or wrong answer. A stall can void a case. On a host that always stalls, only Go's timeout ends them. | Limit the tries. |
+| Workers: `pastStalls` | As strict on a calm host. After any stall it resends refusals for the rest of the cluster's life. It never resends a wrong score. | Count only recent stalls. |
+| Workers: the two tests of a draining server | Weaker after a stall. A resent query passes, since only one server drains. | Send once, under `calm.Replay`. |
+| `ASharedMachineMeasuresEachVersionsSpeed` | Slightly weaker. It no longer orders the two costs. `AVersionsCost` has exact figures. | Demand the order on a calm host. |
+| `RacingCopiesGetOneResponse` | Mended: it checks each status, and not their sum. Two responses always fail it. It allows four 409s only after a stall. | |
+| `long.Unraced`, and three tests moved out of `-short` | All still run in CI. The two long tests of held copies have many goroutines, and lose the race detector. | Run those two under it now and then. |
+| The copy behind a TLS handshake | As strict. **Ran** with the connection's age dropped: it fails with a second prediction. | |
+| httploop's tests in virtual time | As strict. **Ran** with pings always believed, and never believed: five tests fail. `AnAnswerToAPingThatWasNeverSentProvesNothing` passes without the check for such pings, as it did at f8c4a6fb. | Have that test check `Written` too. |
+| Admin: retries, slow disks and the stuck leader | Mended in 619126bb. The 20 s bound and the real command are back. The other tests' client still waits a minute for an election on any host. **Ran** before the mend, with no wait for an election: the same one test fails as at f8c4a6fb. | |
+| e2e `TheIDsOfAProxyThatRunsOrHasLeftComeFree` | Slightly weaker: it waits out 503s with no stall. A second 200 still fails it. It gained a restart with folders. | Demand the first 409 at once on a calm host. |
+| Longer waits and scaled times in netloop, httploop, ec2, machine, client, gateway and workers | Sound, but for the first three rows. I found no other in which the time was the subject. | |
+| `onEC2`: a minute for the first pool, not 10 s | It is set-up. But it is in virtual time, so it follows a slower product, and not a slow host. | Bound the first pool's time in one test. |
+| pods `ASlowAPIServerStillSettlesALaunch` | Sound. It now repeats the launch, as the controller does. **Ran** without the fix: it fails. | |
+| Other known issues that became tests | Sound. Several were rewritten for their fix. What is left has narrower known issues. The caller with full streams passes with 5 calls open, and is a known issue at 16 times its old load. No test has the old load. | Add the old load as a test. |
+| The bootstrap's list of servers, the calls to an undeclared ranker, and steering without a key | Reversed or changed on purpose, with the product. Each asserts the new rule. | |
+| `restoresCuts`, the stray founder, the restore's resent key, the zone's summaries | Stricter. The last now judges the sum of 40 summaries. | |
+| mocktriton, mockmodel, tiny's addresses, registrars' folders in the rigs, Kubernetes tests that run alone | Sound. No check was dropped. | |
+| `.ci/run` | As strict. Every step and package still runs. Only order and parallelism changed. | |
+| `limit_qps` in f8c4a6fb | Sound. It allows one part in 10^14 of one recomputed figure. The other fields stay exact. **Ran**: it passes. | |
+| rated-noisy, lost-zone-noisy, schedule 990494, `ABurstRentsAndReleasesNothing` | Their files are as at f31c3cef, and so is the checker. **Ran** at cab0bcdf: all pass. The margins are thin: 0.859 for 0.85, and 0.638 for 0.63. | |
+| Shared seed 1 | It is excused from nothing again. Three more seeds lost their excuse, and six have a narrower one. **Ran** at cab0bcdf: it passes. | |
+| The product's diff, skimmed | I saw no code that recognises a scenario, seed or script. Four general rules came with the cases that they fix: the factor 8 in `delay.go`, `late/2` in `wary.go`, `maxBadLuck` and `farShares`. I can't rule out that they are fitted. | Try them on fresh seeds. |
+
+The workers' tests and `calm.Replay` were then mended as the table asks. The reader didn't see those mends.

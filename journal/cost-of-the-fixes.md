@@ -80,3 +80,10 @@ By gRPC on 8 cores, those two commits broke promise 2 in five runs of six, with 
 `faults`, `reclaim --duration 160s` and `overload` had three runs each at `b211ab1d`, not in turn with another commit. [Performance](../docs/performance.md#on-one-host) has the valid ones.
 
 In the first round the CPUs waited 199 s for the host's, against 20 and 3 s in the others. The load generator fell behind in `faults` (94.1% in time) and `reclaim` (99.4%), so both were invalid. Both also reported `4.orphan` for the first pool before time 0, for 17 and 33 s. That wasn't traced. A guess is that the starved benchmark saw the version late.
+
+## With the registrars' folders
+
+`bench peak --duration 20s` at `b8ccdabd`, in turn with `6f59a2f6`, on a host of 32 cores. All three timed runs of each kept every promise.
+A whole run took 509, 526 and 531 s of the host's CPU, against 486, 500 and 525 s.
+
+In the untimed first round the CPUs waited 81 s for the host's at `b8ccdabd`, which had 94.5% in time. They waited 33 s at `6f59a2f6`, which kept every promise.
