@@ -41,7 +41,7 @@ func (c *Codec) learnRankingForm(one tensor.Part, trial wire.Rows, rows int, tak
 			c.ranker = new(*r)
 			c.ranker.oneShopper = true
 		}
-	case c.options.NamedRanker && c.options.Features == "": // or else the operator has said what the model gets
+	case (c.options.NamedRanker || c.signature.Ranking.Whole) && c.options.Features == "": // or else the operator has said what the model gets
 		c.learnUndeclared(one.Pad(rows), trial, infer)
 	}
 }
@@ -76,7 +76,10 @@ func (c *Codec) learnUndeclared(plain tensor.Part, trial wire.Rows, infer Infer)
 		return input{Spec: tensor.Spec{Name: name, Datatype: oip.Uint64, Shape: []int64{tensor.Any}}, role: as}
 	}
 	inputs := []input{id("shopper", shopper), id("products", products)}
-	featuresLead := without != nil && idsLast != nil // it may read whichever input is first
+	telling := c.withoutZeros(plain).Inputs
+	goesByOrder := differ(idsFirst, idsLast) || differ(outputs(ids, telling), outputs(telling, ids))
+	// One that goes by order keeps the callers' own, unless it reads whichever input is first.
+	featuresLead := without != nil && idsLast != nil && (idsFirst == nil || !goesByOrder || alike(outputs(telling), outputs(telling, ids)))
 	switch {
 	case featuresLead:
 		inputs = slices.Concat(r.inputs, inputs)
@@ -88,9 +91,7 @@ func (c *Codec) learnUndeclared(plain tensor.Part, trial wire.Rows, infer Infer)
 	}
 	c.ranker = new(*r)
 	c.ranker.inputs, c.ranker.oneShopper = inputs, true
-	telling := c.withoutZeros(plain).Inputs
-	goesByOrder := featuresLead && (differ(idsFirst, idsLast) || differ(outputs(ids, telling), outputs(telling, ids)))
-	if idsFirst == nil || goesByOrder {
+	if idsFirst == nil || (featuresLead && goesByOrder) {
 		return
 	}
 	sameForm := scores != nil && len(scores.Shape) == 1

@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/known"
 )
 
 func TestWhatARankingQueryGivesAModelThatDeclaresNoInputs(t *testing.T) {
@@ -29,5 +30,50 @@ func TestWhatARankingQueryGivesAModelThatDeclaresNoInputs(t *testing.T) {
 		if c.signature.Ranking.AsSent && features != "" {
 			t.Error("a stock caller's features would keep their name")
 		}
+	}
+}
+
+// byPlace is a model that reads its first or last input, whatever that is called. It notes the names that it gets.
+func byPlace(last bool, got *[]string) Infer {
+	return func(r *oip.Request) (*oip.Response, error) {
+		*got = nil
+		for _, in := range r.Inputs {
+			*got = append(*got, in.Name)
+		}
+		read, rows := r.Inputs[0], tensor.Find(r.Inputs, "features").Rows()
+		if last {
+			read = r.Inputs[len(r.Inputs)-1]
+		}
+		scores := oip.Tensor{Name: tensor.Scores, Datatype: oip.Float32, Shape: []int64{int64(rows)}}
+		for range rows {
+			scores.Raw = wire.FP32.Append(scores.Raw, float64(read.Name[0]))
+		}
+		return &oip.Response{Outputs: []oip.Tensor{scores}}, nil
+	}
+}
+
+// namesGiven returns the inputs that a ranking query gives such a model.
+func namesGiven(t *testing.T, o Options, last bool) (got []string) {
+	infer := byPlace(last, &got)
+	if _, err := probed(t, oip.Metadata{}, o, infer).Run([]wire.Rows{trialRow}, infer); err != nil {
+		t.Fatal(err)
+	}
+	return got
+}
+
+func TestAModelOfAnyNameThatReadsByPlaceGetsTheFeaturesThereAndTheIDsToo(t *testing.T) {
+	for last, want := range map[bool][]string{false: {"features", "shopper", "products"}, true: {"shopper", "products", "features"}} {
+		for _, o := range []Options{{NamedRanker: true}, {}} {
+			if got := namesGiven(t, o, last); !slices.Equal(got, want) {
+				t.Errorf("named ranker: %v; it got %v, want %v", o.NamedRanker, got, want)
+			}
+		}
+	}
+}
+
+func TestKnownIssueUnderPerRowAModelOfAnotherNameGetsTheIDs(t *testing.T) {
+	known.Issue(t, "it gets only the features, so that shoppers can share its calls")
+	if got := namesGiven(t, Options{PerRow: []string{tensor.Every}}, false); len(got) != 3 {
+		t.Errorf("it got %v", got)
 	}
 }
