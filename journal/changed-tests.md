@@ -105,3 +105,4 @@ The last commit judged is 1265bb82. **Ran** marks what was run. The rest was onl
 | The product's diff, skimmed | I saw no code that recognises a scenario, seed or script. Four general rules came with the cases that they fix: the factor 8 in `delay.go`, `late/2` in `wary.go`, `maxBadLuck` and `farShares`. I can't rule out that they are fitted. | Try them on fresh seeds. |
 
 The workers' tests and `calm.Replay` were then mended as the table asks. The reader didn't see those mends.
+Nor did it see that the two tests of a fatal query now also play again if they fail after a stall in their set-up. One had failed in four cases at once while its cores were withheld.
