@@ -87,3 +87,11 @@ In the first round the CPUs waited 199 s for the host's, against 20 and 3 s in t
 A whole run took 509, 526 and 531 s of the host's CPU, against 486, 500 and 525 s.
 
 In the untimed first round the CPUs waited 81 s for the host's at `b8ccdabd`, which had 94.5% in time. They waited 33 s at `6f59a2f6`, which kept every promise.
+
+At `06d817ba`, three runs each, in turn:
+
+| `bench` | `06d817ba` | `6f59a2f6` |
+| --- | --- | --- |
+| `peak --duration 20s` | Each kept every promise, on 14.7, 14.2 and 13.9 cores | The same, on 13.8, 13.6 and 14.7 |
+| `many-models --scale 0.1 --duration 15s` | Each kept every promise | Each broke `2.model` |
+| `overload` | One kept every promise. One broke `2.shedding`, with 97.7%. One broke promises 1 and 2, with 74% of the rated goodput, though no core was withheld | One kept every promise. Two had about 75% of the rated goodput, with 0.5 and 0.1 cores withheld |
