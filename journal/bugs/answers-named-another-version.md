@@ -29,7 +29,7 @@ The machine keeps serving, since a model that reads a feature store looks change
 **What can't be fixed.** A worker sees only answers to finitely many requests. For any such set there are two models that agree on it and differ elsewhere. So no check can disprove every false `--model-version` or `per_row`, or see every reload.
 A server can also load other weights between any two checks, and the old ones again. A server that names its version has none of this.
 
-**Later.** Two machines of a cell with one name, whose hashes of their weights differ, both answer as `(unknown)`: `TestTwoSetsOfWeightsInACellDoNotAnswerUnderOneName`. Without `per_row` there is no hash. One could be added, but a model that reads live data would have another on each machine, and each hash has a queue of its own.
+**Tried, and undone.** Two machines of a cell with one name, whose hashes of their weights differed, both answered as `(unknown)`. An independent tester showed that equal weights get different hashes where machines round differently, as a CPU and an accelerator do. Every query that named the version was then refused. A fix would have to compare the answers themselves, within a tolerance.
 A server that restarted just after a change of some weights stayed out for good. It now rejoins as `(unknown)` if any row of the fixed answer is as before: `TestAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins`.
 
 **A catalog with neither `real` nor a server** is, byte for byte, one that the released manual says to simulate, and until a real worker joins the cluster has no other input. So only a break of that manual could keep simulated scores from it. Those answers name the simulated model.

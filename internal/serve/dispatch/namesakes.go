@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 )
@@ -61,18 +60,4 @@ func (q *query) sendToAnother(now time.Duration, p match.Part) (found, sent bool
 	parts := []match.Part{p}
 	credible := slices.DeleteFunc(slices.Clone(others), func(w *worker) bool { return !w.servingAs(v).credible(now) })
 	return true, q.d.sendToEarliest(now, parts, credible, alone) || q.d.sendToEarliest(now, parts, others, alone)
-}
-
-// hasRival reports whether a namesake serves with other weights. Only the operator has named either, and may be wrong about both.
-func (vs *versions) hasRival(v *version) bool {
-	weights := func(v *version) string {
-		if s := tensor.SignatureOf(&v.model); s != nil {
-			return s.Weights
-		}
-		return ""
-	}
-	return weights(v) != "" && slices.ContainsFunc(vs.list, func(other *version) bool {
-		serves := len(other.machines) > 0 && sameName(other.model, v.model)
-		return serves && weights(other) != "" && weights(other) != weights(v)
-	})
 }

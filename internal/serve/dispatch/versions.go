@@ -41,7 +41,6 @@ type version struct {
 	// usualBytes is for each product, over usualBatches. See bulk.go.
 	usualBytes   float64
 	usualBatches int
-	disputed     bool // see hasRival
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
 	booked  float64
@@ -75,7 +74,7 @@ func (v *version) target() uint64 { return wire.Target(v.model.Name, v.model.Ver
 // namedBy returns the model as an answer names it, given what its worker knows.
 func (v *version) namedBy(n wire.Naming) *wire.Model {
 	isOnlyVersion := func() bool { return v.track != nil && len(v.track.model.Versions) == 1 }
-	if known := n == wire.Named || (n == wire.Assumed && isOnlyVersion()); known && !v.disputed {
+	if n == wire.Named || (n == wire.Assumed && isOnlyVersion()) {
 		return &v.model
 	}
 	unknown := v.model
@@ -232,7 +231,7 @@ func (vs *versions) settle() {
 	vs.regrouped = false
 	vs.served, vs.d.readiness.regrouped = nil, true
 	for _, v := range vs.list {
-		v.booked, v.disputed = 0, vs.hasRival(v)
+		v.booked = 0
 		if len(v.machines) > 0 {
 			vs.served = append(vs.served, v.model)
 		}

@@ -215,17 +215,12 @@ func underOneName(t *testing.T, settings string) map[float64]bool {
 	return named
 }
 
-func TestTwoSetsOfWeightsInACellDoNotAnswerUnderOneName(t *testing.T) {
-	t.Parallel()
-	if named := underOneName(t, "?per_row=*"); len(named) > 0 {
-		t.Errorf("version 1 has the weights %v", named)
-	}
-}
-
-func TestKnownIssueTwoSetsOfWeightsThatTakeQueriesWholeDoNotAnswerUnderOneName(t *testing.T) {
-	known.Issue(t, "machines compare their weights only under per_row, and only within a cell")
-	if named := underOneName(t, ""); len(named) > 1 {
-		t.Errorf("version 1 has the weights %v", named)
+func TestKnownIssueTwoSetsOfWeightsDoNotAnswerUnderOneName(t *testing.T) {
+	known.Issue(t, "nothing tells other weights from another machine's rounding")
+	for _, options := range []string{"", "?per_row=*"} {
+		if named := underOneName(t, options); len(named) > 1 {
+			t.Errorf("with %q, version 1 has the weights %v", options, named)
+		}
 	}
 }
 
