@@ -16,7 +16,7 @@ import (
 	"larkspur/lab/mockmodel"
 )
 
-// modelScenario writes a scenario whose machines all name one running server. Its queries are merged, and some are split.
+// modelScenario writes a scenario whose machines all name one running server, which must name its version. Its queries are merged, and some are split.
 func (u user) modelScenario(modelURL string, features int) string {
 	u.write("catalog.yaml", fmt.Sprintf(`{name: c, features: %d, types: [{name: cpu, usd_per_hour: 0.05, curve: [[1, 11], [100, 31]],
 start: [/bin/sh, -c, "test {model}/{version} = ranker/1 || exit; echo '%s?per_row=*'; exec sleep 600"]}]}`, features, modelURL))
@@ -31,13 +31,13 @@ func echoModel(t *testing.T, swapped *atomic.Bool) string {
 		body, _ := io.ReadAll(r.Body)
 		request, err := oip.ReadRequest(r.Header, body)
 		if err != nil {
-			_, _ = fmt.Fprintf(w, `{"extensions": ["binary_tensor_data"], "inputs": %s, "outputs": %s}`, tensors, tensors)
+			_, _ = fmt.Fprintf(w, `{"versions": ["1"], "extensions": ["binary_tensor_data"], "inputs": %s, "outputs": %s}`, tensors, tensors)
 			return
 		}
 		if dense := &request.Inputs[0]; swapped.Load() {
 			dense.Raw = slices.Concat(dense.Raw[8:], dense.Raw[:8])
 		}
-		_, _ = w.Write((&oip.Response{Outputs: request.Inputs}).Write(w.Header(), true))
+		_, _ = w.Write((&oip.Response{Version: "1", Outputs: request.Inputs}).Write(w.Header(), true))
 	}))
 	t.Cleanup(server.Close)
 	return server.URL + "/v2/models/echo"
@@ -48,7 +48,7 @@ func TestABenchChecksARealModelAgainstDirectCalls(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			u := newUser(t)
 			model, protocol, _ := strings.Cut(name, " ")
-			scenario := u.modelScenario(mockmodel.Start(t, mockmodel.Habits{Precision: wire.FP64, Binary: true}).URL, mockmodel.Features)
+			scenario := u.modelScenario(mockmodel.Start(t, mockmodel.Habits{Precision: wire.FP64, Binary: true, Version: 1, Named: true, Listed: true}).URL, mockmodel.Features)
 			if model == "own" {
 				scenario = u.modelScenario(echoModel(t, new(atomic.Bool)), 0)
 			}
