@@ -29,7 +29,8 @@ The machine keeps serving, since a model that reads a feature store looks change
 **What can't be fixed.** A worker sees only answers to finitely many requests. For any such set there are two models that agree on it and differ elsewhere. So no check can disprove every false `--model-version` or `per_row`, or see every reload.
 A server can also load other weights between any two checks, and the old ones again. A server that names its version has none of this.
 
-**Tried, and undone.** Two machines of a cell with one name, whose hashes of their weights differed, both answered as `(unknown)`. An independent tester showed that equal weights get different hashes where machines round differently, as a CPU and an accelerator do. Every query that named the version was then refused. A fix would have to compare the answers themselves, within a tolerance.
+**Tried, and undone.** Two machines of a cell with one name, whose hashes of their weights differed, both answered as `(unknown)`. An independent tester showed that equal weights get different hashes where machines round differently, as a CPU and an accelerator do. Every query that named the version was then refused. The answers themselves are [now compared](two-sets-of-weights-under-one-name.md).
 A server that restarted just after a change of some weights stayed out for good. It now rejoins as `(unknown)` if any row of the fixed answer is as before: `TestAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins`.
 
-**A catalog with neither `real` nor a server** is, byte for byte, one that the released manual says to simulate, and until a real worker joins the cluster has no other input. So only a break of that manual could keep simulated scores from it. Those answers name the simulated model.
+**A catalog with neither `real` nor a server** is, byte for byte, one that the released manual says to simulate, and until a real worker joins the cluster has no other input. So only a break of that manual could keep simulated scores from it. Those answers name the simulated model, and come only from machines that the operator has asked to be simulated: those of `larkspur cloud`, of `up` without `--no-cloud`, or of `worker --simulate`.
+To make `real` the default would leave every hand-written catalog of a simulation with no machine. That is the manual's own example, and about 48 of the 75 testers' scripts that write a catalog. No other key tells the two apart: `model`, `features` and `row_bytes` are all documented for simulations too.

@@ -7,6 +7,11 @@
 **Fix.** The worker lists its host's listening sockets before it runs the command. A server that names no version stays out if its URL leads only to those. That costs two readings of `/proc/net` for each start.
 To demand that the command's own processes hold the socket would refuse every server in a container.
 
-**Left.** A URL on another host, and two commands that race for one port, of which the loser has yet to exit.
+A reading of that fix found two more cases.
 
-**Test.** `TestACommandThatPrintsAnotherServersURLIsNotTakenForIt`.
+| case | fix | cost |
+| --- | --- | --- |
+| Two versions' commands race for one port, and the loser has yet to exit | Each worker announces its command's URL and version in the name of an abstract socket. A server that names no version stays out while another version has its URL | The winner waits for the loser to exit |
+| The URL is on another host | If the server is ready as its URL is printed, nothing shows whose it is, and it answers as `(unknown)` | Such a command must print its URL first, or its server must name its version |
+
+**Tests.** `TestAServerAtAURLThatTwoVersionsCommandsRaceForIsTakenForNeither`, `TestAServerOnAnotherHostThatWasReadyBeforeItsURLWasPrintedNamesNoVersion`, `TestACommandThatPrintsAnotherServersURLIsNotTakenForIt`.

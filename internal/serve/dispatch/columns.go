@@ -116,5 +116,6 @@ func (q *query) extendAnswer(model *wire.Model, refs ...payload.Ref) {
 	for i := range refs {
 		q.d.queries.bytes += refs[i].Footprint()
 	}
-	q.pieces, q.model = append(q.pieces, refs...), model
+	q.nameAnswer(len(q.pieces) == 0 && q.scores == nil, model)
+	q.pieces = append(q.pieces, refs...)
 }

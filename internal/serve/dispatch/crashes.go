@@ -72,8 +72,11 @@ func (d *Dispatcher) tellPeersSoon(now time.Duration) {
 func (d *Dispatcher) tellPeers() {
 	l, now := &d.policy.lane, d.env.Now()
 	l.telling, l.toldAt = false, now
-	untold := teller{l.crashes.Untold(), l.untoldDebuts}
+	d.tell(now, teller{crashes: l.crashes.Untold(), debuts: l.untoldDebuts})
 	l.untoldDebuts = nil
+}
+
+func (d *Dispatcher) tell(now time.Duration, untold teller) {
 	for _, peer := range d.snapshot.Membership.Dispatchers {
 		if peer.Name != d.env.Self().Name {
 			d.env.NewTimer(d.env.Dial(peer.Addr, node.Dispatcher, untold).Close).Set(now + tellWait)
@@ -83,8 +86,9 @@ func (d *Dispatcher) tellPeers() {
 
 // teller is the handler of a connection that carries only this news.
 type teller struct {
-	crashes wire.Crashes
-	debuts  wire.Debuts // see debut.go
+	crashes      wire.Crashes
+	debuts       wire.Debuts        // see debut.go
+	fingerprints *wire.Fingerprints // see disputes.go
 }
 
 func (teller) Frame(node.Conn, byte, []byte) {}
@@ -94,6 +98,9 @@ func (t teller) Opened(c node.Conn) {
 	t.crashes.Send(c)
 	if len(t.debuts) > 0 {
 		node.SendJSON(c, wire.KindDebuts, t.debuts)
+	}
+	if t.fingerprints != nil {
+		node.SendJSON(c, wire.KindFingerprints, t.fingerprints)
 	}
 }
 

@@ -222,8 +222,9 @@ func (q *query) joinMovingMachines(now time.Duration, rows *wire.Rows, passedHer
 
 // score stores a model's scores at an offset among that many bytes of them.
 func (q *query) score(model *wire.Model, offset, total int, scores []byte) {
+	q.nameAnswer(q.scores == nil, model)
 	if q.scores == nil {
-		q.scores, q.model = q.d.queries.buffers.get(total), model
+		q.scores = q.d.queries.buffers.get(total)
 	}
 	copy(q.scores[offset:], scores)
 }

@@ -33,6 +33,9 @@ type worker struct {
 	health
 	holdings
 	opened time.Duration
+	// fingerprint is as it declared, and doubtsItself is by its latest result. See disputes.go.
+	fingerprint  *wire.Fingerprint
+	doubtsItself bool
 
 	largestBatch   int       // as it declared, or 0
 	serving        bool      // it may get batches of the versions that it holds
@@ -140,7 +143,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		copy(w.conn.Reserve(wire.KindReject, len(why), 0), why)
 		return nil
 	}
-	w.largestBatch, w.config.Shared, w.held = h.LargestBatch, h.Shared, nil
+	w.largestBatch, w.config.Shared, w.held, w.fingerprint = h.LargestBatch, h.Shared, nil, h.Fingerprint
 	if !h.Shared {
 		w.holdOnly(h.Model)
 	}
@@ -168,6 +171,9 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 	w.newMachine(now)
 	w.machine.Inherit(now, &a)
 	w.takeReport(a.Holdings)
+	if w.fingerprint != nil {
+		w.d.reviewDisputes(now)
+	}
 	if a.Warned > 0 {
 		w.warn(now, a.Warned)
 	}

@@ -38,8 +38,6 @@ type Options struct {
 	Optional []string
 	// RawAnswers is as in tensor.Signature.
 	RawAnswers bool
-	// NamedRanker says that callers know the model by the name that ranking queries have.
-	NamedRanker bool
 }
 
 // Codec is for one version of one model. It is safe for concurrent use.

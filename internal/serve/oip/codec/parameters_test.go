@@ -160,7 +160,7 @@ func TestAModelThatDeclaresNoInputsGetsRequestBytesOnlyIfThereAreAny(t *testing.
 		if in := tensor.Find(r.Inputs, requestBytesName); in != nil {
 			got[len(got)-1] = string(in.Raw[4:])
 		}
-		return &oip.Response{Outputs: r.Inputs[:1]}, nil
+		return &oip.Response{Outputs: []oip.Tensor{*tensor.Find(r.Inputs, "features")}}, nil
 	})
 	if err != nil || !slices.Equal(got, []string{"none", "a", "b"}) {
 		t.Errorf("the calls had %q: %v", got, err)

@@ -77,19 +77,25 @@ func (c *Codec) Agrees(other *Codec) bool {
 
 // checkRanker finds out what the metadata leaves open of ranking queries, and returns the model's inputs for the trial.
 func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err error) {
-	r, b := c.ranker, batch{codec: c}
-	if r == nil {
+	if c.ranker == nil {
 		return one, nil
 	} else if err := c.Check([]wire.Rows{trial}); err != nil {
 		return one, err
-	} else {
-		one, err = b.rankingInputs([]wire.Rows{trial}, &noParameters)
-		if err != nil {
-			return one, err
-		}
 	}
-	one = c.asSample(one)
-	rows := cmp.Or(r.fixed, min(2, cmp.Or(c.options.MaxRows, 2)))
+	b, rows := batch{codec: c}, cmp.Or(c.ranker.fixed, min(2, cmp.Or(c.options.MaxRows, 2)))
+	inputs := func(trial wire.Rows) (tensor.Part, error) {
+		p, err := b.rankingInputs([]wire.Rows{trial}, &noParameters)
+		return c.asSample(p), err
+	}
+	one, err = inputs(trial)
+	if err == nil && len(c.signature.Inputs) == 0 && c.options.Features == "" { // or else the operator has said what the model gets
+		c.arrange(one.Pad(rows), infer)
+		one, err = inputs(trial)
+	}
+	if err != nil {
+		return one, err
+	}
+	r := c.ranker
 	// ask returns the precision of the scores. misfit says that the model has answered with something else.
 	ask := func(p tensor.Part) (scores wire.Precision, misfit, err error) {
 		response, err := infer(request(p))
@@ -123,12 +129,11 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 		for value := range slices.Chunk(trial.Features, trial.Format.Precision.Bytes()) {
 			wide.Features = wire.FP64.Append(wide.Features, trial.Format.Precision.Value(value))
 		}
-		p, _ := b.rankingInputs([]wire.Rows{wide}, &noParameters) // it has only features, which are taken as they come
-		p = c.asSample(p)
+		p, _ := inputs(wide) // only its features are new, and those are taken as they come
 		scores, _, err := ask(p.Pad(rows))
 		c.signature.Ranking.Widens, c.unsure = scores == wire.FP64, c.unsure || err != nil
 	}
-	c.learnRankingForm(one, trial, rows, err == nil, infer)
+	c.learnRankingForm(one, rows, err == nil, infer)
 	return one, nil
 }
 

@@ -85,6 +85,11 @@ func bind(m oip.Metadata, n Names, perQuery []string) (r *ranker, err error) {
 			{Name: requestBytesName, Datatype: tensor.Bytes, Shape: []int64{1}},
 		}
 		r.entries = entryIfSent
+		if n.Features == "" {
+			m.Inputs = slices.Insert(m.Inputs, 0,
+				tensor.Spec{Name: cmp.Or(n.Shopper, "shopper"), Datatype: oip.Uint64, Shape: []int64{1}},
+				tensor.Spec{Name: cmp.Or(n.Products, "products"), Datatype: oip.Uint64, Shape: []int64{tensor.Any}})
+		}
 	}
 	if floats := slices.DeleteFunc(slices.Clone(m.Inputs), func(d tensor.Spec) bool { return !isFloat(d.Datatype) }); len(floats) == 1 {
 		n.Features = cmp.Or(n.Features, floats[0].Name)
@@ -177,7 +182,8 @@ func (r *ranker) describe(o *Options) (d tensor.Ranking) {
 		if in.role <= features {
 			d.Roles[in.role] = in.Name
 		}
-		d.Whole = d.Whole || (r.byRow(&in) && undeclared(in.Name))
+		implied := in.role == products && r.entries == entryIfSent // the model declares no inputs, so per_row needn't know of this one
+		d.Whole = d.Whole || (r.byRow(&in) && !implied && undeclared(in.Name))
 	}
 	for _, name := range o.PerQuery { // where the model declares no outputs, any may be the scores
 		mayBeScores := r.output == "" && !slices.Contains(d.Roles[:], name) && name != requestBytesName

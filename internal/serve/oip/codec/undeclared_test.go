@@ -1,13 +1,13 @@
 package codec
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
-	"larkspur/lab/known"
 )
 
 func TestWhatARankingQueryGivesAModelThatDeclaresNoInputs(t *testing.T) {
@@ -21,7 +21,7 @@ func TestWhatARankingQueryGivesAModelThatDeclaresNoInputs(t *testing.T) {
 			last := r.Inputs[len(r.Inputs)-1]
 			return &oip.Response{Outputs: []oip.Tensor{{Name: tensor.Scores, Datatype: oip.Float32, Shape: last.Shape[:1], Raw: make([]byte, 4*last.Rows())}}}, nil
 		}
-		o := Options{NamedRanker: true}
+		var o Options
 		o.Features = features
 		c := probed(t, oip.Metadata{}, o, infer)
 		if _, err := c.Run([]wire.Rows{trialRow}, infer); err != nil || !slices.Equal(got, want) {
@@ -63,17 +63,42 @@ func namesGiven(t *testing.T, o Options, last bool) (got []string) {
 
 func TestAModelOfAnyNameThatReadsByPlaceGetsTheFeaturesThereAndTheIDsToo(t *testing.T) {
 	for last, want := range map[bool][]string{false: {"features", "shopper", "products"}, true: {"shopper", "products", "features"}} {
-		for _, o := range []Options{{NamedRanker: true}, {}} {
+		for _, o := range []Options{{PerRow: []string{tensor.Every}}, {}} {
 			if got := namesGiven(t, o, last); !slices.Equal(got, want) {
-				t.Errorf("named ranker: %v; it got %v, want %v", o.NamedRanker, got, want)
+				t.Errorf("per_row=%v: it got %v, want %v", o.PerRow, got, want)
 			}
 		}
 	}
 }
 
-func TestKnownIssueUnderPerRowAModelOfAnotherNameGetsTheIDs(t *testing.T) {
-	known.Issue(t, "it gets only the features, so that shoppers can share its calls")
+func TestUnderPerRowAModelOfAnyNameGetsTheIDs(t *testing.T) {
 	if got := namesGiven(t, Options{PerRow: []string{tensor.Every}}, false); len(got) != 3 {
 		t.Errorf("it got %v", got)
+	}
+}
+
+func TestAModelThatNeedsIDsOrRefusesTheTrialsGetsItsCallers(t *testing.T) {
+	const known = 1001
+	for _, needsIDs := range []bool{true, false} {
+		infer := func(r *oip.Request) (*oip.Response, error) {
+			var id uint64
+			products := tensor.Find(r.Inputs, "products")
+			if products != nil {
+				id = products.Bits(0, 8)
+			}
+			if id != known && needsIDs == (products == nil) {
+				return nil, errors.New("refused")
+			}
+			rows := tensor.Find(r.Inputs, "features").Rows()
+			raw := slices.Repeat(wire.FP32.Append(nil, float64(id)), rows)
+			return &oip.Response{Outputs: []oip.Tensor{{Name: tensor.Scores, Datatype: oip.Float32, Shape: []int64{int64(rows)}, Raw: raw}}}, nil
+		}
+		query := trialRow
+		query.IDs = tensor.AppendBits(nil, known, int(query.Format.IDBytes))
+		for _, o := range []Options{{PerRow: []string{tensor.Every}}, {}} {
+			if got, err := probed(t, oip.Metadata{}, o, infer).Run([]wire.Rows{query}, infer); err != nil || wire.FP32.Value(got) != known {
+				t.Errorf("it needs IDs: %v; per_row=%v: it got %v: %v", needsIDs, o.PerRow, got, err)
+			}
+		}
 	}
 }

@@ -30,26 +30,37 @@ func (c *Codec) Fingerprint(infer Infer) *Weights {
 	if !c.OwnSample() {
 		p = c.withoutZeros(c.ranking.Pad(c.ranker.fixed))
 	}
-	first, err := infer(request(p))
-	if err != nil {
-		return nil
-	}
-	second, err := infer(request(p))
-	if err != nil {
-		return nil
-	}
-	steady := slices.DeleteFunc(first.Outputs, func(t oip.Tensor) bool { return lacks(second.Outputs, t) })
+	steady, _ := steadyOutputs(p, infer)
 	if len(steady) == 0 {
 		return nil
 	}
 	return &Weights{request: p, answer: steady}
 }
 
+// steadyOutputs makes a request twice, and returns the outputs that come alike.
+func steadyOutputs(p tensor.Part, infer Infer) ([]oip.Tensor, error) {
+	first, err := infer(request(p))
+	if err != nil {
+		return nil, err
+	}
+	second, err := infer(request(p))
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(first.Outputs, func(t oip.Tensor) bool { return lacks(second.Outputs, t) }), nil
+}
+
+// hasOnlyZeros reports whether a ranking query's inputs have features, and all are 0.
+func (c *Codec) hasOnlyZeros(p tensor.Part) bool {
+	t := tensor.Find(p.Inputs, c.featuresInput().Name)
+	return t != nil && bytes.Count(t.Raw, []byte{0}) == len(t.Raw)
+}
+
 // withoutZeros returns a ranking query's inputs with other features if those are all 0, which would hide most of what a model does.
 func (c *Codec) withoutZeros(p tensor.Part) tensor.Part {
 	p.Inputs = slices.Clone(p.Inputs)
-	t := tensor.Find(p.Inputs, c.featuresInput().Name)
-	if t != nil && bytes.Count(t.Raw, []byte{0}) == len(t.Raw) {
+	if c.hasOnlyZeros(p) {
+		t := tensor.Find(p.Inputs, c.featuresInput().Name)
 		t.Raw = invent(tensor.Spec{Datatype: t.Datatype, Shape: t.Shape}, 1, rand.New(rand.NewPCG(3, 3))).Raw
 	}
 	return p

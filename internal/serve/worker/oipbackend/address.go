@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 
@@ -46,6 +47,41 @@ func checkVacant(ctx context.Context, url string) error {
 }
 
 var errNotStarted = errors.New("the server names no version, and was listening before the start command ran, so it may have another's weights: " + addressAdvice)
+
+// serves announces the process's URL, and returns the names for its model.
+func (p *process) serves(ctx context.Context, url string, names Names) Names {
+	p.announce(url, names.ordered())
+	if names.earlier == nil {
+		return names
+	}
+	return names.printedBy(ctx, url, isLocal)
+}
+
+// mayBeForeign says why a server that has answered may not be the one that its command started, if it may not.
+func (m *Model) mayBeForeign() error {
+	switch {
+	case m.predatesCommand():
+		return errNotStarted
+	case m.isContested():
+		return errContested
+	}
+	return nil
+}
+
+// printedBy returns the names for a URL that a command has just printed. A server on another host, whose sockets can't be listed,
+// is shown to be the command's only by having yet to be ready.
+func (n Names) printedBy(ctx context.Context, url string, isLocal func(net.IP) bool) Names {
+	client, err := modelclient.Open(url)
+	if err != nil {
+		return n
+	}
+	defer client.Close()
+	to, err := net.ResolveTCPAddr(client.Address())
+	if isRemote := err == nil && !isLocal(to.IP); isRemote && n.Basis == LoadedByName && checkVacant(ctx, url) != nil {
+		n.Basis = Unproven
+	}
+	return n
+}
 
 // predatesCommand reports whether a printed URL leads only to sockets that were listening before its command ran. Its server must have answered.
 func (m *Model) predatesCommand() bool {

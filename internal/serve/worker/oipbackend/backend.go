@@ -28,6 +28,7 @@ type backend struct {
 	trial   *Trial
 	slots   *slots
 	checks  nameChecks
+	repeats nameChecks      // of its example
 	calls   context.Context // ends with abandon
 	abandon context.CancelFunc
 
@@ -178,11 +179,11 @@ func (b *backend) end(cause error) {
 }
 
 // runBatch scores rows, and gives up once due has passed and they have taken far longer than the profile says. The scores
-// of any other version than the declared one are thrown away.
-func (b *backend) runBatch(j *worker.Job, shared bool, due time.Time) ([]byte, error) {
+// of any other version than the declared one are thrown away. callers says that it is no trial.
+func (b *backend) runBatch(j *worker.Job, callers bool, due time.Time) ([]byte, error) {
 	ctx, cancel := withPatience(b.calls, max(batchDeadline(b.profile, j.Products), time.Until(due)))
 	defer cancel()
-	scores, by, err := b.model.score(ctx, j.Parts, j.Trace, shared)
+	scores, by, err := b.model.score(ctx, j.Parts, j.Trace, callers && j.MayBeShared(), callers)
 	if err == nil && by != (wire.Model{}) && by != b.version {
 		return nil, errChanged
 	} else if err != nil && b.calls.Err() != nil {

@@ -57,7 +57,7 @@ func classify(err error) (symptom, int) {
 
 // run scores a job that is of use until due, or says how it failed. unwell is set if the server is unfit for any job.
 func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, err, unwell error) {
-	scores, err = b.runBatch(j, j.MayBeShared(), due)
+	scores, err = b.runBatch(j, true, due)
 	if err == nil {
 		return scores, nil, nil
 	}

@@ -38,10 +38,7 @@ func (l *loader) open(ctx context.Context, id catalog.ModelID, known lineage, ex
 		return nil, err
 	}
 	names := l.machine.Names.For(id, l.source.template())
-	if l.source.template() == "" {
-		names.earlier = new(listeners())
-	}
-	url, err := l.source.load(ctx, id, exited)
+	url, err := l.source.load(ctx, id, &names, exited)
 	if err != nil {
 		return nil, err
 	}

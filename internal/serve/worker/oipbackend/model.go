@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"reflect"
+	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
@@ -42,6 +43,8 @@ type Model struct {
 	weights  *codec.Weights
 	unnamed  bool // nothing but its namesake ties the version's name to the server's weights
 	namesake *namesake
+	// fingerprint lets dispatchers compare its weights with other machines'. It is nil unless it had a name to lose when it was probed.
+	fingerprint *wire.Fingerprint
 }
 
 // Connect reads the metadata of the model at a URL such as http://127.0.0.1:8000/v2/models/ranker.
@@ -79,7 +82,6 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 		Names:    codec.Names{Shopper: n.Shopper, Products: n.Products, Features: n.Features, Scores: n.Scores},
 		PerQuery: m.client.PerQuery, PerRow: m.client.PerRow, Repeat: m.client.Repeat, KeepParameters: m.client.KeepParameters,
 	}
-	options.NamedRanker = cmp.Or(n.As.Model, m.client.Name) == catalog.FirstModel.Model
 	config, err := m.client.Negotiate(ctx)
 	if err != nil {
 		return nil, err
@@ -129,15 +131,20 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		return response, err
 	}
 	probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer)
-	if err == nil && !named && m.predatesCommand() {
-		_, err = probed.Run(trial.rows(1, &probed), infer) // the probe may have made no call
-		if !named {
-			return nil, cmp.Or(err, errNotStarted)
+	if err == nil && !named {
+		if foreign := m.mayBeForeign(); foreign != nil {
+			_, err = probed.Run(trial.rows(1, &probed), infer) // the probe may have made no call
+			if !named {
+				return nil, cmp.Or(err, foreign)
+			}
 		}
 	}
 	if err == nil && !named {
 		probed.meetNamesake(ctx, infer)
 		probed.unnamed = probed.unnamed && !named // those may have been the first calls
+		if probed.hasNameToLose() {
+			probed.fingerprint = probed.Survey(m.namesake.first.Load(), infer)
+		}
 	}
 	if err != nil || named || !probed.Divides() {
 		return &probed, cmp.Or(ctx.Err(), err)
@@ -148,7 +155,7 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		weights = nil
 	case m.names.Version == "":
 		probed.Codec, err = probed.KeepTo(nil, errUnnamed, largest, infer)
-	case drifts:
+	case drifts || m.namesake.unseen.Load():
 		probed.Codec, err = probed.KeepTo(nil, errDrifts, largest, infer)
 	default:
 		probed.Codec, err = probed.KeepTo(weights, errUnweighed, largest, infer)
@@ -160,18 +167,23 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 // Score runs one batch of parts that have passed Check, and returns each row's outputs as the server gave them. It also
 // returns which version of the model that was, which is zero if no part had anything to score.
 func (m *Model) Score(ctx context.Context, parts []wire.Rows) (scores []byte, by wire.Model, err error) {
-	return m.score(ctx, parts, wire.Trace{}, true)
+	return m.score(ctx, parts, wire.Trace{}, true, false)
 }
 
 // score is Score, with a trace to pass on to the server. shared says that other batches may hold other rows of its queries.
-func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared bool) (scores []byte, by wire.Model, err error) {
+// callers says that the rows are no trial's.
+func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared, callers bool) (scores []byte, by wire.Model, err error) {
 	var last *oip.Response
 	run := m.RunUnsplit
 	if shared {
 		run = m.Run
 	}
 	scores, err = run(parts, func(request *oip.Request) (*oip.Response, error) {
+		began := time.Now()
 		response, err := m.infer(ctx, request, trace)
+		if err == nil && callers && m.keepsExamples() {
+			m.namesake.examples.offer(request, response, began)
+		}
 		if err == nil && last != nil && last.Version != response.Version {
 			return nil, errChanged
 		}
@@ -229,6 +241,9 @@ func (m *Model) persist(ctx context.Context, request *oip.Request) (response *oi
 func (m *Model) reweigh(ctx context.Context) error {
 	if m.weights == nil {
 		return nil
+	}
+	if m.Divides() && m.namesake.unseen.Load() {
+		return errReweighed
 	}
 	same, err := m.weights.Hold(func(r *oip.Request) (*oip.Response, error) { return m.persist(ctx, r) })
 	if err == nil && !same {

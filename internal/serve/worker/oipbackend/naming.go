@@ -17,18 +17,23 @@ const (
 	OperatorsWord Basis = iota // the operator says which weights the server has
 	LoadedByName               // the server was started, or told, to load that version
 	Assumption                 // nobody says
+	Unproven                   // a command was given that version, but may have printed the URL of a server that it didn't start
 )
 
 // namesake is the weights that a version's name was first given to, as far as their answer to a fixed request shows them.
 // A server may load others at any time and say nothing. It lasts for all of a machine's stays in the pool.
 type namesake struct {
-	first    atomic.Pointer[codec.Weights] // nil while the model has given no answer twice alike
-	replaced atomic.Bool
+	first       atomic.Pointer[codec.Weights] // nil while the model has given no answer twice alike
+	replaced    atomic.Bool
+	unseen      atomic.Bool // they were replaced, and the fixed request doesn't show it
+	examples    examples
+	uncontested atomic.Bool // see announce.go
 }
 
 // meetNamesake notes the weights of a server that names no version, or at a later stay, checks them.
 func (m *Model) meetNamesake(ctx context.Context, infer codec.Infer) {
 	m.unnamed = m.names.Basis != LoadedByName
+	m.namesake.replaced.CompareAndSwap(false, m.names.Basis == Unproven)
 	if m.unnamed && m.namesake.first.Load() == nil {
 		m.namesake.first.Store(m.Fingerprint(infer))
 	} else {

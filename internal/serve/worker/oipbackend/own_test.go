@@ -180,12 +180,12 @@ func TestUnderPerRowAModelThatDeclaresNothingGetsTheIDs(t *testing.T) {
 	expectBoost(t, "?per_row=*")
 }
 
-func TestShoppersShareCallsToAModelThatDeclaresNothingOnlyIfItIsNotNamedRanker(t *testing.T) {
+func TestShoppersShareNoCallToAModelThatDeclaresNothingWhateverItsName(t *testing.T) {
 	t.Parallel()
-	for name, apart := range map[string]bool{"ranker": true, "shop": false} {
+	for _, name := range []string{"ranker", "shop"} {
 		model := predicting
 		model.name = name
-		if s := signatureOf(t, model); s.Ranking.Whole || s.Ranking.OneShopper != apart || s.TakesAsSent(rankingForm(1, 2), nil) {
+		if s := signatureOf(t, model); s.Ranking.Whole || !s.Ranking.OneShopper || s.TakesAsSent(rankingForm(1, 2), nil) {
 			t.Errorf("%s has the signature %s", name, s.Encode())
 		}
 	}

@@ -109,6 +109,7 @@ func StartServerAt(ctx context.Context, command []string, url string, names Name
 	if err != nil {
 		return nil, err
 	}
+	names = p.serves(running, url, names)
 	for complaint := ""; ; {
 		model, err := Connect(running, url, names)
 		if err == nil {

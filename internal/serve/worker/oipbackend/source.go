@@ -21,8 +21,8 @@ const readyEvery = 50 * time.Millisecond
 // source is where a shared machine's versions run. Its methods may block, and are safe for concurrent use on different versions.
 type source interface {
 	// load returns the URL of a version once its server says that it is ready. If the version has a process of its own, and that
-	// ends before unload, exited is told why.
-	load(ctx context.Context, id catalog.ModelID, exited func(error)) (url string, err error)
+	// ends before unload, exited is told why. It notes in names what it knows of a printed URL.
+	load(ctx context.Context, id catalog.ModelID, names *Names, exited func(error)) (url string, err error)
 	// unload frees whatever load took, also after an error.
 	unload(ctx context.Context, id catalog.ModelID) error
 	// sweep unloads the order's Others.
@@ -42,12 +42,15 @@ type processes struct {
 	addresses sync.Map // by URL: the catalog.ModelID whose process has it
 }
 
-func (s *processes) load(ctx context.Context, id catalog.ModelID, exited func(error)) (string, error) {
+func (s *processes) load(ctx context.Context, id catalog.ModelID, names *Names, exited func(error)) (string, error) {
 	t := s.profile.Running(id)
 	if t.ModelURL != "" { // before the process can take another's socket over
 		if err := cmp.Or(s.claim(id, t.ModelURL), checkVacant(ctx, t.ModelURL)); err != nil {
 			return "", err
 		}
+	}
+	if t.ModelURL == "" {
+		names.earlier = new(listeners())
 	}
 	wanted, kill := context.WithCancel(s.life)
 	p := launch(wanted, t.Start, t.ModelURL == "", s.log)
@@ -73,6 +76,7 @@ func (s *processes) load(ctx context.Context, id catalog.ModelID, exited func(er
 		kill()
 		return "", err
 	}
+	*names = p.serves(ctx, url, *names)
 	client, err := modelclient.Open(url)
 	if err != nil {
 		return "", err
@@ -120,7 +124,7 @@ func newRepository(url string) (*repository, error) {
 	return &repository{url: url, loaded: map[catalog.ModelID]*modelclient.Client{}}, nil
 }
 
-func (r *repository) load(ctx context.Context, id catalog.ModelID, _ func(error)) (string, error) {
+func (r *repository) load(ctx context.Context, id catalog.ModelID, _ *Names, _ func(error)) (string, error) {
 	url := id.Expand(r.url)
 	client, err := modelclient.Open(url)
 	if err != nil {

@@ -215,8 +215,8 @@ func underOneName(t *testing.T, settings string) map[float64]bool {
 	return named
 }
 
-func TestKnownIssueTwoSetsOfWeightsDoNotAnswerUnderOneName(t *testing.T) {
-	known.Issue(t, "nothing tells other weights from another machine's rounding")
+func TestTwoSetsOfWeightsDoNotAnswerUnderOneName(t *testing.T) {
+	t.Parallel()
 	for _, options := range []string{"", "?per_row=*"} {
 		if named := underOneName(t, options); len(named) > 1 {
 			t.Errorf("with %q, version 1 has the weights %v", options, named)
@@ -224,19 +224,48 @@ func TestKnownIssueTwoSetsOfWeightsDoNotAnswerUnderOneName(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAReloadThatAFixedRequestDoesNotShowTakesTheNameAway(t *testing.T) {
+func TestAReloadThatAFixedRequestDoesNotShowTakesTheNameAway(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	s := unnamed(1).refusing(func(in []oip.Tensor) bool {
+		if firsts(in)[0] == 1 {
+			calls.Add(1)
+		}
+		return false
+	})
+	server := serve(t, s)
+	f := newFront(t, server.url).await(features(1, 1))
+	tiny.Eventually(t, "the worker has repeated the call", func() bool {
+		before := calls.Load()
+		f.namedWeight()
+		return calls.Load() > before+1
+	})
+	server.Store(new(otherwiseForOne()))
+	tiny.Eventually(t, "its answers claim no version", func() bool {
+		version, _ := f.namedWeight()
+		return version == wire.UnknownVersion
+	})
+}
+
+func TestKnownIssueAReloadThatNoEarlierRequestShowsTakesTheNameAway(t *testing.T) {
 	known.Issue(t, "a server that names no version shows its weights only by its answers")
 	s := unnamed(1)
 	server := serve(t, s)
-	f := newFront(t, server.url).await(features(1, 1))
+	f := newFront(t, server.url).await(features(5, 1))
+	server.Store(new(otherwiseForOne()))
+	if version, weight := f.namedWeight(); version != wire.UnknownVersion {
+		t.Errorf("weight %v answers as %q", weight, version)
+	}
+}
+
+// otherwiseForOne is unnamed(1), but for a first feature of 1, which no made-up request has.
+func otherwiseForOne() script {
+	s := unnamed(1)
 	s.model = func(in []oip.Tensor) []oip.Tensor {
 		if firsts(in)[0] == 1 {
 			return unnamed(2).model(in)
 		}
 		return unnamed(1).model(in)
 	}
-	server.Store(&s)
-	if version, weight := f.namedWeight(); version != wire.UnknownVersion {
-		t.Errorf("weight %v answers as %q", weight, version)
-	}
+	return s
 }

@@ -27,7 +27,11 @@ func (b *backend) noteDoubt(changed bool) {
 	b.model.namesake.replaced.CompareAndSwap(false, changed)
 	if !b.doubted && b.model.naming() == wire.Doubted {
 		b.doubted = true
-		b.env.Log().Warn("answers no longer name the model's version, since its answer to a fixed request has changed: "+nameAdvice, "model", b.Model())
+		why := "its answer to a fixed request has changed"
+		if b.model.names.Basis == Unproven {
+			why = "its server is on another host, and was ready before the start command printed its URL"
+		}
+		b.env.Log().Warn("answers no longer name the model's version, since "+why+": "+nameAdvice, "model", b.Model())
 	}
 }
 
@@ -55,6 +59,9 @@ func (b *backend) watch(known *lineage, done func()) {
 			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, row) })
 		} else if err == nil && routine && b.model.hasNameToLose() && b.checks.overdue(time.Now(), b.profile) {
 			_ = b.inSlot(ctx, func(*seat) error { b.checkName(); return nil }) // with no slot free, the next check will do
+		}
+		if err == nil && routine && b.hasExample() && b.repeats.overdue(time.Now(), b.profile) {
+			_ = b.inSlot(ctx, func(*seat) error { b.checkExample(); return nil }) // the same
 		}
 		// A busy server may be slow to say how it is, and still score.
 		if errors.Is(err, context.DeadlineExceeded) {
