@@ -76,7 +76,7 @@ func newLeader(c *Controller, term uint64) *leader {
 	l.ledger = ledger.New(c.env, c.opts.Provider, keeper{l}, c.state.Version.Number)
 	l.holdings = holdings.New()
 	l.fleet = fleet.New(c.env, &c.state.Config, l.presence, l.ledger, l.holdings, c.opts.Provider != nil)
-	l.members = members.NewDriver(c.env, c.member, savedMembers{&c.state.Config, l.ledger})
+	l.members = members.NewDriver(c.env, c.member, savedMembers{&c.state, l.ledger})
 	l.resumeWaits()
 	l.gauges = newGauges(c.env.Now())
 	l.timer = c.env.NewTimer(l.round)

@@ -16,13 +16,15 @@ const retireAfter = 5 * time.Minute
 
 // savedMembers shows the saved version and its pool to a members.Driver.
 type savedMembers struct {
-	config *store.Config
+	config *store.State
 	ledger *ledger.Ledger
 }
 
 func (s savedMembers) MarkPool() bool {
 	return s.ledger.MarkPool(s.config.Settings.Members.Generation())
 }
+
+func (s savedMembers) KeepsakeName() string { return s.config.KeepsakeName() }
 
 func (s savedMembers) Version() uint64 { return s.config.Version.Number }
 

@@ -112,7 +112,7 @@ func newRollCall(c *Controller) *rollCall {
 	r := &rollCall{c: c, answered: map[string]bool{}, informants: map[string]*uplink.Used{}, began: c.env.Now()}
 	r.timer = c.env.NewTimer(r.review)
 	r.timer.Set(r.began + minRollCall)
-	r.trail = members.NewTrail(c.env, func() {
+	r.trail = members.NewTrail(c.env, c.state.KeepsakeName(), func() {
 		if c.rollCall == r {
 			r.review()
 		}

@@ -13,6 +13,7 @@ import (
 // canvass asks registrars what they know, for a controller that doesn't lead yet. It tells them nothing.
 type canvass struct {
 	env     node.Env
+	cluster string // whose keepsakes are wanted, if any
 	onReply func()
 	replies map[string]reply // the latest, by address
 	askAt   map[string]time.Duration
@@ -28,8 +29,8 @@ type reply struct {
 // isStopped reports whether a dial's error shows that the host is up, and that nothing listens there. Silence shows nothing.
 func isStopped(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
 
-func newCanvass(env node.Env, onReply func()) *canvass {
-	return &canvass{env: env, onReply: onReply, replies: map[string]reply{}, askAt: map[string]time.Duration{}}
+func newCanvass(env node.Env, cluster string, onReply func()) *canvass {
+	return &canvass{env: env, cluster: cluster, onReply: onReply, replies: map[string]reply{}, askAt: map[string]time.Duration{}}
 }
 
 // ask puts the question to each of those registrars that is due for one.
@@ -40,7 +41,7 @@ func (c *canvass) ask(addrs []string) {
 			continue
 		}
 		c.askAt[addr] = node.Never
-		askOnce(c.env, addr, func(a registrar.Account, err error) {
+		askOnce(c.env, addr, c.cluster, func(a registrar.Account, err error) {
 			c.replies[addr], c.askAt[addr] = reply{a, err, now}, now+askEvery
 			c.onReply()
 		})
@@ -54,12 +55,12 @@ type question struct {
 	done  func(registrar.Account, error)
 }
 
-func askOnce(env node.Env, addr string, done func(registrar.Account, error)) {
+func askOnce(env node.Env, addr, cluster string, done func(registrar.Account, error)) {
 	q := &question{done: done}
 	q.timer = env.NewTimer(func() { q.end(registrar.Account{}, fmt.Errorf("no registrar has answered there in %v", silentAfter)) })
 	q.timer.Set(env.Now() + silentAfter)
 	q.conn = env.Dial(addr, node.Registrar, q)
-	node.SendJSON(q.conn, registrar.KindInquiry, registrar.Inquiry{})
+	node.SendJSON(q.conn, registrar.KindInquiry, registrar.Inquiry{Cluster: cluster})
 }
 
 func (q *question) end(a registrar.Account, err error) {

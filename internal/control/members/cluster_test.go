@@ -28,6 +28,7 @@ type cluster struct {
 	nodes       map[string]*virtual.Node
 	controllers map[string]*controller.Controller
 	disks       map[string]*consensus.MemoryDisk
+	folders     map[string]registrar.Disk // of the registrars that have one
 	registrars  map[string]*registrar.Server
 	dispatchers map[string]*dispatcher
 	saved       store.Config // the latest version, without its machines
@@ -55,8 +56,13 @@ func names(prefix string, count int) (list []string) {
 
 // newCluster returns a cluster whose registrars have all run for long enough to be whole.
 func newCluster(t *testing.T, seed uint64, registrars, dispatchers int) *cluster {
+	return newClusterWith(t, seed, registrars, dispatchers, nil)
+}
+
+func newClusterWith(t *testing.T, seed uint64, registrars, dispatchers int, folders map[string]registrar.Disk) *cluster {
 	c := &cluster{
-		World: virtual.NewWorld(seed), t: t, nodes: map[string]*virtual.Node{}, controllers: map[string]*controller.Controller{},
+		folders: folders,
+		World:   virtual.NewWorld(seed), t: t, nodes: map[string]*virtual.Node{}, controllers: map[string]*controller.Controller{},
 		disks: map[string]*consensus.MemoryDisk{}, registrars: map[string]*registrar.Server{}, dispatchers: map[string]*dispatcher{},
 	}
 	c.start(slices.Concat(firstControllers, names("r", registrars), names("d", dispatchers))...)
@@ -85,7 +91,7 @@ func (c *cluster) start(names ...string) {
 		case 'c':
 			c.controllers[name], err = controller.New(n, c.controllerOptions(name))
 		case 'r':
-			c.registrars[name], err = registrar.New(n, registrar.Options{Listen: name, MaxKeys: 1 << 22})
+			c.registrars[name], err = registrar.New(n, registrar.Options{Listen: name, Disk: c.folders[name], MaxKeys: 1 << 22})
 		default:
 			c.dispatchers[name] = newDispatcher(c, n)
 		}

@@ -59,7 +59,7 @@ func (d *Driver) LeaveKeepsake(version uint64, of func() []byte) {
 	if version == d.keepsake.Version || len(d.contacts) == 0 {
 		return
 	}
-	d.keepsake = registrar.Keepsake{Version: version, Data: of()}
+	d.keepsake = registrar.Keepsake{Cluster: d.cluster.KeepsakeName(), Version: version, Data: of()}
 	for _, c := range d.contacts {
 		if c.heard {
 			c.hurry()
@@ -143,7 +143,7 @@ func (c *contact) ask() {
 	if c.conn == nil {
 		c.conn = d.env.Dial(c.addr, node.Registrar, c)
 		c.peeking = true
-		node.SendJSON(c.conn, registrar.KindInquiry, registrar.Inquiry{})
+		node.SendJSON(c.conn, registrar.KindInquiry, registrar.Inquiry{Cluster: d.cluster.KeepsakeName()})
 	}
 	c.asking = true
 	// A copy must wait until the lineup has spread. Its source could otherwise restart afterwards, and grant IDs by the last lineup.
@@ -215,7 +215,7 @@ func readAccount(kind byte, body []byte) (a registrar.Account, err error) {
 
 // probeRegistrar asks a registrar that is to be added about itself.
 func (d *Driver) probeRegistrar(addr string, done func(error)) {
-	askOnce(d.env, addr, func(a registrar.Account, err error) {
+	askOnce(d.env, addr, "", func(a registrar.Account, err error) {
 		twin := slices.IndexFunc(d.lineup.All(), func(other string) bool {
 			c := d.contact(other)
 			return other != addr && c != nil && c.account.Run == a.Run

@@ -15,6 +15,7 @@ import (
 
 // Cluster is what a Driver needs of the latest saved version.
 type Cluster interface {
+	KeepsakeName() string
 	Version() uint64
 	Epoch() uint64
 	Lists() Lists
@@ -39,7 +40,8 @@ type Driver struct {
 
 	contacts []*contact        // one for each registrar of the lineup, and each dismissed one
 	reports  map[string]report // by dispatcher
-	// lineup is the saved one, since is a version that has it, and spread says that half of the dispatchers have had it.
+	// lineup is the saved one, since is a version that has it, and spread says that half of the dispatchers have had it,
+	// and that no earlier one has a majority.
 	lineup config.Lineup
 	since  uint64
 	spread bool

@@ -23,7 +23,7 @@ type Edit struct {
 	// Withdraw turns back the change that is under way. It goes alone.
 	Withdraw bool `json:"withdraw,omitempty"`
 	// Forget is the operator's word that every dispatcher which has left the membership has stopped, and so has every registrar
-	// that a restore left out and that is silent. It goes alone too.
+	// that is silent, in a handover or after a restore. It goes alone too.
 	Forget bool `json:"forget,omitempty"`
 }
 
@@ -135,6 +135,10 @@ func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 		if next, note := d.withoutOldVoters(l, (*contact).answers); note != "" {
 			next.Dismissed = without(next.Dismissed, d.registrarsNot(l.Registrars, (*contact).answers))
 			return next, note, nil
+		}
+		if d.waitsFor != "" && d.waitsFor == d.rivalsWaitFor() {
+			l.SilentStopped = true
+			return l, "the old registrars that aren't heard are known to have stopped", nil
 		}
 		return l, "the dispatchers that have left are known to have stopped", nil
 	case l.Changing():

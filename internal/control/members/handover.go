@@ -25,7 +25,7 @@ func (d *Driver) handoverWaitsFor() string {
 	}
 }
 
-// spreadWaitsFor names the dispatchers that keep the lineup from having spread, or returns "".
+// spreadWaitsFor names the nodes that keep the lineup from having spread, or returns "".
 func (d *Driver) spreadWaitsFor() string {
 	if d.spread {
 		return ""
@@ -33,9 +33,29 @@ func (d *Driver) spreadWaitsFor() string {
 	if behind := d.uninformed(); len(behind) > 0 {
 		return strings.Join(behind, ", ") + " to hear of it" + d.advice(behind)
 	}
+	if waitsFor := d.rivalsWaitFor(); waitsFor != "" {
+		return waitsFor
+	}
 	d.spread = true
 	for _, c := range d.contacts {
 		c.hurry()
+	}
+	return ""
+}
+
+// rivalsWaitFor holds the copies up while the old voters may have a majority that knows nothing of them: the silent ones, together with
+// the processes that unproven ones have replaced.
+func (d *Driver) rivalsWaitFor() string {
+	if d.lineup.Step != config.Copying || d.cluster.Lists().SilentStopped {
+		return ""
+	}
+	unsure := d.shortOfMajority(d.lineup.Addrs, func(c *contact) bool { return c.stopped || (c.isTold() && !c.account.Unproven) })
+	if unsure != "" {
+		return unsure + " to answer, each with its own folder. If their old processes can never run on, as they could behind a partition, " +
+			"say so with 'larkspur members forget'"
+	}
+	if silent := d.shortOfMajority(d.lineup.Addrs, (*contact).answers); silent != "" { // one that is stopped may return unproven
+		return silent + " to hand the IDs over"
 	}
 	return ""
 }

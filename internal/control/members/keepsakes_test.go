@@ -7,12 +7,13 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/edits"
+	"larkspur/internal/serve/registrar"
 )
 
 func TestRegistrarsWitnessVersionsThatEveryOtherNodeHasLost(t *testing.T) {
-	t.Run("at once", func(t *testing.T) { loseVersions(t, func(c *cluster) { c.start(firstControllers...) }) })
+	t.Run("at once", func(t *testing.T) { loseVersions(t, nil, func(c *cluster) { c.start(firstControllers...) }) })
 	t.Run("late", func(t *testing.T) {
-		loseVersions(t, func(c *cluster) {
+		loseVersions(t, nil, func(c *cluster) {
 			c.nodes["r2"].Pause()
 			c.start("r0", "r1", "c0", "c1", "c2", "d0")
 			c.RunFor(15 * time.Second)
@@ -21,8 +22,22 @@ func TestRegistrarsWitnessVersionsThatEveryOtherNodeHasLost(t *testing.T) {
 	})
 }
 
-func loseVersions(t *testing.T, startControllers func(*cluster)) {
-	c := newCluster(t, 1, 3, 1)
+func TestRegistrarsFoldersWitnessVersionsAfterEveryNodeHasRestarted(t *testing.T) {
+	t.Run("at once", func(t *testing.T) {
+		loseVersions(t, newFolders(3), func(c *cluster) { c.start("r0", "r1", "r2", "c0", "c1", "c2", "d0") })
+	})
+	t.Run("late", func(t *testing.T) {
+		loseVersions(t, newFolders(3), func(c *cluster) {
+			c.kill(firstRegistrars...)
+			c.start("c0", "c1", "c2", "d0")
+			c.RunFor(15 * time.Second)
+			c.start(firstRegistrars...)
+		})
+	})
+}
+
+func loseVersions(t *testing.T, folders map[string]registrar.Disk, startControllers func(*cluster)) {
+	c := newClusterWith(t, 1, 3, 1, folders)
 	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: strings.Repeat("a", 64)}}))
 	putBack := c.copyDisks(firstControllers...)
 	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}}))

@@ -26,6 +26,8 @@ type State struct {
 	Dismissed []string `json:"dismissed,omitempty"`
 	// ByRestore says that a restore began the handover that is under way, so the old registrars may be gone for good.
 	ByRestore bool `json:"by_restore,omitempty"`
+	// SilentStopped is the operator's word, for the handover that is under way, that no old registrar runs on unheard.
+	SilentStopped bool `json:"silent_stopped,omitempty"`
 }
 
 // maxPastRegistrars bounds State.PastRegistrars.
@@ -64,7 +66,7 @@ func (l Lists) atStep(step config.Step) Lists {
 func (l Lists) endedWith(registrars []string) Lists {
 	left := without(union(l.Handover.Left, l.Registrars), registrars)
 	l.Handover.Left = left[max(0, len(left)-2*Max):]
-	l.Registrars, l.Handover.Next, l.ByRestore = registrars, nil, false
+	l.Registrars, l.Handover.Next, l.ByRestore, l.SilentStopped = registrars, nil, false, false
 	return l.atStep("")
 }
 

@@ -42,7 +42,7 @@ type sighting struct {
 // NewRestart returns one that asks nothing until Obstacle is called.
 func NewRestart(env node.Env) *Restart {
 	return &Restart{
-		env: env, registrars: newCanvass(env, func() {}), led: span{first: node.Never},
+		env: env, registrars: newCanvass(env, "", func() {}), led: span{first: node.Never},
 		later: map[string]uint64{}, blankSince: map[string]time.Duration{}, dispatchers: map[string]sighting{},
 	}
 }

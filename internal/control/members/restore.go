@@ -24,7 +24,7 @@ func (l Lists) Restored(version uint64) Lists {
 	number := max(version, l.Handover.Number+1)
 	l = l.WithRegistrars(l.lineup().Voters())
 	l.Handover = config.Handover{Founded: l.Handover.Founded, Number: number, Restored: number}
-	l.Controllers, l.NextControllers, l.Succession = nil, nil, Succession{}
+	l.Controllers, l.NextControllers, l.Succession, l.SilentStopped = nil, nil, Succession{}, false
 	return l
 }
 
@@ -72,7 +72,7 @@ func (l Lists) WithLateKeepers(k Keepers, known []string) Lists {
 // brokenOffWith returns the lists with other voters, to which nothing is handed over.
 func (l Lists) brokenOffWith(voters []string) Lists {
 	l = l.WithRegistrars(voters).atStep("")
-	l.Handover.Next, l.Handover.Restored, l.ByRestore = nil, l.Handover.Number, false
+	l.Handover.Next, l.Handover.Restored, l.ByRestore, l.SilentStopped = nil, l.Handover.Number, false, false
 	return l
 }
 
@@ -130,7 +130,9 @@ type Trail struct {
 }
 
 // NewTrail returns one that asks nothing until Follow is called. It calls onNews when Follow may get further.
-func NewTrail(env node.Env, onNews func()) Trail { return Trail{newCanvass(env, onNews), env.Now()} }
+func NewTrail(env node.Env, cluster string, onNews func()) Trail {
+	return Trail{newCanvass(env, cluster, onNews), env.Now()}
+}
 
 // TrailEnd is what the registrars have told a restore.
 type TrailEnd struct {

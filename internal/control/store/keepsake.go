@@ -4,6 +4,8 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
+	"slices"
 
 	"larkspur/internal/serve/uplink"
 )
@@ -29,11 +31,24 @@ func (s *State) Keepsake() []byte {
 	return Encode(keepsake{used, s.seal(used)})
 }
 
-// ReadKeepsake returns the version in a keepsake, or nil unless controllers with this history's key made it.
+// KeepsakeName is what registrars file this cluster's under. One that began without epochs is named after its registrars, as any
+// other on those is, so its first epoch is added.
+func (s *State) KeepsakeName() string {
+	if i := slices.IndexFunc(s.Eras, func(e era) bool { return e.Epoch != 0 }); i > 0 {
+		return fmt.Sprint(s.Cluster, "-", s.Eras[i].Epoch)
+	}
+	return s.Cluster
+}
+
+// ReadKeepsake returns the version in a keepsake, or nil unless controllers with this history's key made it. It is nil too if the
+// operator gave it up by going back to a release whose restores don't say what they give up.
 func (s *State) ReadKeepsake(data []byte) *uplink.Used {
 	var k keepsake
 	used := new(uplink.Used)
 	if s.Key == "" || json.Unmarshal(data, &k) != nil || !hmac.Equal(k.Seal, s.seal(k.Used)) || json.Unmarshal(k.Used, used) != nil {
+		return nil
+	}
+	if used.Version < s.Restored && !s.GivenUp(used) {
 		return nil
 	}
 	return used

@@ -1,7 +1,6 @@
 package registrar
 
 import (
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -136,22 +135,17 @@ func (b *briefing) hearDispatcher(name string, m membership) {
 	b.briefed = alike >= majorityOf(m.Size)
 }
 
-// Inquiry is what the leading controller sends a registrar, which answers with an Account. The zero Inquiry only asks.
+// Inquiry is what the leading controller sends a registrar, which answers with an Account. One without a lineup only asks.
 type Inquiry struct {
-	Lineup config.Lineup `json:"lineup"`
-	You    string        `json:"you"` // the registrar's address
+	// Cluster names the one whose Keepsake is wanted.
+	Cluster string        `json:"cluster,omitempty"`
+	Lineup  config.Lineup `json:"lineup"`
+	You     string        `json:"you"` // the registrar's address
 	// Brief says that a majority of controllers has confirmed the leader since this connection's first Account.
 	Brief bool `json:"briefing,omitempty"`
 	// Copy tells one of the lineup's copiers to begin.
 	Copy     bool      `json:"copy,omitempty"`
 	Keepsake *Keepsake `json:"keepsake,omitempty"`
-}
-
-// Keepsake is what a leader leaves with a registrar, as evidence for controllers that come back with old disks. The registrar keeps
-// its cluster's latest, and doesn't read it.
-type Keepsake struct {
-	Version uint64          `json:"version"`
-	Data    json.RawMessage `json:"data"`
 }
 
 // Account is what a registrar says of itself.
@@ -166,6 +160,8 @@ type Account struct {
 	Voting  bool          `json:"voting,omitempty"` // as Server.Voting
 	// Accepted says that it makes a majority of the next registrars, with those that accept it.
 	Accepted bool `json:"accepted,omitempty"`
+	// Unproven says that an earlier process at its address may still be in a majority. See identity.go.
+	Unproven bool `json:"unproven,omitempty"`
 	// Remembers is how far back its memory reaches. Stranded says that no copies can make that whole.
 	Remembers time.Duration `json:"remembers,omitempty"`
 	Stranded  bool          `json:"stranded,omitempty"`
@@ -198,16 +194,16 @@ func (n *session) account(q Inquiry) Account {
 		s.reviewTenure()
 	}
 	var shown *Keepsake
-	if kept := s.briefing.keepsake; n.word == nil {
-		shown = kept
-	} else if isOwn && q.Keepsake != nil && (kept == nil || q.Keepsake.Version > kept.Version) {
-		s.briefing.keepsake = q.Keepsake
+	if n.word == nil {
+		shown = s.keepsakeFor(q.Cluster)
+	} else if isOwn && q.Keepsake != nil {
+		s.keep(q.Keepsake)
 	}
 	leadsOwn := func(o *session) bool { return o.leads() && o.word.Lineup.Founded == s.briefing.lineup.Founded }
 	return Account{
 		Run: s.run, Room: s.quota.rate, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, leadsOwn),
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
-		Voting: s.voting && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown,
+		Voting: s.voting && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
 	}
 }
 

@@ -14,16 +14,21 @@ import (
 // Two things do rest on a disk that has no gap, and that ends no earlier than any peer or reserver last heard its writer. They are
 // Server.Voting while a peer is down, and Reserver.Deep. See journal/keys-on-disk.md.
 
-// Disk keeps a registrar's keys and identity, apart for each cluster. It may lose anything. No method waits for long.
+// Disk keeps a registrar's keys, identity and keepsake, apart for each cluster. It may lose anything. No method waits for long.
 type Disk interface {
 	// Use has what follows kept for that cluster. It returns the identity that was kept, and a function that returns the files of
 	// blocks, newest first, until there are no more. That function may be slow, and is called off the node's goroutine.
 	Use(cluster uint64) (identity []byte, older func() (file []byte, ok bool))
 	KeepIdentity(identity []byte)
+	// IsCopy reports whether that identity was copied from another disk, whose process may still have it.
+	IsCopy() bool
 	// FailedUntil returns the wall clock at which an earlier run last couldn't append, or 0. It tells a full disk from an old copy.
 	FailedUntil() time.Duration
 	// Append adds a block, which outlasts the process from then on unless the disk is slow.
 	Append(block []byte)
+	// KeepKeepsake has a Keepsake's data synced soon, and Keepsake returns the last that was kept. Neither needs Use.
+	KeepKeepsake(cluster string, data []byte)
+	Keepsake(cluster string) []byte
 }
 
 const (

@@ -16,6 +16,7 @@ type fakeDisk struct {
 	identity []byte
 	files    [][]byte // oldest first
 	isFull   bool
+	isCopy   bool
 	failed   time.Duration
 	delay    time.Duration // before it gives its first file
 }
@@ -32,7 +33,12 @@ func (d *fakeDisk) Use(uint64) ([]byte, func() ([]byte, bool)) {
 	}
 }
 
-func (d *fakeDisk) KeepIdentity(identity []byte) { d.identity = identity }
+func (d *fakeDisk) KeepIdentity(identity []byte) { d.identity, d.isCopy = identity, false }
+
+func (d *fakeDisk) IsCopy() bool { return d.isCopy }
+
+func (*fakeDisk) KeepKeepsake(string, []byte) {}
+func (*fakeDisk) Keepsake(string) []byte      { return nil }
 
 func (d *fakeDisk) Append(block []byte) {
 	if last := &d.files[len(d.files)-1]; !d.isFull {

@@ -16,7 +16,7 @@ import (
 //
 // A run that has its address's identity is a restart, and any majority that accepts it will do. Any other votes only once it is
 // accepted by so many that the rest are no majority. Peers remember each address's identity, and when they last heard it, so an old
-// disk doesn't pass.
+// disk doesn't pass. Nor does a copy of its files, however new.
 
 const (
 	// A disk is taken for a copy if a peer heard its writer more than copiedAfter later than its last block. A loss of power takes less.
@@ -55,6 +55,9 @@ func (s *Server) enter(lineup config.Lineup, dialled string) string {
 		r = record{}
 	}
 	s.tenure = tenure{saved: r, kept: r.identity, insists: slices.Contains(lineup.Addrs, r.Addr) && slices.Contains(lineup.Addrs, dialled)}
+	if s.opts.Disk != nil && s.opts.Disk.IsCopy() {
+		s.tenure.kept.ID, s.tenure.replaces = 0, true
+	}
 	s.archive.overtaken, s.lastRunHeard = r.Restored != lineup.Restored, longAgo
 	for _, p := range s.peers.all { // what it knows of them is from another cluster
 		p.identity, p.formerHeard, p.last.yours, p.last.sinceRival = r.Peers[p.addr], longAgo, 0, p.heard-longAgo

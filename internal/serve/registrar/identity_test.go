@@ -40,7 +40,7 @@ func (c *cluster) replaceBehindAPartition(cutOff, replaced int, disks ...*fakeDi
 
 func TestAReplacementBehindATotalPartitionMakesNoSecondMajority(t *testing.T) {
 	for _, size := range [][2]int{{3, 1}, {5, 1}, {5, 2}} {
-		for _, twist := range []string{"none", "a restart", "an earlier identity", "an earlier identity and a restart", "a snapshot", "a restart with no disk"} {
+		for _, twist := range []string{"none", "a restart", "an earlier identity", "an earlier identity and a restart", "a snapshot", "a new copy", "a restart with no disk"} {
 			registrars, replaced := size[0], size[1]
 			c := newDiskCluster(t, 1, registrars, 1)
 			c.RunFor(time.Second)
@@ -48,6 +48,10 @@ func TestAReplacementBehindATotalPartitionMakesNoSecondMajority(t *testing.T) {
 			if twist == "a snapshot" {
 				disk = c.disks[0].copy()
 				c.RunFor(2 * copiedAfter)
+			}
+			if twist == "a new copy" {
+				disk = c.disks[0].copy()
+				disk.isCopy = true
 			}
 			if strings.Contains(twist, "identity") {
 				disk, c.disks[0] = c.disks[0], disk

@@ -1,11 +1,13 @@
 // Package keyfolder is a registrar's disk. It never holds up its caller for long, and drops what the disk can't take.
 //
-// Each owner has a folder for each cluster that it has served, such as registrar@17.ids, which one process locks at a time. That has
-// the file "identity", and numbered files of blocks. A file is only ever appended to, by the run that made it.
+// Each owner has a folder for each cluster that it has served, such as registrar@17.ids. That has numbered files of blocks, each of
+// which is only ever appended to, by the run that made it. It also has the file "identity", which belongs to the one process that has
+// locked the folder. Beside those folders an owner has a keepsake for each cluster, which is replaced whole.
 package keyfolder
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -33,6 +35,8 @@ const (
 	shelfSuffix, identityFile = ".ids", "identity"
 	// failedFile is made with the identity and overwritten in place, which needs no free space.
 	failedFile = "failed"
+	// birthFile has the birth of the identity's file, which no copy of that shares.
+	birthFile = "birth"
 )
 
 // Folder implements registrar.Disk. Its methods are for one goroutine.
@@ -44,6 +48,9 @@ type Folder struct {
 	shelves    map[string]*shelf // by name
 	shelf      *shelf            // in use
 
+	keepsakes map[string]*keepsake // by path
+	keepsake  *keepsake            // the last to be kept, or nil
+
 	// One goroutine does the jobs, in order, and another the chores, which no write waits for.
 	jobs   chan func()
 	chores chan func() error
@@ -54,8 +61,10 @@ type Folder struct {
 }
 
 // Open reads the identities that an owner has in a folder. Blocks are kept for at least keep. If dir is empty it uses the default folder, and if
-// that can't be had, it keeps nothing.
+// that can't be had, it keeps nothing. Any other is for one process at a time.
 func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, error) {
+	owner = url.QueryEscape(strings.ReplaceAll(owner, ":", "_"))
+	var held *os.File
 	if dir == "" {
 		usual, err := usualDir()
 		if err != nil {
@@ -64,16 +73,20 @@ func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, err
 		dir = usual
 	} else if err := cmp.Or(durable.MkdirAll(dir), unix.Access(dir, unix.W_OK)); err != nil {
 		return nil, fmt.Errorf("%s can't be written: %w", dir, err)
+	} else if held, err = occupy(filepath.Join(dir, owner+".lock")); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, fmt.Errorf("another registrar that is running has %s: give each a folder of its own", dir)
 	}
 	f := &Folder{
-		dir: dir, owner: url.QueryEscape(strings.ReplaceAll(owner, ":", "_")), keep: keep, log: log, patience: promptWithin,
-		shelves: map[string]*shelf{}, jobs: make(chan func(), maxJobs), chores: make(chan func() error, maxJobs), closed: make(chan struct{}),
+		dir: dir, owner: owner, keep: keep, log: log, patience: promptWithin,
+		shelves: map[string]*shelf{}, keepsakes: map[string]*keepsake{},
+		jobs: make(chan func(), maxJobs), chores: make(chan func() error, maxJobs), closed: make(chan struct{}),
 	}
 	for _, name := range namesIn(dir, shelfSuffix) {
 		if strings.HasPrefix(name, f.owner+"@") {
 			f.shelves[name] = f.recall(name)
 		}
 	}
+	f.recallKeepsakes()
 	go func() {
 		for job := range f.jobs {
 			job()
@@ -89,9 +102,16 @@ func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, err
 				f.warn(err)
 			}
 		}
+		_ = held.Close() // it may be nil
 		close(f.closed)
 	}()
 	return f, nil
+}
+
+// occupy makes and locks a folder. It waits for as long as a process that is stopping may have it.
+func occupy(path string) (held *os.File, err error) {
+	_ = os.Mkdir(path, 0o700) // a full disk keeps no registrar from starting
+	return lockWithin(path, closeWithin+time.Second)
 }
 
 // usualDir makes the default folder. Anyone can write beside it, so it must be this user's own.
@@ -160,18 +180,22 @@ func (f *Folder) Use(cluster uint64) (identity []byte, older func() ([]byte, boo
 // KeepIdentity implements registrar.Disk.
 func (f *Folder) KeepIdentity(identity []byte) {
 	s := f.shelf
-	s.recalled = identity
+	s.recalled, s.isCopy = identity, false
 	f.do(func() {
 		s.identity, s.isSaved = identity, false
 		f.warn(s.saveIdentity())
 	})
 }
 
+// IsCopy implements registrar.Disk.
+func (f *Folder) IsCopy() bool { return f.shelf.isCopy }
+
 // FailedUntil implements registrar.Disk.
 func (f *Folder) FailedUntil() time.Duration { return f.shelf.failedUntil }
 
 // Append implements registrar.Disk.
 func (f *Folder) Append(block []byte) {
+	f.saveKeepsake(syncEvery)
 	s, size, done := f.shelf, int64(len(block)), make(chan struct{})
 	block = slices.Clone(block)
 	ahead := f.queued.Add(size) - size
@@ -208,11 +232,13 @@ func (f *Folder) do(job func()) bool {
 	}
 }
 
-// later queues a chore, unless the disk is stuck. The kernel then syncs in its own time, and the next run deletes.
-func (f *Folder) later(chore func() error) {
+// later queues a chore, and reports whether it could. If the disk is stuck, the kernel syncs in its own time, and the next run deletes.
+func (f *Folder) later(chore func() error) bool {
 	select {
 	case f.chores <- chore:
+		return true
 	default:
+		return false
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -74,14 +76,15 @@ func TestABlockIsInTheKernelWhenAppendReturns(t *testing.T) {
 }
 
 func TestOnlyOneProcessHasAnIdentity(t *testing.T) {
-	dir := t.TempDir()
+	t.Setenv("TMPDIR", t.TempDir())
+	const dir = ""
 	run(t, dir, "one", "")
 	first := open(t, dir, "a")
 	defer first.Close()
 	expect(t, first, 1, "me", "one")
 	second := open(t, dir, "a")
 	defer second.Close()
-	expect(t, second, 1, "")
+	expect(t, second, 1, "", "one")
 }
 
 func TestAStuckDiskCostsNoTimeAndBoundedMemory(t *testing.T) {
@@ -104,8 +107,9 @@ func TestTheNextRunLearnsWhenAnAppendFailed(t *testing.T) {
 	dir, began := t.TempDir(), time.Now()
 	f := open(t, dir, "a")
 	expect(t, f, 1, "")
-	check(t, os.Mkdir(filepath.Join(dir, "a@1.ids", "000000000000.keys"), 0o700))
 	f.Append([]byte("one"))
+	f.do(func() { _ = f.shelf.open.Close() })
+	f.Append([]byte("two"))
 	f.Close()
 	f = open(t, dir, "a")
 	defer f.Close()
@@ -143,4 +147,82 @@ func TestAFolderThatCannotBeMadeIsAnErrorUnlessItIsTheDefault(t *testing.T) {
 	t.Setenv("TMPDIR", file)
 	run(t, "", "one", "")
 	run(t, "", "two", "")
+}
+
+func TestANamesakeInTheDefaultFolderKeepsItsBlocksToo(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	first := open(t, "", "a")
+	expect(t, first, 1, "")
+	run(t, "", "the second's", "")
+	first.Append([]byte("the first's"))
+	first.Close()
+	run(t, "", "more", "", "the first's", "the second's")
+}
+
+func TestASecondProcessIsRefusedAGivenFolderUnlessTheFirstIsStopping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		run(t, dir, "one", "")
+		first := open(t, dir, "a")
+		expect(t, first, 1, "me", "one")
+		if second, err := Open(dir, "a", time.Hour, nil); err == nil {
+			second.Close()
+			t.Error("it was opened")
+		} else if !strings.Contains(err.Error(), "another registrar") {
+			t.Error(err)
+		}
+		time.AfterFunc(closeWithin, first.Close)
+		run(t, dir, "two", "me", "one")
+	})
+}
+
+func TestACopyOfAFolderIsKnownForOneUntilItHasItsOwnIdentity(t *testing.T) {
+	dir, copied, renamed := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "renamed")
+	isCopy := func(dir string) bool {
+		f := open(t, dir, "a")
+		defer f.Close()
+		f.Use(1)
+		return f.IsCopy()
+	}
+	run(t, dir, "one", "")
+	check(t, os.CopyFS(copied, os.DirFS(dir)))
+	check(t, os.Rename(dir, renamed))
+	if !isCopy(copied) || isCopy(renamed) {
+		t.Fatalf("the copy is one: %v; the original is one: %v", isCopy(copied), isCopy(renamed))
+	}
+	run(t, copied, "two", "me", "one")
+	if isCopy(copied) {
+		t.Error("it is a copy for good")
+	}
+}
+
+func TestEachClustersLatestKeepsakeOutlastsTheProcess(t *testing.T) {
+	dir := t.TempDir()
+	f := open(t, dir, "a")
+	f.KeepKeepsake("../x", []byte("1"))
+	f.KeepKeepsake("../x", []byte("2"))
+	f.KeepKeepsake("y", []byte("3"))
+	f.Close()
+	f = open(t, dir, "a")
+	defer f.Close()
+	if got := slices.Concat(f.Keepsake("../x"), f.Keepsake("y"), f.Keepsake("z")); string(got) != "23" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAKeepsakeThatCouldNotBeSavedIsTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := open(t, t.TempDir(), "a")
+		expect(t, f, 1, "")
+		path := f.keepsakePath("x")
+		check(t, os.Mkdir(path, 0o700))
+		f.KeepKeepsake("x", []byte("1"))
+		time.Sleep(syncEvery)
+		check(t, os.Remove(path))
+		f.Append([]byte("one"))
+		f.Close()
+		if got, err := os.ReadFile(path); string(got) != "1" {
+			t.Errorf("the file has %q: %v", got, err)
+		}
+	})
 }

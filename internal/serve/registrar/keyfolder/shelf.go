@@ -28,11 +28,13 @@ const (
 	abandonedAfter = 2 * time.Hour
 )
 
-// shelf is one owner's folder for one cluster. Only the Folder's caller uses recalled and failedUntil, and only its jobs use the fields after those.
+// shelf is one owner's folder for one cluster. Only the Folder's caller uses recalled, isCopy and failedUntil, and only its jobs use the
+// fields after those.
 type shelf struct {
 	folder      *Folder
 	path        string
 	recalled    []byte // the identity
+	isCopy      bool
 	failedUntil time.Duration
 
 	lock     *os.File // nil unless it has been taken
@@ -63,6 +65,8 @@ func (f *Folder) recall(name string) *shelf {
 	if held, err := lock(s.path, unix.LOCK_SH); err == nil {
 		s.recalled, _ = os.ReadFile(filepath.Join(s.path, identityFile)) // without it, the registrar is a new one
 		s.identity, s.isSaved = s.recalled, true
+		born, _ := os.ReadFile(filepath.Join(s.path, birthFile))
+		s.isCopy = s.recalled != nil && string(born) != birth(filepath.Join(s.path, identityFile))
 		if b, _ := os.ReadFile(filepath.Join(s.path, failedFile)); len(b) == 8 {
 			s.failedUntil = time.Duration(binary.LittleEndian.Uint64(b))
 		}
@@ -82,7 +86,29 @@ func lock(path string, how int) (*os.File, error) {
 	return dir, nil
 }
 
-// take makes the shelf if need be, locks it and lists its files, unless it has already.
+func lockWithin(path string, patience time.Duration) (*os.File, error) {
+	const tryEvery = 50 * time.Millisecond
+	for ; ; patience -= tryEvery {
+		if held, err := lock(path, unix.LOCK_EX); patience <= 0 || !errors.Is(err, unix.EWOULDBLOCK) {
+			return held, err
+		}
+		time.Sleep(tryEvery)
+	}
+}
+
+// birth returns what tells a file from its copies, and outlasts a write, a new name, a new owner and a new mount.
+func birth(path string) string {
+	var x unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &x) == nil && x.Mask&unix.STATX_BTIME != 0 {
+		return fmt.Sprint(x.Ino, x.Btime.Sec, x.Btime.Nsec)
+	}
+	var plain unix.Stat_t
+	_ = unix.Stat(path, &plain) // 0 matches no file
+	return fmt.Sprint(plain.Ino)
+}
+
+// take makes the shelf if need be, locks it and lists its files, unless it has already. If a namesake has the lock, it is no error: both
+// then keep their blocks here, since another's keys can only show duplicates.
 func (s *shelf) take() (err error) {
 	if s.lock != nil {
 		return nil
@@ -90,13 +116,11 @@ func (s *shelf) take() (err error) {
 	if err := os.MkdirAll(s.path, 0o700); err != nil {
 		return err
 	}
-	for try := 1; s.lock == nil; try++ {
-		s.lock, err = lock(s.path, unix.LOCK_EX)
-		if err != nil && try == 5 {
-			return err
-		} else if err != nil {
-			time.Sleep(50 * time.Millisecond) // a namesake may only be recalling it
-		}
+	s.lock, err = lockWithin(s.path, 200*time.Millisecond) // a namesake may only be recalling it
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		s.folder.log.Warn("another registrar has this one's folder, so this one will lose its identity as it stops: give it --dir", "path", s.path)
+	} else if err != nil {
+		return err
 	}
 	s.files = nil
 	for _, name := range namesIn(s.path, fileSuffix) {
@@ -127,8 +151,14 @@ func (s *shelf) saveIdentity() error {
 	if err := os.WriteFile(path, s.identity, 0o600); err != nil {
 		return err
 	}
+	born := filepath.Join(s.path, birthFile)
+	if was, _ := os.ReadFile(born); string(was) != birth(path) {
+		if err := os.WriteFile(born, []byte(birth(path)), 0o600); err != nil {
+			return err
+		}
+	}
 	s.isSaved = true
-	s.sync(path, s.path, s.folder.dir)
+	s.sync(path, born, s.path, s.folder.dir)
 	return s.noteFailure(0)
 }
 
@@ -191,13 +221,13 @@ func (s *shelf) beginFile(now time.Time) (err error) {
 	if unix.Statfs(s.path, &disk) == nil && disk.Blocks > 0 && disk.Bavail < min(leastFree/uint64(disk.Bsize), disk.Blocks/100) {
 		return fmt.Errorf("%s: %w", s.path, unix.ENOSPC)
 	}
-	path := filepath.Join(s.path, fmt.Sprintf("%012d%s", s.next, fileSuffix))
-	s.next++
-	s.open, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	for err = os.ErrExist; os.IsExist(err); s.next++ { // a namesake may have taken the number
+		s.open, err = os.OpenFile(filepath.Join(s.path, fmt.Sprintf("%012d%s", s.next, fileSuffix)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	}
 	if err != nil {
 		return err
 	}
-	s.files, s.opened, s.size = append(s.files, file{path, now}), now, 0
+	s.files, s.opened, s.size = append(s.files, file{s.open.Name(), now}), now, 0
 	s.sync(s.path)
 	return nil
 }
@@ -225,7 +255,7 @@ func (f *Folder) tidy(ending string) (failure error) {
 			continue
 		}
 		if held, err := lock(path, unix.LOCK_EX); err == nil {
-			for _, own := range append(namesIn(path, fileSuffix), identityFile, failedFile) {
+			for _, own := range append(namesIn(path, fileSuffix), identityFile, failedFile, birthFile) {
 				_ = os.Remove(filepath.Join(path, own)) // if any is left, the next step fails
 			}
 			failure = cmp.Or(failure, os.Remove(path), held.Close())
