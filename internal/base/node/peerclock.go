@@ -24,6 +24,8 @@ type PeerClock struct {
 	reconnected     bool          // since the last answer
 	since           time.Duration // it has run on with ours from then
 	vouchesFrom     time.Duration // that, or earlier if it has been corroborated
+	// After a long gap between readings, drift may have hidden a sleep of up to blur, in the time since blurredFrom. Otherwise blur is 0.
+	blur, blurredFrom time.Duration
 }
 
 // Connected returns the clock of a peer to which a connection has just opened. All connections to one peer share it.
@@ -50,6 +52,14 @@ func (p *PeerClock) Vouches(t time.Duration) bool { return p == nil || !p.known 
 // Vouches is PeerClock.Vouches for a node that starts to watch with the first reading of any peer.
 func (s *Sleep) Vouches(p *PeerClock, t time.Duration) bool { return p.Vouches(max(t, s.firstRead)) }
 
+// Hides returns the longest sleep since that time which the peer's clock may have missed, and whether it bounds that at all.
+func (s *Sleep) Hides(p *PeerClock, t time.Duration) (_ time.Duration, bounded bool) {
+	if s.Vouches(p, t) {
+		return 0, true
+	}
+	return p.blur, p.blur > 0 && t >= p.blurredFrom
+}
+
 // Observe takes the uptime that a peer gave in answer to a frame with the stamp asked. It returns how long this node has
 // slept at most, if that is news. A peer that has slept or restarted falls behind, and is measured afresh.
 func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept time.Duration) {
@@ -60,6 +70,10 @@ func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept t
 	lostTrack := !p.known || drift > MaxHiddenSleep || most < p.least-ClockBreak/2
 	movedWhileAway := p.reconnected && (behind || ahead)
 	if lostTrack || movedWhileAway {
+		p.blur, p.blurredFrom = 0, p.vouchesFrom
+		if p.known && !behind && !ahead {
+			p.blur = most - p.least
+		}
 		p.since, p.vouchesFrom = now, now
 	}
 	p.reconnected, p.asked = false, s.Local(asked)

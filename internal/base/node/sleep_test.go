@@ -106,3 +106,23 @@ func TestANewPeerVouchesForThePastOnlyIfMostOtherClocksRanOn(t *testing.T) {
 		}
 	}
 }
+
+func TestASleepThatDriftHidesInALongGapIsStillBounded(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var s Sleep
+		gap := time.Duration(rapid.IntRange(10, 120).Draw(t, "minutes")) * time.Minute
+		drift := time.Duration(rapid.Int64Range(-int64(gap>>driftShift), int64(gap>>driftShift)).Draw(t, "drift"))
+		slept := time.Duration(rapid.Int64Range(0, int64(gap>>driftShift-drift)).Draw(t, "slept"))
+		p := s.Connected("peer", time.Second)
+		s.Observe(p, time.Second, time.Hour, time.Second)
+		now := time.Second + gap
+		s.Observe(s.Connected("peer", now), now, time.Hour+gap+drift+slept, now)
+		if hidden, bounded := s.Hides(p, now-1); !bounded || hidden < slept || s.Vouches(p, now-1) {
+			t.Fatalf("it hides %v, if that is bounded: %v", hidden, bounded)
+		}
+		s.Observe(s.Connected("peer", now+1), now+1, 0, now+1)
+		if _, bounded := s.Hides(p, now-1); bounded {
+			t.Fatal("a peer that has restarted bounds it")
+		}
+	})
+}

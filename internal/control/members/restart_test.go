@@ -9,6 +9,7 @@ import (
 
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/members"
+	"larkspur/lab/known"
 )
 
 // copyDisks returns the function that gives those controllers their present disks back.
@@ -174,4 +175,13 @@ func TestThePresentControllersWinADispatcherBackFromReplacedOnes(t *testing.T) {
 	if got := c.dispatchers["d1"].snapshot.Controllers; !slices.Equal(slices.Sorted(slices.Values(got)), laterControllers) {
 		t.Errorf("d1 has a version with the controllers %v", got)
 	}
+}
+
+func TestKnownIssueRestartedRegistrarsServeWithNoLeaderAndHalfOfTheDispatchers(t *testing.T) {
+	known.Issue(t, "their folders may be from before a handover, which the other half has heard of")
+	c := newClusterWith(t, 1, 3, 2, newFolders(3))
+	c.kill("c0", "c1", "c2", "d1")
+	c.start("r0", "r1")
+	c.RunFor(time.Minute)
+	c.expect("d0", 7, won)
 }

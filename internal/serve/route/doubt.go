@@ -93,11 +93,11 @@ func (r *Router) ask(p *pending, now time.Duration) time.Duration {
 // ask sends the reservation, and reports whether the dispatcher could take it.
 func (l *link) ask(p *pending, now time.Duration) bool {
 	r, q := l.router, &p.query
-	if !l.vouches(p.dated) {
+	if !l.knowsAge(p.dated) {
 		return false
 	}
 	p.asked, p.movable, r.doubts[q.Attempt] = true, false, p
-	l.reserve(&wire.Reservation{Key: q.Key, Digest: q.Digest, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}, now)
+	l.reserve(&wire.Reservation{Key: q.Key, Digest: q.Digest, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: l.earliest(q.Sent, p.dated)}, now)
 	return true
 }
 

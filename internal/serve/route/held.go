@@ -32,6 +32,29 @@ func (r *Router) dialLost() {
 	}
 }
 
+// staleAfter is how long a dispatcher keeps a silent client's connection.
+const staleAfter = 10 * time.Second
+
+// noteRunning starts afresh if the router's own process has stood still for staleAfter. The dispatchers that work have then closed
+// their connections, and only those that are frozen or cut off would seem to be there.
+func (r *Router) noteRunning(now time.Duration) {
+	stoodStill := now - r.ran
+	r.ran = now
+	if stoodStill <= staleAfter || r.closed || r.opts.Home != "" {
+		return
+	}
+	for _, l := range r.links {
+		if l.busy() { // a reply may wait in its socket
+			l.live = false
+		} else {
+			l.close()
+		}
+		l.redialed = false
+	}
+	r.reselect()
+	r.dialLost()
+}
+
 // hold keeps a query that has nowhere to go, and reports whether it has.
 func (r *Router) hold(q *Query, now time.Duration) bool {
 	if !q.goesAnywhere() || now >= q.Due+q.Deadline {

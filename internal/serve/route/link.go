@@ -167,6 +167,7 @@ func (r *Router) linkTo(addr string) *link {
 // housekeep pings, redials, and lets go of links that are no longer needed. Seeds are used only while no member
 // of the subset answers, since a seed may be another name for one of them.
 func (r *Router) housekeep() {
+	r.noteRunning(r.env.Now())
 	round := r.tickRounds()
 	for _, l := range r.links {
 		l.tick(round && !l.spare)
@@ -286,13 +287,12 @@ func (l *link) dial() {
 }
 
 // write sends a query, without what the dispatcher can't read or doesn't need.
-func (l *link) write(q *wire.Query, hold time.Duration) {
+func (l *link) write(q *wire.Query, dated, hold time.Duration) {
 	w := *q
 	if !l.traces {
 		w.Trace = wire.Trace{}
 	}
-	sleep := l.router.sleep
-	w.Due, w.Sent = sleep.Stamp(w.Due), sleep.Stamp(sleep.Earliest(w.Sent))
+	w.Due, w.Sent = l.router.sleep.Stamp(w.Due), l.earliest(w.Sent, dated)
 	if w.Reserved || w.Generated {
 		w.Sent = 0
 	}
@@ -494,6 +494,19 @@ func (l *link) hearClock(m wire.Clock) {
 
 // vouches reports whether a sleep since that time would be known, to this host or to the dispatcher.
 func (l *link) vouches(dated time.Duration) bool { return l.router.sleep.Vouches(l.clock, dated) }
+
+// knowsAge reports whether such a sleep would at least be bounded, which is enough to win an ID.
+func (l *link) knowsAge(dated time.Duration) bool {
+	_, bounded := l.router.sleep.Hides(l.clock, dated)
+	return bounded
+}
+
+// earliest returns the stamp for a query's Sent, which allows for every sleep since it was dated.
+func (l *link) earliest(sent, dated time.Duration) time.Duration {
+	sleep := l.router.sleep
+	hidden, _ := sleep.Hides(l.clock, dated)
+	return sleep.Stamp(sleep.Earliest(sent)) - hidden
+}
 
 // answered takes the answer to the ping that was sent at that time.
 func (l *link) answered(pinged time.Duration) error {

@@ -49,7 +49,7 @@ func (r *Router) move(p *pending, now time.Duration) bool {
 	to.open++
 	w.Attempt += wire.SecondAttempt
 	w.Spill = placed.spill
-	to.write(&w, placed.hold)
+	to.write(&w, p.dated, placed.hold)
 	return true
 }
 

@@ -153,7 +153,8 @@ type Router struct {
 	watchesClosely bool // see WatchClosely
 	hungUp         bool // in this pass over the open queries
 	lastSent       time.Duration
-	held           []heldQuery // see held.go
+	ran            time.Duration // see noteRunning
+	held           []heldQuery   // see held.go
 	heldBytes      int
 	refused        []Result // ended in Send, and not yet delivered
 	// wakeAt is when wake is set for, or Never.
@@ -164,7 +165,7 @@ type Router struct {
 
 // New starts to connect.
 func New(env node.Env, o Options) *Router {
-	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*pending{}, renewing: map[uint32]*Hold{}, sleep: cmp.Or(o.Sleep, new(node.Sleep))}
+	r := &Router{env: env, opts: o, ran: env.Now(), wakeAt: node.Never, doubts: map[uint32]*pending{}, renewing: map[uint32]*Hold{}, sleep: cmp.Or(o.Sleep, new(node.Sleep))}
 	r.attempts = env.Rand().Uint32() &^ wire.SecondAttempt
 	r.spread = spreader{router: r, subset: subset{periodStart: env.Now()}}
 	r.roster.init(r.attempts, o.Seeds)
@@ -236,6 +237,7 @@ func (r *Router) Send(q *Query) {
 	}
 	now := r.env.Now()
 	r.lastSent = now
+	r.noteRunning(now)
 	if s := r.spreaderFor(q); s.subset.note(q.Rows.Count, now) {
 		s.widen(now)
 	}
@@ -278,7 +280,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	if p.waiting {
 		l.waitingBytes += q.Rows.PayloadBytes()
 	} else {
-		l.write(w, placed.hold)
+		l.write(w, p.dated, placed.hold)
 	}
 	p.sent, p.heldUntil = now, r.sleep.Stamp(now)+registrar.Window
 	if q.Reserved || q.Generated {
@@ -309,7 +311,7 @@ func (r *Router) number(q *Query) uint64 {
 // place chooses the connection for a query.
 func (r *Router) place(q *Query, now time.Duration) placing {
 	p := r.choose(q, now)
-	if p.link != nil && !p.link.vouches(q.dated()) {
+	if p.link != nil && !p.link.knowsAge(q.dated()) {
 		p.link = r.vouching(q)
 	}
 	l := p.link
@@ -336,7 +338,7 @@ func (q *Query) dated() time.Duration {
 func (r *Router) vouching(q *Query) (best *link) {
 	for _, l := range r.links {
 		eligible := q.goesAnywhere() && l.usable() && !l.dormant
-		if !eligible || !l.vouches(q.dated()) {
+		if !eligible || !l.knowsAge(q.dated()) {
 			continue
 		}
 		if best == nil || l.share > best.share {

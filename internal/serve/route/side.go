@@ -55,7 +55,7 @@ func (r *Router) sideFor(chosen *link, q *Query, now time.Duration) *link {
 		l := r.links[(i+int(r.attempts/2))%len(r.links)]
 		ready := l.side(band)
 		improves := side == nil || live(ready)
-		if spread.uses(l) && l.vouches(q.dated()) && improves {
+		if spread.uses(l) && l.knowsAge(q.dated()) && improves {
 			side = cmp.Or(l.sideFor(band, q.Deadline, now), side)
 		}
 	}
@@ -113,14 +113,14 @@ func (l *link) sendWaiting(now time.Duration) {
 	l.waitingBytes = 0
 	for _, p := range waiting {
 		switch {
-		case now-p.query.Due > oldestSent(p.query.Deadline) || !l.vouches(p.dated):
+		case now-p.query.Due > oldestSent(p.query.Deadline) || !l.knowsAge(p.dated):
 			p.lose(l)
 			r.lookAt(p, now)
 		case l.band.bulk && l.backedUp():
 			l.waitingBytes += p.query.Rows.PayloadBytes()
 		default:
 			p.waiting = false
-			l.write(&p.query, 0)
+			l.write(&p.query, p.dated, 0)
 		}
 	}
 }
