@@ -24,7 +24,7 @@ Either its money is freed by a time, or one lost reply shrinks the pool for good
 Take two histories with one backup. In one a cut or a revocation follows, and in the other nothing does. Once every folder, dispatcher and registrar has lost its memory, the restore has the same input in both.
 It could only refuse every token and rent nothing, in both. More copies make the case rarer, and the cloud holds nothing at a budget of 0.
 
-It could be narrower, as a tester showed: a registrar doesn't write its keepsake to its folder, so a restart of every node loses that witness.
+It was wider, as a tester showed, until registrars [kept the keepsake in their folders](bugs/power-cut-lost-the-registrars-keepsake.md).
 
 A revocation that 0.4.0 inferred from a format 4 folder is such a case. That release stored neither the tenant nor the token, so the folder is its only witness.
 

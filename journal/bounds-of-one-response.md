@@ -35,7 +35,12 @@ Old A and B, with a dispatcher, see what they would if C and the controllers had
 
 **Tried.** Everything short of a total partition among the registrars ends it: one call from the new run or from C to B, or an answer from C to the old run. Making acceptance a lease everywhere doesn't help, since old A and B renew each other's. Making new A wait for B would close it, and stop all IDs whenever one registrar restarts while another is down. If a whole majority is replaced, only its own fresh dials can tell it, one a second. That leaves an overlap of a few seconds, or any length while its hosts resolve the old names. Test: `TestKnownIssueAReplacedMajorityServesOnBehindATotalPartition`.
 
-**Built.** That argument held only because a registrar stored nothing. [An identity](keys-on-disk.md) now tells a restart from a replacement, and only a process without one waits for both peers. A whole majority that is replaced while it runs is case 5.
+**Built.** That argument held only because a registrar stored nothing. [An identity](keys-on-disk.md) now tells a restart from a replacement, and only a process without one waits for both peers. A whole majority that is replaced while it runs is case 5. A [move](bugs/move-beside-a-replacement-made-two-majorities.md) and a [copied folder](bugs/shared-or-copied-registrar-folder.md) no longer make one.
+
+Two ways would close a replaced majority, and each gives up a promise in a far commoner case:
+
+- **A lease that the cut-off side loses.** It must come from the third registrar or the controllers. A cluster with one registrar dead and no leader would then stop, against promise 3.
+- **New identities wait for the operator.** Two containers without volumes that restart together would then stay out of service. And if all three are replaced, no registrar is left that knows of the old ones.
 
 ## 5. A false word that nodes have stopped, or two clusters
 
@@ -46,6 +51,21 @@ Silence can't be told from death, so recovering from a dead majority needs someo
 Its queue is on its own host, where a request's age leaves no trace. If we serve it, the queue may hold a copy older than K, which is case 1 under our own back-pressure. So it gets `unavailable` after 5 minutes, or 65 with little load. A date on its requests ends that.
 
 **Built.** [Our limits rise](bugs/a-caller-at-our-limits-was-unavailable.md) up to 16 times, which drains a bounded queue and so proves its age. The argument holds for a longer one, and for a stream whose sender writes as fast as it is let.
+
+## Outages that one response costs
+
+| case | why serving sooner could give a second response |
+| --- | --- |
+| One of three is dead, and another has lost its folder | A key that was won at those two, while the third was cut off, is nowhere in reach. A proof that the old process is dead doesn't help, though its host's boot and its bound port would give one |
+| One is dead, and another reads a large folder | The same key is only in that folder. To vote at once, the folder would have to be a table that is searched in place, or each registrar would have to copy its peers all the time. Neither was built |
+| A majority restarts after a long outage | It may have run meanwhile behind a partition, and come back with the earlier disks. So it waits out the 6 s |
+| A majority restarts with no leader and half of the dispatchers | Its folders may be from before a handover. The half that is left may have slept through that, while the other half serves with the next registrars |
+
+## The client's own outcomes
+
+- **A stall as it gives up.** Whenever the client plans to end a query, a stall from then until two deadlines makes it late. It could plan for 1.65 deadlines at the soonest, since a refusal at 1.125 must outlast a dispatcher's stall of half a deadline. That only moves the bound from a fifth of a deadline to a third.
+- **A very short deadline.** A response needs four hops, by way of the registrars. With hops of 0.5 ms, all of 50 queries got one at a deadline of 2 ms, 2 at 1.5 ms, and none at 1 ms, where the hops alone take both deadlines.
+- **One late reply ends the others on its connection.** Two fixes were designed and dropped. The answer to a ping could prove that the late reply will never be sent. But a dispatcher that answers pings has refused the query long before, so that spares nothing in a real stall. Or the others could be sent again under the same attempt. But then two dispatchers may each write a prediction for one ID.
 
 ## The cases that had never been played
 
@@ -58,4 +78,4 @@ Its queue is on its own host, where a request's age leaves no trace. If we serve
 
 The first two rows were then played once on real processes, for 27 minutes, with every registrar killed twice. One gateway was stopped with an answer on its way, another woke for an instant now and then, and a Go client was stopped with open queries. Copies then came with a new date, as from a wrong clock. All 453 were duplicates. Neither gateway's answer had survived so long. No host's own clock was changed.
 
-In that run the woken client ended its next 449 queries `unavailable`, though one dispatcher ran. That wasn't traced. In two earlier tries a client's process failed without a message, so they gave no verdict.
+In that run the woken client ended its next 449 queries `unavailable`, though one dispatcher ran. That has been [fixed](bugs/woken-client-ended-its-queries.md). In two earlier tries a client's process failed without a message, so they gave no verdict.
