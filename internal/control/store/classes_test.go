@@ -29,7 +29,7 @@ const (
 
 	// bookkeeping describes the log and its restores, and nothing outside them.
 	bookkeeping = `
-		snapshot.Format snapshot.Patch Config.Founding Config.Rebuilding Config.Gathering Config.CutUnmet Config.CutFrom annals.Successions State.ByRestore
+		snapshot.Format snapshot.Patch Config.Founding Config.Rebuilding Config.Gathering Config.CutUnmet Config.CutFrom annals.Successions State.ByRestore State.SilentStopped
 		annals.History annals.Edits annals.SetIn annals.Restored annals.Loss annals.Key
 		restoration.Epoch restoration.Version restoration.Unheard restoration.Restores restoration.Replaces restoration.Unnamed
 		restoration.Source restoration.Informed`
