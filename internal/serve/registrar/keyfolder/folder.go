@@ -71,10 +71,12 @@ func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, err
 			log.Warn("this registrar has no folder, so it will lose its IDs and its identity as it stops: give it --dir", "error", err)
 		}
 		dir = usual
-	} else if err := cmp.Or(durable.MkdirAll(dir), unix.Access(dir, unix.W_OK)); err != nil {
-		return nil, fmt.Errorf("%s can't be written: %w", dir, err)
-	} else if held, err = occupy(filepath.Join(dir, owner+".lock")); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, fmt.Errorf("another registrar that is running has %s: give each a folder of its own", dir)
+	} else {
+		var err error
+		held, err = occupy(dir, owner)
+		if err != nil {
+			return nil, err
+		}
 	}
 	f := &Folder{
 		dir: dir, owner: owner, keep: keep, log: log, patience: promptWithin,
@@ -108,10 +110,19 @@ func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, err
 	return f, nil
 }
 
-// occupy makes and locks a folder. It waits for as long as a process that is stopping may have it.
-func occupy(path string) (held *os.File, err error) {
-	_ = os.Mkdir(path, 0o700) // a full disk keeps no registrar from starting
-	return lockWithin(path, closeWithin+time.Second)
+// occupy makes a folder, and takes the owner's lock in it, unless none can be had there, as on a full disk. It waits for as long as a
+// process that is stopping may have that.
+func occupy(dir, owner string) (*os.File, error) {
+	if err := cmp.Or(durable.MkdirAll(dir), unix.Access(dir, unix.W_OK)); err != nil {
+		return nil, fmt.Errorf("%s can't be written: %w", dir, err)
+	}
+	path := filepath.Join(dir, owner+".lock")
+	_ = os.Mkdir(path, 0o700)
+	held, err := lockWithin(path, closeWithin+time.Second)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, fmt.Errorf("another registrar that is running has %s: give each a folder of its own", dir)
+	}
+	return held, nil
 }
 
 // usualDir makes the default folder. Anyone can write beside it, so it must be this user's own.
