@@ -11,4 +11,4 @@
 
 **Tests.** `TestLargeRequestBytesAreNotSentWithEveryPart`, `TestATenantsLongHistoriesTakeNoOthersMachines`, `TestTheLimitOnRequestBytesIsForEachCall`, `TestASickPoolBlamesNoQueryThoughAllAreLarge`.
 
-**Left.** Simulated machines take no query whole. On those, the first case now sends 2 GB, and costs the others about a second of their queries.
+Simulated machines took no query whole, so on those the first case still sent 2 GB. Their policy now learns to at the first bulky query, which costs other clusters nothing. `TestSimulatedMachinesGetLargeRequestBytesOnceToo`.

@@ -6,6 +6,8 @@
 
 **Fix.** The socket tells the two apart. A server that had read the request has acknowledged all of it, and closes without a reset. Such a call isn't repeated. If a proxy reads a request just as it closes an idle connection, that now counts as one failure, and the dispatcher tries the query again.
 
-**Left.** The worker takes such a crash for an error, so the query isn't remembered as fatal, and crashes servers again whenever it is sent.
+The worker took such a crash for an error, so the query wasn't remembered, and crashed servers again whenever it was sent. A result now says that the server hung up, and a query that has had that in both of its tries is remembered as fatal. A good query whose connection is cut in both is refused for a minute too.
 
-**Test.** `TestAFatalQueryCrashesASupervisedServerTwiceAtMost`.
+**Left.** A server that is back at once stays in the pool, so a merged batch is split to find the query, which takes a crash in each round.
+
+**Tests.** `TestAFatalQueryThatIsSentAgainSparesASupervisedServer`, `TestAFatalQueryCrashesASupervisedServerTwiceAtMost`.

@@ -14,6 +14,20 @@ Each version keeps a copy of up to 1 MiB of rows in each cell, which it renews a
 
 **What a second test found.** With nothing scored yet, a bad query asked on past its deadline; it now stops in time. A pool that stayed sick blamed queries once its control's rows had expired; a failed control now stands until the machine scores again.
 
-**Left.** With no control to send, as when every query is over 1 MiB, the word of all who were asked stands. Sick servers that still have the control's products in a cache pass it. Two machines that reject the same queries and score others are, in every call that they answer, like well machines with a bad query. Only asking every machine tells those apart, which would let one bad query take a slot on each. `TestKnownIssueTwoMachinesThatAreSickForAFewQueriesMakeNoneInvalid`.
+**Left.** With no control to send, as when every query is over 1 MiB, the word of all who were asked stands. Sick servers that still have the control's products in a cache pass it.
 
 Queries of over 1 MiB [now have controls](bulky-queries.md). The caches have no fix: such a pool answers every call just as a well one would whose model knows only the products that it has scored, and there the queries are rightly `invalid`. `TestKnownIssueASickPoolThatCachesScoresBlamesNoQuery`.
+
+## Two machines that are sick for a few queries
+
+**How it showed.** Two of three machines rejected one good query in ten, and scored their controls. Such a query was `invalid` until one happened to reach the third.
+
+**Cause.** In every call that they answer, they are like well machines with a bad query. Only another machine's word tells those apart.
+
+**Fix.** An accused query with half of its time left gets a *full hearing*: up to five machines in each of three cells. One that overrules the witnesses protects the queries after it too. So hearings are rationed, to one a second and four at once for each version and cell.
+
+**Cost.** Up to three more calls a second in each of those, and a later `invalid`. Without the ration, every bad query took a call on each of five machines.
+
+**Tests.** `TestTwoMachinesThatAreSickForAFewQueriesMakeNoneInvalid`. `TestAQueryEndsAsEveryMachineEndsItWhereverTheMachinesAre` bounds the calls.
+
+**Left.** Two machines' word still stands if a query has no time for more, or bad queries have used the ration up. `TestKnownIssueTwoSickMachinesMakeNoQueryInvalidAmongManyBadOnes`.

@@ -61,6 +61,13 @@ With a [second server's word](one-sick-machine.md) for each rejection, the last 
 
 **An independent test of that** found a new tenant's short queries lost while its first, long one held its only slot. Queries whose deadlines differ twofold now have slots of their own. `TestANewTenantsShortQueryDoesNotWaitForItsLongOne` first sent the two 10 ms apart, and failed. That miss needs a batch that far overruns its profile, and an established tenant can have it too, so the test now waits 500 ms. And queries that had been held went on one by one after the doubt had ended, which cost a tenant with rare bad queries 1.6% of its good ones. They now merge again.
 
-**Still open.** `TestKnownIssueATenantWhoseWholeShareTurnsBadCostsAnotherNothingInASmallPool`.
+**Still open.** `TestKnownIssueATenantWhoseWholeShareTurnsBadCostsAnotherNothingInASmallPool`. Every slot has a batch with the tenant's queries before the first has failed.
+
+| tried | the other tenant's worst of four seeds, on 2 machines | on 4 |
+| --- | --- | --- |
+| as it is | 96.8% | 98.2% |
+| confine a tenant at its first failed batch | 97.3% | 98.7% |
+| lend a confined tenant no idle slot | 96.8% | 98.2% |
+| never put two tenants in one call | 77.9% | 84.8% |
 
 In a busy pool of two, one bad query in 200 still costs its own tenant 0.8 to 1.4% of its good ones on real processes, against 1.4 to 2% before the doubt was built. `TestKnownIssueATenantsRareBadQueriesCostItNoGoodOnesInAPoolOfTwo`.

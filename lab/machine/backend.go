@@ -104,6 +104,9 @@ func (b *Backend) Check(j *worker.Job) error {
 			return errors.New("simulated machines take only a shopper, products and features")
 		}
 	}
+	if len(j.Parts) == 1 && j.Products > 0 && len(j.Parts[0].Columns) > 0 { // a bulky query may go whole
+		return nil
+	}
 	return j.Fits(&b.profile)
 }
 

@@ -151,6 +151,7 @@ type Result struct {
 	FlushWait                  time.Duration // how long it then waited for other results
 	End                        BatchEnd
 	Reshaped                   bool   // the model didn't get the batch's one part in one call and in its own shape
+	HungUp                     bool   // if Erred: the server closed the connection during the call, as one does that crashes and is back at once
 	Naming                     Naming // if Scored
 	Body                       []byte // every part's scores in order if Scored; otherwise the cause as text, or nothing
 	// Buffer is as in Rows, for Body.
@@ -168,7 +169,7 @@ func (r *Result) Send(c node.Conn) {
 	putTime(b[16:], r.Started)
 	putTime(b[24:], r.Finished)
 	putTime(b[32:], r.FlushWait)
-	b[40], b[41] = byte(r.End), flag(r.Reshaped)|byte(r.Naming)<<1
+	b[40], b[41] = byte(r.End), flag(r.Reshaped)|flag(r.HungUp)<<1|byte(r.Naming)<<2
 	le.PutUint64(b[42:], r.Version)
 	appendBytes(&d, &r.Buffer, r.Body)
 }
@@ -178,12 +179,13 @@ func (r *Result) Borrow(c node.Conn) { r.Buffer = bufferOf(c, r.Body) }
 
 // Parse reads a result in place.
 func (r *Result) Parse(b []byte) error {
-	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || Naming(b[41]>>1) > Doubted {
+	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || Naming(b[41]>>2) > Doubted {
 		return ErrMalformed
 	}
 	*r = Result{
 		ID: le.Uint64(b), Arrived: getTime(b[8:]), Started: getTime(b[16:]), Finished: getTime(b[24:]), FlushWait: getTime(b[32:]),
-		End: BatchEnd(b[40]), Reshaped: b[41]&1 == 1, Naming: Naming(b[41] >> 1), Version: le.Uint64(b[42:]), Body: b[resultHeader:],
+		End: BatchEnd(b[40]), Reshaped: b[41]&1 == 1, HungUp: b[41]&2 != 0, Naming: Naming(b[41] >> 2),
+		Version: le.Uint64(b[42:]), Body: b[resultHeader:],
 	}
 	return nil
 }

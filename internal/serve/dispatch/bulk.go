@@ -1,6 +1,11 @@
 package dispatch
 
-import "time"
+import (
+	"time"
+
+	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/match/whole"
+)
 
 // Machine time is planned and shared in products. But a query may bring much else, such as a long history, which goes with each of its
 // parts, and may take the model far longer than its products do.
@@ -23,6 +28,28 @@ func (v *version) isTooBulkyToSplit(q *query) bool {
 	m := v.machines[0].machine
 	parts := q.Size / max(1, min(m.Within(min(q.limit, q.d.shortest)/2), m.Type.Curve.Max()))
 	return m.Type.Curve.Time(q.Size) <= q.limit/2 || parts*int(q.repeatedBytes) > mostRepeatedBytes
+}
+
+// expectBulk lets a simulated version's policy take queries whole, from the first that needs it. Until then no query pays for that.
+func (v *version) expectBulk(q *query) {
+	if q.repeatedBytes < bulkyBytes || v.model.Real || v.takesBulk {
+		return
+	}
+	v.takesBulk = true
+	isWhole := func(q *match.Query) bool { return v.isTooBulkyToSplit(q.Owner.(*query)) }
+	if v.shared {
+		both, queue := q.d.policy.shared.AlsoWhole(v.Policy, v.workload, isWhole)
+		for _, w := range v.machines {
+			queue.AddAs(w.profileOf(w.servingAs(v)), w.machine)
+		}
+		v.Policy = both
+		return
+	}
+	var machines []*match.Machine
+	for _, w := range v.machines {
+		machines = append(machines, w.machine)
+	}
+	v.Policy = whole.Beside(v.Policy, v.workload, isWhole, machines...)
 }
 
 // linkProducts returns the products that a batch counts for on its link. What a slice repeats counts as more products, and not as wider

@@ -137,3 +137,45 @@ func TestQueriesThatCannotShareACallAreNotRatedAsMerged(t *testing.T) {
 		}
 	}
 }
+
+// counter is a simulated machine that counts the request bytes that it gets.
+type counter struct {
+	*machine.Backend
+	read *int
+}
+
+func (c counter) Start(j *worker.Job) {
+	for i := range j.Parts {
+		*c.read += len(tensor.RequestBytes(&j.Parts[i]))
+	}
+	c.Backend.Start(j)
+}
+
+func TestSimulatedMachinesGetLargeRequestBytesOnceToo(t *testing.T) {
+	r := &readers{rig: newServers(t, 1, policy.Default, 0, new(habits))}
+	r.addBackends(map[string]int{"cpu": 4}, 0, func(_ node.Env, b *machine.Backend) worker.Backend { return counter{b, &r.read} })
+	send, outcomes := r.caller("")
+	const bytes = 4 << 20
+	send(time.Second, wire.MaxProducts, bytes)
+	if share := r.offer(100, 5*time.Second, 20); share < 1 || outcomes[wire.Predicted] != 1 || r.read != bytes {
+		t.Errorf("the outcomes are %v, the machines got its bytes %d times, and %.3f of the others are in time", outcomes, r.read/bytes, share)
+	}
+}
+
+func TestSharedSimulatedMachinesGetLargeRequestBytesOnceToo(t *testing.T) {
+	shared := newSharedRig(t, 1, 2, "a")
+	r := &readers{rig: shared.rig}
+	shared.wrap = func(_ int, _ node.Env, b *machine.Backend) worker.Loader { return counter{b, &r.read} }
+	shared.rent("mid", 4)
+	for _, b := range shared.boxes {
+		b.order.Versions = []wire.Wanted{{Name: modelName(0), Version: "1", MemoryGB: 1}}
+	}
+	shared.sendOrders(shared.boxes...)
+	send, outcomes := r.caller("")
+	const bytes = 4 << 20
+	send(0, wire.MaxProducts, bytes)
+	r.world.RunFor(10 * time.Second)
+	if outcomes[wire.Predicted] != 1 || r.read != bytes {
+		t.Errorf("the outcomes are %v, and the machines got its bytes %d times", outcomes, r.read/bytes)
+	}
+}

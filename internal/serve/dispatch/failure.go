@@ -26,9 +26,9 @@ type setback struct {
 	// since, or if only a slice may have been at fault.
 	struckOn *worker
 	// inherited is the strike that it came with. If it is accused, its witnesses must be shown to be well. See verdict.go.
-	inherited wire.Strike
-	accused   bool
-	witnesses []witness
+	inherited            wire.Strike
+	accused, fullHearing bool
+	witnesses            []witness
 	// repeatedOn has failed on it twice, which counted as once. The query then waits for another machine. See lone.go.
 	repeatedOn *worker
 	// failedOn is a machine that failed on it through a fault of its own.
@@ -36,6 +36,7 @@ type setback struct {
 	// hedgedFrom is the machine whose batches of it were hedged, and hedgedTo the one that got the copies.
 	hedgedFrom, hedgedTo *worker
 	recalled             bool          // a slice of it failed, or can't be joined to another, so only the whole query counts
+	hangUps              int           // by servers that had it alone and as it was sent
 	wasted               time.Duration // the slot time of the failed batches that it was in
 	reason               []byte        // the model's, for its latest failure
 }
@@ -210,6 +211,9 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	if step != retry.Stale && f.AsSent && f.Strike == wire.StrikeRejected {
 		s.witnesses = append(s.witnesses, witness{patient{w, b.holding}, b.id})
 	}
+	if step != retry.Stale && f.AsSent && r.HungUp {
+		s.hangUps++
+	}
 	switch step {
 	case retry.Again:
 		s.struckOn, s.reason = w, bytes.Clone(r.Body)
@@ -227,6 +231,9 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 		w.d.policy.Retry(now, p)
 	case retry.ModelError:
 		s.reason = s.strikes.Explain(r.Body)
+		if r.HungUp && (s.hangUps > 1 || s.inherited == wire.StrikeErred) {
+			q.condemn(now, w)
+		}
 		q.end(now, modelFailed)
 		q.release(p.Count)
 	}

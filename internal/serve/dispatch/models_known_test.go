@@ -1,7 +1,6 @@
 package dispatch_test
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -44,17 +43,3 @@ func TestKnownIssueAMinorityOfQueriesThatShareNoCallIsInTheRating(t *testing.T) 
 	}
 }
 
-func TestKnownIssueASlowlyFatalQueryNeverCrashesAThirdServer(t *testing.T) {
-	known.Issue(t, "in a few seeds, one of over half a batch reaches a third; the cause was not traced")
-	for seed := range uint64(150) {
-		random := rand.New(rand.NewPCG(seed, 7))
-		r, f := newMortalServers(t, 4+random.IntN(5))
-		f.after, f.laterAfter = time.Duration(20+random.IntN(3000))*ms, time.Duration(random.IntN(3000))*ms
-		size, within := 1+random.IntN(1000), []time.Duration{serverDeadline, 400 * ms, 10 * time.Second}[random.IntN(3)]
-		f.shopper = uint64(r.send(100*ms, "fatal", size, within, ""))
-		r.offer(300, 8*time.Second, 20, 300)
-		if f.crashes > 2 {
-			t.Fatalf("seed %d: %d products due in %v crashed %d servers", seed, size, within, f.crashes)
-		}
-	}
-}

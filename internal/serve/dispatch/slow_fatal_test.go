@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -177,6 +178,22 @@ func TestAQueryThatFitsInABatchGetsAsManyServersAsItsDeadlineNeeds(t *testing.T)
 		r.world.RunFor(2 * time.Second)
 		if share := r.offer(2, 30*time.Second, 450); share < 1 {
 			t.Errorf("with a fixed time of %v, %.3f are in time", fixed, share)
+		}
+	}
+}
+
+func TestASlowlyFatalQueryNeverCrashesAThirdServer(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for seed := range uint64(150) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		r, f := newMortalServers(t, 4+random.IntN(5))
+		f.after, f.laterAfter = time.Duration(20+random.IntN(3000))*ms, time.Duration(random.IntN(3000))*ms
+		size, within := 1+random.IntN(1000), []time.Duration{serverDeadline, 400 * ms, 10 * time.Second}[random.IntN(3)]
+		f.shopper = uint64(r.send(100*ms, "fatal", size, within, ""))
+		r.offer(300, 8*time.Second, 20, 300)
+		if f.crashes > 2 {
+			t.Fatalf("seed %d: %d products due in %v crashed %d servers", seed, size, within, f.crashes)
 		}
 	}
 }

@@ -53,7 +53,11 @@ func (q *query) sparesOnlyOne(now time.Duration) bool {
 }
 
 func (q *query) silencesAllButOne() bool {
-	return q.d.servingLike(q.version) == 1 && slices.ContainsFunc(q.d.workers, func(w *worker) bool {
+	return q.d.servingLike(q.version) == 1 && q.runsOnSilent()
+}
+
+func (q *query) runsOnSilent() bool {
+	return slices.ContainsFunc(q.d.workers, func(w *worker) bool {
 		return !w.serving && w.config.State == config.Silent && w.runsQuery(q)
 	})
 }
@@ -71,8 +75,8 @@ func (w *worker) isSpared(now time.Duration, q *query) bool {
 }
 
 // exposedEnough reports whether a query that fits in one batch, and may be fatal, is on as many machines as it may bring down.
-// It covers what overLimit can't: a hedge, which the policy cuts as it likes, and the batches of machines that prefer some
-// sizes, unless the query's deadline needs more of those.
+// It covers what overLimit can't: a hedge, which the policy cuts as it likes; a part that is released for its deadline, though a machine
+// has fallen silent under another; and the batches of machines that prefer some sizes, unless the query's deadline needs more of those.
 func (q *query) exposedEnough(w *worker) bool {
 	const most = 2
 	curve := w.machine.Type.Curve
@@ -80,7 +84,7 @@ func (q *query) exposedEnough(w *worker) bool {
 		return false
 	}
 	limited := q.hedged || (w.machine.PrefersSizes() && holdCaution*curve.Time((q.Size+1)/most) <= q.limit)
-	return limited && q.d.machinesRunning(q) >= most
+	return (limited || (q.unlimited && q.runsOnSilent())) && q.d.machinesRunning(q) >= most
 }
 
 // gate is the sink of a policy whose machines run a real model. It takes out of each batch the parts that mustn't go now:

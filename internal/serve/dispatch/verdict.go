@@ -16,6 +16,10 @@ import (
 // mostWitnesses bounds the calls that a query takes in one cell while none of them can be shown to be well.
 const mostWitnesses = 5
 
+// A full hearing asks that many even so. A version gives one every hearingEvery, and up to hearingBurst at once, which bounds what bad
+// queries cost. One that overrules its witnesses protects the queries after it too.
+const hearingEvery, hearingBurst = time.Second, 4
+
 // witness is a machine that has rejected a query, alone and as it was sent.
 type witness struct {
 	patient
@@ -32,6 +36,9 @@ func (s *setback) hasRejected(w *worker) bool {
 // tryAccused takes the next step with an accused query, and reports whether that has taken its part out of the lane.
 func (q *query) tryAccused(now time.Duration, p match.Part) bool {
 	s := q.setback
+	if q.hearsMore(now, p) {
+		return true
+	}
 	credible := slices.DeleteFunc(slices.Clone(s.witnesses), func(x witness) bool { return !x.h.credible(now) })
 	if slices.ContainsFunc(credible, witness.hasScoredSince) {
 		return q.convict(now, p)
@@ -62,6 +69,23 @@ func (q *query) tryAccused(now time.Duration, p match.Part) bool {
 		q.end(now, modelFailed)
 	}
 	return q.convict(now, p)
+}
+
+// hearsMore sends an accused query to a further machine, if it has ample time and a full hearing, and reports whether it has.
+// Witnesses that reject only a few good queries pass for well, and only another machine's word can show them up.
+func (q *query) hearsMore(now time.Duration, p match.Part) bool {
+	s, paidAt := q.setback, &q.version.hearingsPaidAt
+	if len(s.witnesses) >= mostWitnesses || now-q.Arrived > q.limit/2 || !q.hasTimeForAnother(now) {
+		return false
+	}
+	if !s.fullHearing && *paidAt-now <= (hearingBurst-1)*hearingEvery {
+		s.fullHearing, *paidAt = true, max(*paidAt, now)+hearingEvery
+	}
+	if !s.fullHearing {
+		return false
+	}
+	found, sent := q.sendToAnother(now, p)
+	return sent || (!found && q.passToUnaskedCell(now, p))
 }
 
 // hasTimeForAnother reports whether one more try would leave ample time for a verdict.

@@ -91,18 +91,27 @@ func TestABadQueryIsInvalidInTimeThoughNothingHasBeenScored(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTwoMachinesThatAreSickForAFewQueriesMakeNoneInvalid(t *testing.T) {
-	known.Issue(t, "they score their controls, so they confirm each other until a third machine has overruled them")
+func TestTwoMachinesThatAreSickForAFewQueriesMakeNoneInvalid(t *testing.T) {
+	t.Parallel()
+	twoAreSickForAFew(t, func(uint64) bool { return false })
+}
+
+func TestKnownIssueTwoSickMachinesMakeNoQueryInvalidAmongManyBadOnes(t *testing.T) {
+	known.Issue(t, "the bad queries use up the full hearings")
+	twoAreSickForAFew(t, func(shopper uint64) bool { return shopper%2 == 0 })
+}
+
+func twoAreSickForAFew(t *testing.T, bad func(shopper uint64) bool) {
 	for seed := range uint64(20) {
 		c := newCourt(t, seed, 1, 3, func(seat int, shopper uint64) wire.BatchEnd {
-			if seat < 2 && shopper%10 == 9 {
+			if bad(shopper) || (seat < 2 && shopper%10 == 9) {
 				return wire.Rejected
 			}
 			return wire.Scored
 		})
 		c.offer(30, 2*time.Second, 20)
 		for i, s := range c.sent {
-			if s.result.Outcome == wire.Invalid {
+			if s.result.Outcome == wire.Invalid && !bad(uint64(i)) {
 				t.Fatalf("seed %d: query %d is invalid", seed, i)
 			}
 		}

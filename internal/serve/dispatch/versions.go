@@ -38,9 +38,12 @@ type version struct {
 	debut     *debut
 	specimen  specimen // see control.go
 	calls     *calls   // nil unless it is real
+	// hearingsPaidAt is when its full hearings so far are within their ration. See verdict.go.
+	hearingsPaidAt time.Duration
 	// usualBytes is for each product, over usualBatches. See bulk.go.
 	usualBytes   float64
 	usualBatches int
+	takesBulk    bool // see expectBulk
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
 	booked  float64
@@ -292,6 +295,7 @@ func (vs *versions) Admit(now time.Duration, mq *match.Query) bool {
 		if q.Cut > 0 && v.takesWhole(q) {
 			q.uncut()
 		}
+		v.expectBulk(q)
 		if v.Admit(now, mq) {
 			v.take(q)
 			return true

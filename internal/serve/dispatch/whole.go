@@ -7,7 +7,7 @@ import (
 )
 
 // A real model's query is merged and split only where the operator has declared its rows independent. Any other is a
-// batch of its own, however large. Simulated machines score each row by itself.
+// batch of its own, however large. Simulated machines score each row by itself, and take only bulky queries whole.
 
 // form is what decides whether a query may be divided.
 type form struct {

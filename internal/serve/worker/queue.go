@@ -147,7 +147,7 @@ func (q *queue) expire(j *Job, at time.Duration) { q.end(j, at, at, wire.Result{
 
 func (q *queue) fail(j *Job, started, finished time.Duration, err error) {
 	f := FailureOf(err)
-	q.end(j, started, finished, wire.Result{End: f.End, Reshaped: f.Reshaped, Body: []byte(wire.ErrorText(err.Error()))})
+	q.end(j, started, finished, wire.Result{End: f.End, Reshaped: f.Reshaped, HungUp: f.HungUp, Body: []byte(wire.ErrorText(err.Error()))})
 }
 
 func (q *queue) end(j *Job, started, finished time.Duration, r wire.Result) {

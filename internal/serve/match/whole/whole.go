@@ -46,9 +46,12 @@ type policy struct {
 }
 
 // Beside returns a policy that sends each query for which isWhole holds as a batch of its own, and gives the rest to
-// divide. The two share the machines. It is match.Adaptive if divide is.
-func Beside(divide match.Policy, w *catalog.Workload, isWhole func(*match.Query) bool) match.Policy {
+// divide. The two share the machines. It is match.Adaptive if divide is. added are the machines that divide has already.
+func Beside(divide match.Policy, w *catalog.Workload, isWhole func(*match.Query) bool, added ...*match.Machine) match.Policy {
 	p := &policy{Policy: divide, isWhole: isWhole, largest: largest(w), room: 1, seats: seats{of: map[*match.Machine]*seat{}}}
+	for _, m := range added {
+		p.add(m)
+	}
 	if a, ok := divide.(match.Adaptive); ok {
 		return adaptive{p, a}
 	}

@@ -142,7 +142,7 @@ func (b *backend) onContent(j *worker.Job, end wire.BatchEnd, err error) error {
 	if end == wire.Rejected && !errors.Is(err, worker.ErrRejected) {
 		err = fmt.Errorf("%w: %w", worker.ErrRejected, err)
 	}
-	f := &worker.Failure{End: end, Cause: err}
+	f := &worker.Failure{End: end, HungUp: errors.Is(err, io.ErrUnexpectedEOF), Cause: err}
 	if len(j.Parts) == 1 {
 		reshapes, byRow := b.model.Reshapes(&j.Parts[0])
 		_, status := classify(err)

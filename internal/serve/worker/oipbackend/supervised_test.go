@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"larkspur/lab/known"
 	"larkspur/lab/mockmodel"
 )
 
@@ -14,8 +13,8 @@ func TestAFatalQueryCrashesASupervisedServerTwiceAtMost(t *testing.T) {
 	crashesTwiceAtMost(t, 1)
 }
 
-func TestKnownIssueAFatalQueryThatIsSentAgainSparesASupervisedServer(t *testing.T) {
-	known.Issue(t, "a server that is back at once passes its trial batch, so its crash is taken for an error, and not remembered")
+func TestAFatalQueryThatIsSentAgainSparesASupervisedServer(t *testing.T) {
+	t.Parallel()
 	crashesTwiceAtMost(t, 5)
 }
 
