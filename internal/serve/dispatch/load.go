@@ -113,7 +113,8 @@ func (d *Dispatcher) reviewSpill(now time.Duration) {
 	mayNeedTo := s.excess > spillShare || d.amongZones() || d.policy.shared != nil
 	wantsTo := adaptive && mayNeedTo
 	s.spills = wantsTo && !d.congestion.strained() && d.peers() > 0
-	if s.spills {
+	// Many cells have an excess at once when one is lost, and would then all dial each other just as they are busiest.
+	if s.spills || (adaptive && d.snapshot.Membership.Subsetted()) {
 		d.relayReady(now)
 	}
 }

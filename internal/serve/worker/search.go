@@ -23,6 +23,8 @@ const (
 	// maxAsksInARow is how many dispatchers are asked before the worker backs off, as it does between rounds. While all of
 	// them turn workers away, each then has as many handshakes in a large cluster as in one of eight cells.
 	maxAsksInARow = 8
+	// A cell's machines of one type set out turnEvery apart, and all within turnsWithin.
+	turnEvery, turnsWithin = 5 * time.Millisecond, time.Second
 )
 
 // search asks dispatchers to take the worker, in rounds, for as long as there is a better one than its own.
@@ -35,22 +37,40 @@ type search struct {
 	latest   *link               // the round goes on at once if this one fails
 	asked    int                 // since the last backoff
 	backoffs int
-	rejected bool   // by someone in this round
-	insist   bool   // a whole round ended with a rejection, so ask to be taken even by an ejected dispatcher
-	lost     string // the dispatcher that was just lost, which is asked last
+	rejected bool          // by someone in this round
+	insist   bool          // a whole round ended with a rejection, so ask to be taken even by an ejected dispatcher
+	lost     string        // the dispatcher that was just lost, which is asked last
+	turn     time.Duration // when it sets out after that loss
 }
 
 // restart begins the search again, after the worker's dispatcher or the membership has changed.
 func (s *search) restart(lost string) {
-	*s = search{w: s.w, timer: s.timer, lost: lost}
+	turn := s.turn
+	if lost != s.lost {
+		turn = s.w.env.Now() + s.w.placeInLine()
+	}
+	*s = search{w: s.w, timer: s.timer, lost: lost, turn: turn}
 	switch w := s.w; {
 	case len(w.better()) == 0:
 		s.wakeAt(node.Never)
+	case w.needsDispatcher() && lost != "":
+		s.wakeAt(max(w.env.Now(), turn))
 	case w.needsDispatcher():
 		s.wakeAt(w.env.Now())
 	default:
 		s.scheduleRound()
+		s.wakeAt(s.due + w.placeInLine())
 	}
+}
+
+// placeInLine is how long the worker lets the rest of its cell go first, when all must move. Hundreds of handshakes at once make the
+// other cells late. Among a few cells, the machines would be missed too much.
+func (w *Worker) placeInLine() time.Duration {
+	m := &w.options.Membership
+	if !m.Subsetted() {
+		return 0
+	}
+	return time.Duration(w.options.Seat/m.CellCount()) * turnEvery % turnsWithin
 }
 
 func (s *search) wakeAt(at time.Duration) {
