@@ -131,6 +131,7 @@ func (n *Node) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 
 // Dial implements node.Env.
 func (n *Node) Dial(addr string, role node.Role, h node.Handler) node.Conn {
+	n.Dials++
 	l, ok := n.lane.world.listeners[addr]
 	if !ok {
 		l.node = &Node{lane: n.lane, dead: true}

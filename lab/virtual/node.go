@@ -15,6 +15,8 @@ const WorkTime = time.Millisecond
 
 // Node is one process. It implements node.Env. A restart is a new Node with the same Peer.
 type Node struct {
+	Dials int // that it has made
+
 	lane   *Lane
 	origin time.Duration
 	timers alarm.Queue // on the node's clock

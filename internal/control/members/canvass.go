@@ -60,7 +60,7 @@ func askOnce(env node.Env, addr, cluster string, done func(registrar.Account, er
 	q.timer = env.NewTimer(func() { q.end(registrar.Account{}, fmt.Errorf("no registrar has answered there in %v", silentAfter)) })
 	q.timer.Set(env.Now() + silentAfter)
 	q.conn = env.Dial(addr, node.Registrar, q)
-	node.SendJSON(q.conn, registrar.KindInquiry, registrar.Inquiry{Cluster: cluster})
+	node.SendJSON(q.conn, registrar.KindInquiry, registrar.Inquiry{Cluster: cluster, You: addr})
 }
 
 func (q *question) end(a registrar.Account, err error) {

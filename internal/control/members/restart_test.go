@@ -9,6 +9,7 @@ import (
 
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/members"
+	"larkspur/internal/serve/registrar"
 	"larkspur/lab/known"
 )
 
@@ -183,5 +184,12 @@ func TestKnownIssueRestartedRegistrarsServeWithNoLeaderAndHalfOfTheDispatchers(t
 	c.kill("c0", "c1", "c2", "d1")
 	c.start("r0", "r1")
 	c.RunFor(time.Minute)
+	c.expect("d0", 7, won)
+}
+
+func TestIDsAreServedAsSoonAsTheRegistrarsMayAfterEveryNodeHasRestarted(t *testing.T) {
+	c := newClusterWith(t, 1, 3, 1, newFolders(3))
+	c.start("r0", "r1", "r2", "c0", "c1", "c2", "d0")
+	c.RunFor(registrar.LookBack + 500*time.Millisecond)
 	c.expect("d0", 7, won)
 }

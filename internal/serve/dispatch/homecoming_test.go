@@ -1,6 +1,8 @@
 package dispatch_test
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,9 +11,18 @@ import (
 	"larkspur/lab/cut"
 )
 
+var manyCells = strings.Split("abcdefghij", "")
+
+func (r *rig) dialsBy(names []string) (dials int) {
+	for _, name := range names {
+		dials += r.nodes[name].Dials
+	}
+	return dials
+}
+
 func TestManyCellsDoNotAllDialEachOtherAsOneGetsItsMachinesBack(t *testing.T) {
 	t.Parallel()
-	r := newCells(t, 1, strings.Split("abcdefghij", "")...)
+	r := newCells(t, 1, manyCells...)
 	r.publishToAll()
 	for seat := range 200 {
 		r.addMachine(r.snapshot.Catalog.Types[0], seat)
@@ -24,16 +35,37 @@ func TestManyCellsDoNotAllDialEachOtherAsOneGetsItsMachinesBack(t *testing.T) {
 	if own == 0 || r.working("a") != 0 {
 		t.Fatalf("it had %d machines, and has %d in the cut", own, r.working("a"))
 	}
-	links := map[[2]string]bool{}
-	r.world.SetDelay(func(from, to node.Peer) time.Duration {
-		if from.Role == node.Dispatcher && to.Role == node.Dispatcher && from.Name != "a" && to.Name != "a" {
-			links[[2]string{from.Name, to.Name}] = true
-		}
-		return 0
-	})
+	before := r.dialsBy(manyCells[1:])
 	r.nodes["a"].Heal(1)
 	r.world.RunFor(6 * time.Second)
-	if len(links) > 0 || r.working("a") != own {
-		t.Errorf("the other cells opened %d links among themselves, and %d machines of %d are back", len(links), r.working("a"), own)
+	if links := r.dialsBy(manyCells[1:]) - before; links > 0 || r.working("a") != own {
+		t.Errorf("the other cells opened %d links, and %d machines of %d are back", links, r.working("a"), own)
+	}
+}
+
+func TestTheLossOfOneOfManyCellsBringsNoBurstOfHandshakes(t *testing.T) {
+	t.Parallel()
+	r := newCells(t, 1, manyCells...)
+	r.publishToAll()
+	const each = 100
+	for seat := range each * len(manyCells) {
+		r.addMachine(r.snapshot.Catalog.Types[0], seat)
+	}
+	r.connect()
+	r.world.RunFor(3 * time.Second)
+	r.nodes["a"].Kill()
+	all, working := slices.Collect(maps.Keys(r.nodes)), 0
+	for range 20 {
+		before := r.dialsBy(all)
+		r.world.RunFor(50 * ms)
+		if dials := r.dialsBy(all) - before; dials > each/2 {
+			t.Fatalf("%d connections were dialled in 50 ms", dials)
+		}
+	}
+	for _, name := range manyCells[1:] {
+		working += r.working(name)
+	}
+	if working != each*len(manyCells) {
+		t.Errorf("after a second, %d machines serve", working)
 	}
 }

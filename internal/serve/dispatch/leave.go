@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 )
 
@@ -15,9 +14,7 @@ func (w *worker) leave(now time.Duration, moving bool) {
 	s, last := &d.readiness, false
 	if moving && w.serving {
 		s.lastLeft = now
-		if !w.leavesOneOfManyCells() {
-			d.relayReady(now) // so that it is connected by the time it is needed
-		}
+		d.relayReady(now) // so that it is connected by the time it is needed
 		w.bringOthers()
 	}
 	switch {
@@ -49,16 +46,6 @@ func (w *worker) leave(now time.Duration, moving bool) {
 
 // isLast reports whether no other machine of the cell serves the version.
 func (h *holding) isLast() bool { return h.serving && len(h.version.machines) == 1 }
-
-// leavesOneOfManyCells reports whether the machine goes unasked from a cell of a large cluster that will keep others. When a
-// dispatcher returns, every cell gives it a few at the same instant. None needs a relay for that, and each would dial all the rest.
-func (w *worker) leavesOneOfManyCells() bool {
-	d := w.d
-	m := &d.snapshot.Membership
-	self := func(o config.Dispatcher) bool { return o.Name == d.env.Self().Name }
-	leavesOthersBehind := m.Subsetted() && w.asked == 0 && d.readiness.serving > 1
-	return leavesOthersBehind && slices.ContainsFunc(m.Dispatchers[:m.CellCount()], self)
-}
 
 // releaseLast lets go of the machines that wait to leave, and are no longer needed.
 func (d *Dispatcher) releaseLast(now time.Duration) {

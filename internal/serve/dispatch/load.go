@@ -114,7 +114,7 @@ func (d *Dispatcher) reviewSpill(now time.Duration) {
 	wantsTo := adaptive && mayNeedTo
 	s.spills = wantsTo && !d.congestion.strained() && d.peers() > 0
 	// Many cells have an excess at once when one is lost, and would then all dial each other just as they are busiest.
-	if s.spills || (adaptive && d.snapshot.Membership.Subsetted()) {
+	if s.spills || d.snapshot.Membership.Subsetted() {
 		d.relayReady(now)
 	}
 }

@@ -24,6 +24,8 @@ type briefing struct {
 	// heard has the version of each dispatcher's membership, until the registrar is briefed.
 	heard    map[string]uint64
 	keepsake *Keepsake
+	// soonAskedAt is an address by which a controller reached it within introducedWithin of its start.
+	soonAskedAt string
 }
 
 // membership sums up the one that a dispatcher knows.
@@ -89,7 +91,8 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 		return
 	}
 	// If nobody has come for so long, the address may have led to another process until now.
-	if isFirst && votes && !s.opts.Fresh && s.env.Now()-s.started > introducedWithin {
+	nobodyCame := s.env.Now()-s.started > introducedWithin && b.soonAskedAt != addr
+	if isFirst && votes && !s.opts.Fresh && nobodyCame {
 		s.recovery.startAgain()
 	}
 	s.recover()
@@ -182,6 +185,9 @@ func (a Account) CanVote() bool {
 func (n *session) account(q Inquiry) Account {
 	s, isOwn := n.server, true
 	n.word = nil
+	if q.You != "" && s.env.Now()-s.started <= introducedWithin {
+		s.briefing.soonAskedAt = q.You
+	}
 	if len(q.Lineup.Addrs) > 0 {
 		n.word = &hello{Lineup: q.Lineup, You: q.You}
 		isOwn = n.hearWord()
@@ -203,7 +209,7 @@ func (n *session) account(q Inquiry) Account {
 	return Account{
 		Run: s.run, Room: s.quota.rate, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, leadsOwn),
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
-		Voting: s.voting && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
+		Voting: s.Voting() && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
 	}
 }
 

@@ -73,7 +73,7 @@ func (l *link) send(b *batch) {
 	l.owed, l.lastSent = append(l.owed, b), b.sent
 	f := l.conn.Reserve(kindReservation, reservationHeader+reservationBytes*len(b.reservations), 0)
 	le.PutUint64(f, uint64(b.stamp))
-	l.reserver.report.put(f[8:])
+	l.reserver.ownReport().put(f[8:])
 	for i := range b.reservations {
 		at := f[reservationHeader+reservationBytes*i:]
 		cl := &b.reservations[i]

@@ -47,7 +47,7 @@ type Options struct {
 	LoadLasts time.Duration
 	// OnReplaced, if set, is called when another process has taken this one's address, and no other leads to it. It should then exit.
 	OnReplaced func()
-	// OnVoting, if set, is called when Voting becomes true.
+	// OnVoting, if set, is called when Voting first becomes true.
 	OnVoting func()
 }
 
@@ -72,6 +72,7 @@ type Server struct {
 	roster    roster
 	voting    bool
 	votingAt  time.Duration // Never until the recovery is complete
+	apartFor  time.Duration // counted in reviews; see apart.go
 	stop      func()        // set once it is stopping
 	stopping  time.Duration // since when
 	// scratch is reused for the refusals in a batch, and for the pieces of a copy.
@@ -125,17 +126,19 @@ func New(env node.Env, o Options) (*Server, error) {
 // Addr is the bound address.
 func (s *Server) Addr() string { return s.addr }
 
-// Voting reports whether a rolling restart may go on: the registrar is briefed, is accepted, and has all that the others can give it.
+// Voting reports whether a rolling restart may go on: the registrar is briefed, is accepted, reaches the others, and has all that they can give it.
 // It turns true a few heartbeats late: were the next registrar stopped before the reservers knew, they would see no majority.
-func (s *Server) Voting() bool { return s.voting }
+func (s *Server) Voting() bool { return s.voting && s.apartFor < apartAfter }
 
 const lacksTenure = "lacks the folder of the one that had its address, and waits for the other registrars to accept it"
 
 // Obstacle says why the registrar isn't Voting.
 func (s *Server) Obstacle() string {
 	switch {
-	case s.voting:
+	case s.Voting():
 		return ""
+	case s.voting:
+		return "it " + isApart
 	case s.awaitsAllPeers():
 		return "it " + lacksTenure
 	}
@@ -154,6 +157,7 @@ func (s *Server) review() {
 	s.peers.review()
 	s.reviewAddress(now)
 	s.reviewTenure()
+	s.reviewReach(now)
 	s.archive.silence += heartbeatEvery
 	if s.awaitsAllPeers() {
 		s.warn(now, "this registrar "+lacksTenure)

@@ -10,7 +10,7 @@ import (
 type report struct {
 	clients   uint32
 	stalls    uint32 // a share, in millionths; 0 if there is none to report
-	inService uint32 // in a survey, how many dispatchers reported stalls
+	inService uint32 // how many voters the dispatcher reaches; in a survey, how many dispatchers reported stalls
 }
 
 const million = 1e6
@@ -54,6 +54,10 @@ func (s *Server) survey(now time.Duration) {
 	if len(s.stalls) > 0 {
 		s.overall.stalls, s.overall.inService = s.stalls[(len(s.stalls)-1)/2], uint32(len(s.stalls))
 	}
+}
+
+func (c *Reserver) ownReport() report {
+	return report{c.report.clients, c.report.stalls, uint32((c.voters.members & c.live & c.briefed).count())}
 }
 
 // SetClients sets the count of clients that this reserver reports. A change goes out at once: while the count of a
