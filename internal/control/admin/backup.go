@@ -143,11 +143,10 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 		return r, err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
-	var state []byte
 	var own store.Version
 	log, err := disk.Load()
 	if err == nil {
-		state, own, err = store.Replay(&log)
+		_, own, err = store.Replay(&log)
 	}
 	damaged := errors.Is(err, consensus.ErrDamaged) && opts.File != ""
 	switch {
@@ -159,7 +158,7 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 	case opts.File == "" && own.Number == 0:
 		return r, fmt.Errorf("%s holds no saved version: name a backup file", opts.Dir)
 	case opts.File == "":
-		source = newBackup(log.Members(), own.Number, state)
+		source = newBackup(log.Members(), own.Number, store.Source(&log))
 	}
 	start, err := store.Restore(source.State, store.Witness(&log).Snapshot(), opts.Now)
 	r = Restored{From: source.Version, Version: start.Version.Number, Members: cmp.Or(opts.Members, source.Members), Kept: start.Kept}

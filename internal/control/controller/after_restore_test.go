@@ -106,6 +106,24 @@ func TestAnyWitnessKeepsARaisedPriceUnlessTheOperatorHasSetItSince(t *testing.T)
 
 func TestARaiseThatOnlyOneFolderHoldsUndoesNoCut(t *testing.T) { restoreAfterAnUnsavedRaise(t, false) }
 
+func TestARestoreFromAFolderTakesNoUnsavedRaise(t *testing.T) { restoreAfterAnUnsavedRaise(t, true) }
+
+func TestARestoreFromAFolderKeepsARaiseThatAnotherShowsWasSaved(t *testing.T) {
+	r := ready(t, withoutReserve(quick(10, 50)))
+	r.change(edits.Edit{Budget: new(5 * catalog.Dollar)})
+	r.RunFor(10 * time.Second)
+	before, _ := r.disks[0].Load()
+	r.change(edits.Edit{Budget: &r.initial.Budget})
+	r.RunFor(time.Second)
+	r.killControllers()
+	log, _ := r.disks[0].Load()
+	log.Commit = before.Commit
+	r.restore(0, store.Source(&log), time.UnixMilli(1<<40))
+	r.startControllers()
+	r.RunFor(20 * time.Second)
+	r.expect(r.latest().Budget == r.initial.Budget, "the raise is undone")
+}
+
 func restoreAfterAnUnsavedRaise(t *testing.T, fromThatFolder bool) {
 	r := ready(t, quick(10, 50))
 	backup := r.leader().Snapshot()
@@ -118,7 +136,7 @@ func restoreAfterAnUnsavedRaise(t *testing.T, fromThatFolder bool) {
 	r.killControllers()
 	if fromThatFolder {
 		log, _ := r.disks[alone].Load()
-		backup, _, _ = store.Replay(&log)
+		backup = store.Source(&log)
 	}
 	r.restore((alone+1)%len(peers), backup, time.UnixMilli(1<<40))
 	r.startControllers()

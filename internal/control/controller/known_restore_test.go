@@ -44,8 +44,3 @@ func TestKnownIssueARestoreWithNoInformantShowsItsCutBeforeTheListing(t *testing
 	r.restoreWith(noInformant, backup)
 	r.RunFor(10 * time.Second)
 }
-
-func TestKnownIssueARestoreFromAFolderTakesNoUnsavedRaise(t *testing.T) {
-	known.Issue(t, "the source's last entries all count, since any may have been acknowledged")
-	restoreAfterAnUnsavedRaise(t, true)
-}

@@ -38,6 +38,20 @@ func Witness(log *consensus.State) *State {
 	return s
 }
 
+// Source returns the snapshot that a restore from a survivor's log starts from. The restored leader takes back a raise that isn't known to
+// have been saved, unless an informant shows that it was. A lone controller's entries are all saved, and an earlier format's log doesn't say.
+func Source(log *consensus.State) []byte {
+	const notesSavedRaisesFrom = 7
+	s, _ := StateOf(log) // the caller has audited it
+	if log.Members() > 1 && s.format >= notesSavedRaisesFrom {
+		s = Witness(log)
+		if tenants, notes := s.Limits.Enforce(s.Settings.Tenants); len(notes) > 0 {
+			s.Settings.Tenants = tenants
+		}
+	}
+	return s.Snapshot()
+}
+
 // auditor is a state that is replayed to be checked. A log of format 1 is unverified, since it has no checksums.
 type auditor struct {
 	State
