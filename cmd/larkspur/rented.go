@@ -28,6 +28,7 @@ func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *cata
 	}
 	runs, names := c.nameVersion(t, ordered, described, o.Own)
 	t = new(t.Running(runs))
+	o.Described = ordered == catalog.ModelID{} && c.ModelVersion == ""
 	// It first answers its open batches, which tells the dispatcher the queries that the server died under.
 	ended := func(err error) { loop.Post(func() { c.stopServer(func() { c.fail(loop, err) }) }) }
 	waiting := func(why error) { loop.Log().Info("waiting for the model's server", "cause", why) }

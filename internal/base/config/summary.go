@@ -23,6 +23,8 @@ type Summary struct {
 	Holdings []Holdings `json:"holdings,omitempty"`
 	// Unlisted has the versions of listed models whose workers were turned away, since the configuration lacks those versions.
 	Unlisted []catalog.ModelID `json:"unlisted,omitempty"`
+	// Described is the default model's version that one of those workers took from its own catalog, as in wire.Hello.
+	Described string `json:"described,omitempty"`
 	// Offered counts valid queries as they end, refused ones too, but not duplicates.
 	Offered  []Offered      `json:"offered,omitempty"`
 	Lent     Lent           `json:"lent,omitzero"`

@@ -20,6 +20,8 @@ type Hello struct {
 	Ordered bool `json:"ordered,omitempty"`
 	// LargestBatch, unless it is 0, is the most products that it takes in a batch, whatever the catalog says by now.
 	LargestBatch int `json:"largest_call,omitempty"`
+	// Described says that only the worker's own catalog names its version: no order, flag or server does.
+	Described bool `json:"described,omitempty"`
 	// Own marks a machine that the operator started, and that no cloud bills.
 	Own bool `json:"own,omitempty"`
 	// Insist says that every dispatcher has rejected the worker, so any that isn't stopping should take it.

@@ -180,7 +180,7 @@ func (r *rollCall) conclude(silent []string) {
 	d := store.NewDraft(&s.Config)
 	if !r.inEpoch && s.Version.Number > 0 {
 		r.beginEpoch(d, silent)
-		d.RenameFirstVersion()
+		s.DoubtFirstVersion(d)
 	}
 	for _, hash := range sets.Sorted(r.informants) {
 		s.HearInformant(d, r.informants[hash])

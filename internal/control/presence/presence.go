@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -59,6 +60,7 @@ type Tracker struct {
 	ailing       map[string]config.Machine // those that were last reported as slow, degraded or an outlier
 	declared     map[string]wire.Model     // what each machine runs
 	unlisted     []catalog.ModelID         // see TakeUnlisted
+	described    string                    // see Described
 	saved        *store.Config
 	// sawReal says that a machine with a real model has been reported, in any state.
 	sawReal   bool
@@ -153,6 +155,7 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 	}
 	t.heard, c.heard, c.died = now, now, false
 	t.unlisted = append(t.unlisted, s.Unlisted[:min(len(s.Unlisted), config.MaxUnlisted-len(t.unlisted))]...)
+	t.described = cmp.Or(s.Described, t.described)
 	unlisted := map[string]struct{}{}
 	if s.Full {
 		unlisted = maps.Clone(c.machines)
@@ -430,6 +433,9 @@ func (t *Tracker) ResumeMissing(missing map[string]time.Duration, ago time.Durat
 
 // DeadAfter is how long a machine is at no dispatcher before it is given up. A shorter freeze costs less than a boot.
 const DeadAfter = 8 * time.Second
+
+// Described returns the latest config.Summary.Described.
+func (t *Tracker) Described() string { return t.described }
 
 // TakeUnlisted returns the versions whose workers the dispatchers have turned away since the last call.
 func (t *Tracker) TakeUnlisted() (ids []catalog.ModelID) {

@@ -42,10 +42,29 @@ func (f *follower) keepToRealModel(d *store.Draft) {
 		d.EndSimulation("the catalog is a real model's")
 	}
 	f.keepToOneModel(d)
+	f.confirmFirstVersion(d)
 	f.followWhole(d)
 	if d.Settings().SharesMachines && d.Settings().RealModel {
 		f.followSignatures(d)
 		f.followCosts(d)
+	}
+}
+
+// confirmFirstVersion takes the machines' word for a name that an earlier release may have got wrong.
+func (f *follower) confirmFirstVersion(d *store.Draft) {
+	s := d.Settings()
+	v := s.UnconfirmedVersion()
+	if v == nil {
+		return
+	}
+	for id := range f.presence.ServingVersions(true) {
+		if s.Model(id.Model) == s.Model("") && id.Version == v.Version {
+			d.ConfirmFirstVersion(v.Version)
+			return
+		}
+	}
+	if described := f.presence.Described(); described != "" && s.Model("").WantsMachines(v) {
+		d.ConfirmFirstVersion(described)
 	}
 }
 

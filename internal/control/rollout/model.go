@@ -82,6 +82,8 @@ type Version struct {
 	Cost float64 `json:"cost,omitempty"`
 	// Profiled says that its profiles came with a rollout, so a cloud's own catalog doesn't describe it.
 	Profiled bool `json:"profiled,omitempty"`
+	// Unconfirmed says that an earlier release may have saved it under another name than the one that its machines load.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Retired says that it leaves the list once its rented machines have gone.
 	Retired bool `json:"retired,omitempty"`
 }

@@ -24,7 +24,7 @@ const (
 		snapshot.Machines Config.Rating Config.Membership Config.Retired Config.Cutoff Config.CountedEpoch Config.Orphaned
 		Predecessors.Clusters Predecessors.Bill
 		Settings.Speeds Settings.ClientZones Settings.Retiring Model.HeldFeatures Model.HoldQPS Model.Spread
-		Version.Version Version.Weight Version.Places Version.Ahead Version.Cost
+		Version.Version Version.Weight Version.Places Version.Ahead Version.Cost Version.Unconfirmed
 		State.PastMemberships annals.Learnt annals.Waits`
 
 	// bookkeeping describes the log and its restores, and nothing outside them.

@@ -86,7 +86,7 @@ func Open(snapshot []byte) (*State, error) {
 // Renumber saves the version of a restore. It has no rented machines, its requests become debts, and a halt ends.
 func (s *State) Renumber(version, id uint64) error {
 	mended := NewDraft(&s.Config)
-	mended.RenameFirstVersion()
+	s.DoubtFirstVersion(mended)
 	s.Settings, s.Membership = *mended.Settings(), *mended.Membership()
 	version = max(version, s.Version.Number+1)
 	ch := Change{

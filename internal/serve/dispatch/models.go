@@ -28,6 +28,7 @@ type listing struct {
 	table      *config.Table[*track]
 	tracks     []*track
 	unlisted   []catalog.ModelID // for the next summary
+	described  string            // likewise
 }
 
 // listedModel is one model.
@@ -175,6 +176,18 @@ func (l *listing) noteUnlisted(declared wire.Model) {
 	}
 }
 
+// noteDescribed has the leader told that a worker took an unlisted version of the default model from its own catalog.
+func (d *Dispatcher) noteDescribed(h *wire.Hello) {
+	l := &d.listing
+	if !h.Described || len(l.unlisted) == 0 {
+		return
+	}
+	m := l.routes.RunBy(h.Model)
+	if m != nil && m.Name == d.snapshot.Models[0].Name && slices.Contains(l.unlisted, catalog.ModelID{Model: m.Name, Version: h.Model.Version}) {
+		l.described = h.Model.Version
+	}
+}
+
 // checkSharing returns why a shared machine would never get an order, or nil. One that has had an order is taken all the same: after
 // a restore from before the models shared machines, such machines are all that can serve.
 func (d *Dispatcher) checkSharing() error {
@@ -316,7 +329,8 @@ func (q *query) count(missed bool, took time.Duration) {
 
 // summarize adds what each model and version has been offered to a summary, and starts the counts again.
 func (l *listing) summarize(s *config.Summary) {
-	s.Unlisted, l.unlisted = l.unlisted, nil
+	s.Unlisted, s.Described = l.unlisted, l.described
+	l.unlisted, l.described = nil, ""
 	for _, t := range l.tracks {
 		s.Offered = t.model.offered.take(s.Offered, t.model.Name)
 		if m := t.model; m.places != nil {

@@ -131,6 +131,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 	w.greetWithMembership(&h)
 	why := d.unfit(now, &h)
 	machineType, err := d.typeOf(h.Type, h.Model, h.Shared)
+	d.noteDescribed(&h)
 	if !h.Shared {
 		err = cmp.Or(h.Model.Check(), err)
 	} else if !h.Ordered {

@@ -43,6 +43,8 @@ type Model struct {
 	weights  *codec.Weights
 	unnamed  bool // nothing but its namesake ties the version's name to the server's weights
 	namesake *namesake
+	// namedByServer says that the server or its URL named the version in the probe.
+	namedByServer bool
 	// fingerprint lets dispatchers compare its weights with other machines'. It is nil unless it had a name to lose when it was probed.
 	fingerprint *wire.Fingerprint
 }
@@ -146,6 +148,7 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 			probed.fingerprint = probed.Survey(m.namesake.first.Load(), infer)
 		}
 	}
+	probed.namedByServer = named
 	if err != nil || named || !probed.Divides() {
 		return &probed, cmp.Or(ctx.Err(), err)
 	}
