@@ -282,6 +282,19 @@ func TestTheFirstFileOfAnUpgradedClusterChangesNothingUnasked(t *testing.T) {
 	r.refuses(r.export().with("hour: 40", "hour: 100"), edits.ErrConflict, "may have been cut")
 }
 
+func TestTheFirstFileOfAnUpgradedClusterBringsBackNoDroppedType(t *testing.T) {
+	r := ready(t, quick(100, 50))
+	founding := r.export()
+	r.change(r.edited(withoutCheap))
+	r.RunFor(30 * time.Second)
+	for _, c := range r.controllers {
+		c.state.Applied = store.AppliedFile{}
+	}
+	r.refuses(founding, edits.ErrConflict, "catalog.types.cheap")
+	r.change(r.applying(founding, "catalog.types.cheap"))
+	r.expect(r.saved().Catalog.Type("cheap") != nil, "--overwrite didn't bring it back")
+}
+
 func TestAVersionThatTheLeaderRolledBackIsNeitherRestartedNorAConflict(t *testing.T) {
 	r, bad := foundedFrom(t, sharedFile), sharedFile.with("v1, memory_gb: 2", "bad, memory_gb: 3")
 	rolledBack := func() bool { return r.model("search").Rollout.Phase == rollout.RolledBack }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/store"
@@ -115,6 +116,9 @@ func versionField(model string) string { return "models." + model + ".version" }
 func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 	file, revision := e.File, s.Settings.Revision
 	if s.Applied.Version == 0 {
+		for _, added := range slices.Clone(r.Changed) { // a command may have taken it out
+			r.Refuse(added.Field, "", e.Overwrite)
+		}
 		for i := range r.Refused {
 			r.Refused[i].Why = "no file has been applied yet, so a command may have set it"
 		}
