@@ -62,6 +62,23 @@ func (r *rig) startOwnRunning(name, id string, realModel bool) {
 	r.running[name] = m
 }
 
+func TestARestoreFromBeforeTheFirstRolloutGivesARolledBackVersionNoQueries(t *testing.T) {
+	r := ready(t, quick(100, 5))
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
+	r.startOwnRunning("w1", "ranker/1", true)
+	r.RunFor(15 * time.Second)
+	backup := r.leader().Snapshot()
+	r.change(canaryOf("ranker/2", 0, 0))
+	r.startOwnRunning("w2", "ranker/2", true)
+	r.RunFor(15 * time.Second)
+	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
+	r.RunFor(15 * time.Second)
+	r.restoreWith(ownFolder, backup)
+	r.RunFor(15 * time.Second)
+	r.expect(!r.model("ranker").Open() && r.weight("1") == whole, "every version that runs gets queries")
+	r.expect(r.modelRating("ranker") > 0, "the first version isn't rated")
+}
+
 func TestARestoreKeepsAVersionThatItsBackupLacksWhileTheCloudIsDown(t *testing.T) {
 	r := onEC2(t, quick(100, 1500))
 	r.change(canaryOf("ranker/2", 0, 0))
