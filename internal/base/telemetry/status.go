@@ -86,6 +86,16 @@ type Controller struct {
 	Term       uint64 `json:"term"`
 	Leading    bool   `json:"leading"`
 	Recovering string `json:"recovering,omitempty"`
+	// Leaderless says that it hears from no leader, and isn't one.
+	Leaderless bool `json:"leaderless,omitempty"`
+}
+
+// Obstacle says why the controller is no part of a working majority, or returns "" if it is.
+func (c Controller) Obstacle() string {
+	if c.Recovering == "" && c.Leaderless {
+		return "this controller hears from no leader"
+	}
+	return c.Recovering
 }
 
 // Sample is about one second of traffic, as the dispatchers saw it, beside the limits that were in force.

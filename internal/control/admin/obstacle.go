@@ -1,4 +1,4 @@
 package admin
 
 // Obstacle says why this controller doesn't vote, or returns "" if it does. Call it on the controller's loop.
-func (s *Service) Obstacle() string { return s.self().Recovering }
+func (s *Service) Obstacle() string { return s.self().Obstacle() }

@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/telemetry"
+	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/metrics"
 	"larkspur/internal/control/store"
 )
@@ -16,7 +17,7 @@ const shownVersions = 50
 
 func (s *Service) self() telemetry.Controller {
 	m := s.Status()
-	return telemetry.Controller{Name: s.env.Self().Name, Term: m.Term, Leading: m.Leading, Recovering: m.Recovering}
+	return telemetry.Controller{Name: s.env.Self().Name, Term: m.Term, Leading: m.Leading, Recovering: m.Recovering, Leaderless: m.Leader == consensus.NoLeader}
 }
 
 // cutPending reports whether the cloud may still bill more than the budget: for the pool and its requests, or for instances outside it.

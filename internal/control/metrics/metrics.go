@@ -55,7 +55,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 	out := sink(ch)
 	leads := r.Controller.Leading && r.Controller.Recovering == "" // one that has halted hears from no dispatcher
 	out.gauge("controller_leading", "1 on the leader, unless the controllers have halted.", one(leads))
-	out.gauge("controller_recovering", "1 while a restarted controller can't vote yet.", one(r.Controller.Recovering != ""))
+	out.gauge("controller_recovering", "1 while a restarted controller can't vote yet, or any hears from no leader.", one(r.Controller.Obstacle() != ""))
 	out.gauge("controller_term", "The Raft term.", float64(r.Controller.Term))
 	out.gauge("saved_version", "The last version that this controller has applied.", float64(r.Version))
 	out.totals(&r.Totals)
