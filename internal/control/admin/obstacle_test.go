@@ -8,7 +8,6 @@ import (
 )
 
 func TestAControllerThatHearsNoLeaderIsNotReady(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	awaitGauge := func(value string) {
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
