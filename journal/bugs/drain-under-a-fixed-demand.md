@@ -1,5 +1,14 @@
-# A drain takes the rating under a fixed demand
+# A drain took the rating under a fixed demand
 
-An independent test found that `larkspur drain` releases a healthy machine a whole boot before its replacement serves, with room in the budget for both. `TestKnownIssueADrainLeavesAFixedDemandMet` shows it.
+**Found by.** An independent tester.
 
-No fix was tried. An operator also drains a machine that gives bad scores, and that one must stop at once. The command would have to tell the two apart. Until then, raise the demand first.
+**How it showed.** `larkspur drain` released a healthy machine a whole boot before its replacement served, with room in the budget for both.
+
+**Cause.** The command moved the machine to `draining` at once. Only a shared machine waited.
+
+**Fix.** Every rented machine now waits as a shared one does: it is replaced as an unwell one is, and goes after a boot and 3 minutes at the latest. With no room in the budget it goes first.
+An operator also drains a machine that gives bad scores, which must stop at once. Repeating the command does that, and the first command's reply says so. A worker of your own that isn't shared still stops at once.
+
+**Cost.** Both machines are billed for a boot.
+
+**Test.** `TestADrainLeavesAFixedDemandMet`.

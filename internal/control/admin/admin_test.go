@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
@@ -81,6 +82,9 @@ func TestChangesThroughAFollower(t *testing.T) {
 
 	victim := must(client.Machines(ctx))[0]
 	must(client.Change(ctx, Change{Drain: victim.Name}))
+	for end := time.Now().Add(time.Minute); slices.Contains(must(client.Machines(ctx)), victim) && time.Now().Before(end); {
+		time.Sleep(50 * time.Millisecond)
+	}
 	c.awaitMachines(2)
 	if left := must(client.Machines(ctx)); slices.Contains(left, victim) {
 		t.Errorf("%s is still in %v", victim.Name, left)

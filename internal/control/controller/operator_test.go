@@ -17,7 +17,6 @@ import (
 	"larkspur/internal/control/presence"
 	"larkspur/internal/control/store"
 	"larkspur/lab/cut"
-	"larkspur/lab/known"
 )
 
 func TestDryRunSavesNothingAndForetellsTheEdit(t *testing.T) {
@@ -148,8 +147,7 @@ func TestAModelThatIsBeingRetiredTakesNoDemand(t *testing.T) {
 	r.change(edits.Edit{Budget: new(90 * catalog.Dollar)})
 }
 
-func TestKnownIssueADrainLeavesAFixedDemandMet(t *testing.T) {
-	known.Issue(t, "a drained machine leaves at once, and its replacement has yet to boot")
+func TestADrainLeavesAFixedDemandMet(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	began := r.Now()
 	for _, name := range r.rented("cheap")[:3] {

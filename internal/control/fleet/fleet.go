@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"time"
+
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/holdings"
@@ -30,6 +32,8 @@ type Fleet struct {
 	outages  plan.Outages
 	retrials map[string]*retrial // by type
 	profiles catalog.Catalog     // as of the previous round
+	// vacatingSince is when this leader first saw each machine in Settings.Vacating.
+	vacatingSince map[string]time.Duration
 }
 
 // New returns the fleet of a leader whose term begins on the saved version. It only reads that version.

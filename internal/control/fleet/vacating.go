@@ -1,20 +1,25 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
 	"larkspur/internal/control/store"
 )
 
-// A shared machine may hold some version's only copy in its zone. So one that an operator drains goes on serving until its copies are
-// elsewhere, and Settings.Vacating names it meanwhile. A budget cut has no time for that, and takes the machines that do least harm.
+// The demand may need a machine, and a shared one may hold some version's only copy in its zone. So one that an operator drains goes on
+// serving until it has been replaced and its copies are elsewhere, and Settings.Vacating names it meanwhile.
+// A budget cut has no time for that, and takes the machines that do least harm.
 
 // vacateWithin is how long a drained machine may wait for room elsewhere, beyond the boot of its replacement.
 const vacateWithin = 3 * time.Minute
 
 // VacateDrained drains the machines whose copies have moved. A rented one is replaced as an unwell one is, which also waits for that.
 func (f *Fleet) VacateDrained(d *store.Draft, now time.Duration) {
+	since := f.vacatingSince
+	f.vacatingSince = map[string]time.Duration{}
 	for _, name := range d.Settings().Vacating {
+		f.vacatingSince[name] = cmp.Or(since[name], now)
 		m, known := d.Machine(name)
 		if !known {
 			m, known = f.OwnMachine(name)
@@ -23,7 +28,7 @@ func (f *Fleet) VacateDrained(d *store.Draft, now time.Duration) {
 		case !f.presence.Informed(now):
 		case !known || m.Leaving() || t == nil:
 			d.StopVacating(name)
-		case (f.Vacated(m) && m.Own) || f.holdings.VacatingFor(name, now) > t.Boot+vacateWithin:
+		case (f.Vacated(m) && m.Own) || now-f.vacatingSince[name] > t.Boot+vacateWithin:
 			d.Move(m, store.Draining, "drained by the operator")
 			d.StopVacating(name)
 		default:

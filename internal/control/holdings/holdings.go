@@ -59,7 +59,7 @@ type machine struct {
 	order                     wire.Order // the latest, which the report may not show yet
 	arrived, sentAt, failedAt time.Duration
 	losses                    map[string]loss // by version
-	vacateFrom, vacateUntil   time.Duration
+	vacateUntil               time.Duration
 	joinedLate                bool // the pool was serving by then
 	stocked                   bool // it has had all of some order loaded
 	releasable                bool
@@ -180,19 +180,10 @@ func (t *Tracker) Vacate(name string, now time.Duration) bool {
 		return true
 	}
 	if m.vacateUntil <= now {
-		m.vacateFrom = now
 		t.Touch()
 	}
 	m.vacateUntil = now + vacateFor
 	return m.releasable
-}
-
-// VacatingFor returns for how long Vacate has been asked about a machine.
-func (t *Tracker) VacatingFor(name string, now time.Duration) time.Duration {
-	if m := t.machines[name]; m != nil && now < m.vacateUntil {
-		return now - m.vacateFrom
-	}
-	return 0
 }
 
 // Usable is as in place.Division, less what newcomers make unsure, as of the latest Orders. It is 0 before any, and for a nil tracker.

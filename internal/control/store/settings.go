@@ -51,7 +51,7 @@ type Settings struct {
 	Tenants   config.Tenants `json:"tenants,omitempty"`
 	// Revision is that of the file that was applied last. See package edits.
 	Revision uint64 `json:"revision,omitempty"`
-	// Vacating names the shared machines that an operator has drained, and whose copies are still being moved.
+	// Vacating names the machines that an operator has drained, and that serve until others have taken their place.
 	Vacating []string `json:"vacating,omitempty"`
 	// SharedQPS is the demand that the models with a Share have in common. See shares.go.
 	SharedQPS float64 `json:"shared_qps,omitempty"`

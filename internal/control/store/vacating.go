@@ -2,16 +2,16 @@ package store
 
 import "slices"
 
-// StartVacating writes an operator's drain of a shared machine into a draft. It reports false if the machine need not wait, or has
-// been drained once already.
+// StartVacating writes into a draft that an operator has drained a machine, which serves until others have taken its place. It reports
+// false if the machine need not wait, or has been drained once already.
 func (d *Draft) StartVacating(m Machine) bool {
-	serves := m.Stage == Serving || m.Own
-	if !d.Settings().SharesMachines || !serves || slices.Contains(d.Settings().Vacating, m.Name) {
+	waits := m.Stage == Serving || (m.Own && d.Settings().SharesMachines)
+	if !waits || slices.Contains(d.Settings().Vacating, m.Name) {
 		return false
 	}
 	s := d.EditSettings()
 	s.Vacating = append(slices.Clip(s.Vacating), m.Name)
-	d.Note("%s to be drained once its copies are elsewhere", m.Name)
+	d.Note("%s to be drained once others have taken its place, or at once if this is repeated", m.Name)
 	return true
 }
 
