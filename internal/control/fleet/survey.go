@@ -133,6 +133,13 @@ func (f *Fleet) takeStock(d *store.Draft, c *Census, now time.Duration) {
 			c.of(m.Type).UnwellRated += sets.OneIf(unwell)
 		}
 	}
+	// A leader that is too new to have heard of the operator's machines goes by the saved rating.
+	for machineType, rated := range d.Base.Rating.Healthy {
+		own := rated - d.Base.Count(machineType, store.Serving) - d.Base.Count(machineType, store.Warned)
+		if own > 0 && !f.presence.Informed(now) {
+			c.of(machineType).Own = max(c.of(machineType).Own, own)
+		}
+	}
 	// After a restore, a machine may serve for minutes before the cloud lists it. Until then it is rated as the operator's are.
 	if d.Base.Rebuilding && !d.Base.Counted() {
 		orphans := f.ledger.OrphansNames()
