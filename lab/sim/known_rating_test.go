@@ -72,12 +72,3 @@ func TestKnownIssueAPoolWithHugeQueriesIsRatedNearItsCapacity(t *testing.T) {
 		t.Errorf("it is rated at %.0f, and holds %.0f", rated, capacity)
 	}
 }
-
-func TestKnownIssueAFixedDemandIsRentedForInTheMixOfATrickle(t *testing.T) {
-	known.Issue(t, "a new mix in under 1% of the demand is taken for one odd client's, and rented for only at its own rate")
-	r, _ := playText(t, `{name: trickle, catalog: larkspur, budget_usd_per_hour: 60, demand_qps: 2000, dispatchers: 2,
-  classes: [{name: r, share: 1, deadline: 60ms, sizes: [[50, 1]]}],
-  load: [{at: 0s, qps: 15}, {at: 90s, qps: 15}, {at: 90s, qps: 1900}, {at: 102s, qps: 1900}],
-  events: [{at: 2s, classes: [{name: r, share: 1, deadline: 60ms, sizes: [[300, 1]]}]}]}`, 1)
-	wantNoViolation(t, r)
-}

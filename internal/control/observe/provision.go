@@ -23,8 +23,9 @@ const (
 	// mix is taken to hold at the whole demand.
 	widespread = 0.1
 	// A fixed demand is owed at any moment, however light the load was before. So there oddShare of the demand is enough,
-	// if those queries have taken the declared ones' place. An odd client's come on top of them.
-	oddShare = 0.01
+	// if those queries have taken the declared ones' place. An odd client's come on top of them. Any share is enough
+	// if they have taken it one for one. A sample is of declared queries if its mean size is within the share nearSize of theirs.
+	oddShare, nearSize = 0.01, 0.3
 	// sameSize is how far the mean sizes of two bins may differ, as a share, for their queries to count as alike.
 	sameSize = 0.1
 	// loadSamples is how many samples of the load the median is taken over.
@@ -41,6 +42,8 @@ type Provision struct {
 	loads      []float64
 	sizes      []float64 // the latest samples' Evidence.Size
 	mix, delay trend
+	// declaredLoad is the latest load that was in the declared mix. An idle cluster's is 0.
+	declaredLoad float64
 }
 
 // Evidence is what the planned workload is chosen from, at one sample.
@@ -64,7 +67,7 @@ func (p *Provision) Observe(e Evidence) catalog.Workload {
 		p.sizes = append(stats.Last(p.sizes, rentSamples-1), e.Size)
 	}
 
-	wanted := e.wantedMix(load)
+	wanted := e.wantedMix(load, load < 2*p.declaredLoad && p.declaredLoad < 2*load)
 	lighter := covers(&next, &wanted)
 	switch {
 	case reflect.DeepEqual(wanted.Classes, next.Classes):
@@ -92,6 +95,13 @@ func (p *Provision) Observe(e Evidence) catalog.Workload {
 	return next
 }
 
+// NoteDeclared takes a sample from a time when the rated mix is the declared one.
+func (p *Provision) NoteDeclared(s *Sample, declared *catalog.Workload) {
+	if expected := s.Queries * declared.MeanSize(); math.Abs(s.Products-expected) <= nearSize*expected {
+		p.declaredLoad = s.Queries
+	}
+}
+
 // belies reports whether the latest queries are nearer to the planned size than to a larger rated one. Large queries are refused
 // most, so a short storm of retries raises the measured size. At a light load it then takes longer to prove that size wrong than
 // to rent for it.
@@ -105,7 +115,8 @@ func (p *Provision) belies(e *Evidence) bool {
 
 // wantedMix returns the mix that the whole demand would have. A change in many queries is taken to be general. A change
 // in few is not multiplied: those count at the rate at which they arrive, and the rest of the demand is as declared.
-func (e *Evidence) wantedMix(load float64) catalog.Workload {
+// Unbroken says that the load is about what it was in the declared mix.
+func (e *Evidence) wantedMix(load float64, unbroken bool) catalog.Workload {
 	if reflect.DeepEqual(e.Rated.Classes, e.Declared.Classes) || load == 0 {
 		return *e.Declared
 	}
@@ -115,6 +126,9 @@ func (e *Evidence) wantedMix(load float64) catalog.Workload {
 	enough := widespread * e.Demand
 	if e.Floor && Holds(e.Rated, e.Declared) < widespread {
 		enough = min(enough, max(load/2, oddShare*e.Demand))
+		if unbroken {
+			enough = min(enough, load/2)
+		}
 	}
 	if share < 1 && load*rated.unlike(declared) < enough {
 		var blend histogram

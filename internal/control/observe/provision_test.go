@@ -41,7 +41,7 @@ func TestAnOddClientBesideALightLoadIsNeverMultiplied(t *testing.T) {
 		load, odd := rapid.Float64Range(1, widespread*demand-1).Draw(t, "load"), rapid.Float64Range(0.01, 0.85).Draw(t, "odd share")
 		declared, rated := workload(class(deadline, 1, 100)), workload(class(deadline, 1-odd, 100), class(deadline, odd, 3000))
 		e := Evidence{Declared: &declared, Rated: &rated, Planned: &declared, Load: load, Demand: demand, Floor: true}
-		wanted := e.wantedMix(load)
+		wanted := e.wantedMix(load, false)
 		if most := demand*(declared.MeanSize()+1) + 1.2*load*rated.MeanSize(); demand*wanted.MeanSize() > most {
 			t.Fatalf("it plans for %.0f products a second, over %.0f", demand*wanted.MeanSize(), most)
 		}

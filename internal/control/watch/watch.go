@@ -33,6 +33,7 @@ type Watcher struct {
 	mix       observe.Mix
 	delays    observe.Delays
 	provision observe.Provision
+	pause     pause
 	reserving reserving
 	scaler    *scale.Scaler // nil unless the demand follows the load
 
@@ -88,9 +89,11 @@ func (w *Watcher) Take(whole *observe.Meter) observe.Sample { return w.meter.Tak
 
 // Follow writes into a view whatever its sample calls for.
 func (w *Watcher) Follow(v *View) {
-	w.followDelay(v)
-	w.followMix(v)
-	w.followPlan(v)
+	if !w.pause.holds(v) {
+		w.followDelay(v)
+		w.followMix(v)
+		w.followPlan(v)
+	}
 	w.followMisses(v)
 	w.followLoad(v)
 }

@@ -95,6 +95,9 @@ func describeMix(mix *catalog.Workload) string {
 // followPlan updates the planned workload, which follows the rated one once a change has lasted.
 func (w *Watcher) followPlan(v *View) {
 	was := v.Settings
+	if declared := was.DeclaredWorkload(); reflect.DeepEqual(was.Workload.Classes, declared.Classes) {
+		w.provision.NoteDeclared(&v.Sample, declared)
+	}
 	if was.Planned == nil {
 		return // the three are still one
 	}

@@ -15,6 +15,7 @@ const (
 // Tail is a fading histogram of the delays of many paths, for the rare ones that a Path ignores.
 type Tail struct {
 	counts [tailBuckets]float32
+	fresh  bool // a sample has come since the last Fade
 }
 
 // Observe adds a sample.
@@ -22,10 +23,16 @@ func (t *Tail) Observe(d time.Duration) {
 	v := uint64(max(d, 0) / tailUnit)
 	shift := max(0, bits.Len64(v)-tailBits-1)
 	t.counts[min(shift<<tailBits+int(v>>shift), tailBuckets-1)]++
+	t.fresh = true
 }
 
 // Fade multiplies the weight of every sample so far by keep, or by less if they would weigh over maxSamples together.
+// Only new samples displace old ones: hosts that stalled before a pause in the load will stall after it.
 func (t *Tail) Fade(keep, maxSamples float64) {
+	if !t.fresh && t.total() >= minTailSamples {
+		return
+	}
+	t.fresh = false
 	keep = min(keep, maxSamples/float64(max(1, t.total())))
 	for i := range t.counts {
 		t.counts[i] *= float32(keep)

@@ -49,6 +49,8 @@ const (
 	// and takes half of the capacity is a step. The level then jumps to 1, and the hosts count as loaded for stepDeadlines.
 	// A quiet cell's short batches would be too many for them, just when their caches are cold (journal/margin-and-cpu.md).
 	rushShare, quietLevel, stepDeadlines = 0.1, 0.35, 3
+	// Hosts that have carried carriedShare of the capacity with CPU to spare don't count so, and keep their margin against stalls.
+	carriedShare = 0.7
 	// A batch is longer by backlogGain times the work that waits, so that a rise in load is met before the level shows it.
 	backlogGain = 2
 	// The margin is jitterGain times the jitter, since a query meets stalls on more hops than were timed. It is at least
@@ -70,6 +72,7 @@ type pressure struct {
 
 	heldUntil time.Duration // when the hosts should have caught up with a step, or with the work that a long stall held up
 	kept      float64       // seconds of backlog that refusals may not cut yet
+	carried   float64       // the most products a second that were scored since the hosts were last short of CPU
 
 	largest int // query that was admitted since the last Match
 
@@ -88,7 +91,10 @@ func (p *Policy) noteRush(now time.Duration, queued int) {
 	possible := max(1, p.capacity*max(now-s.since, match.Scale(p.mix.usual, rushShare)).Seconds())
 	s.rush = float64(s.sent) / possible
 	if p.slots > fewSlots && s.level < quietLevel && min(1, s.rush) > max(0.5, 3*s.use) {
-		s.level, s.heldUntil, p.reviewAt = 1, now+stepDeadlines*p.mix.usual, now
+		s.level, p.reviewAt = 1, now
+		if s.carried < carriedShare*p.capacity {
+			s.heldUntil = now + stepDeadlines*p.mix.usual
+		}
 	}
 	waiting := queued - s.largest // one query is no sign of a stall
 	s.largest = 0
@@ -134,6 +140,10 @@ func (p *Policy) updatePressure(now time.Duration) {
 		s.kept = max(0, min(longest.Seconds(), max(s.kept-slowDrain*span, float64(s.backlog)/p.capacity-quickDrain.Seconds())))
 		s.use += (min(use, 2) - s.use) * steps / (steps + 2)
 		s.busy += (min(busy, 2) - s.busy) * steps / (steps + 2)
+		s.carried = max(s.carried, p.throughput())
+		if p.hosts.Load > 0.5 && use > 0 {
+			s.carried = 0
+		}
 	}
 	s.since, s.sent, s.booked, s.standing = now, 0, 0, s.backlog
 }
