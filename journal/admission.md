@@ -62,3 +62,10 @@ that. The rest are refusals that came too late to count as given at once, as the
 | broke a promise | 13 | 15 |
 
 So the gain is mostly in large cells. Small cells on hosts that stall still break `2.shedding`.
+
+## A mild overload on hosts that stall
+
+`bad-hosts` at scale 0.1 runs 7% over its rating while its reserve boots. Its worst window was at 99% or just under, as chance had it, since a cell gave goodput up for margin only from 10% over. It now does from 4%.
+In the first 30 s, seeds 1 and 2 had 5,390 and 3,617 queries late or expired, and now have 3,526 and 3,279. They refuse 19,000 and 8,000 more of 900,000.
+
+Halving the gain of that loop as well gave 4,238 and 3,483. Neither mends `overload-noisy` on seeds 5 and 6, which stay at 98.2 to 98.7%.

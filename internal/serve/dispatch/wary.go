@@ -16,7 +16,7 @@ const (
 	waryOver = 1.01
 	// Over clearOverload times that part, the load is above the rating however it is spread. Only 97% of the rating is
 	// promised then, and half of the difference goes to the margin too.
-	clearOverload, waryUnder = 1.1, 0.985
+	clearOverload, waryUnder = 1.04, 0.985
 )
 
 type wariness struct {
