@@ -32,12 +32,17 @@ const sharedAfter = 13 * time.Second
 // twice during a boot or two, so it is bought once waiting has cost about as much. Most bad spells of a host end sooner.
 const CoveredAfter = 90 * time.Second
 
+// wellUnder is the measured speed under which a type counts as short of its capacity.
+const wellUnder = 0.9
+
 // troubles is what the leader makes of the dispatchers' reports, as of its latest round.
 type troubles struct {
 	machines map[string]trouble // those that are in trouble, or were lately
 	// reviewed is when the latest summary had come, as of the previous review.
 	reviewed time.Duration
 	speeds   map[string]float64 // of the degraded machines that are at work, by type; nil before the first sample
+	// ailingSince has the types that are short of their capacity, and since when.
+	ailingSince map[string]time.Duration
 	// shared says that over half of the machines are unwell, and mostWell that over half are well.
 	shared, mostWell bool
 	// unsure says that some are in trouble, and that this leader is too new to have seen whether it lasts.
@@ -53,6 +58,9 @@ type trouble struct {
 	// replace is set once the trouble has lasted, and stays set until net is back to 0.
 	replace bool
 	inWave  bool // see ReplaceStrays
+	// burdened says that it began while another type was short of capacity, which that still is, or that the rest of its own type is.
+	// The machine may be sound, and only driven past what its profile has right: into a knee, or to batches that it runs badly. A new one would fare the same.
+	burdened bool
 }
 
 // Stays reports whether the plan counts on a machine.
@@ -122,6 +130,9 @@ func (f *Fleet) Expendable(d *store.Draft, name string) bool {
 	if !f.troubles.mostWell || !f.cloudAnswers() {
 		return false
 	}
+	if f.troubles.machines[name].burdened && d.Settings().DemandQPS == 0 {
+		return false
+	}
 	doesLittle := h.Ailment(name).Degraded || !h.Present(name, f.env.Now())
 	return doesLittle || (h.Ailment(name).Outlier && d.Settings().DemandQPS == 0)
 }
@@ -159,6 +170,7 @@ func (f *Fleet) ReviewTroubles(d *store.Draft, now time.Duration) {
 	t.shared, t.mostWell = 2*unwell > all && all > 1, 2*unwell < all
 	covered := float64(outliers) < (d.Settings().ReserveState().Share-plan.StartingReserve)*float64(all)
 
+	f.reviewTypes(d, suspects)
 	elapsed, was := h.Watched(t.reviewed), t.machines
 	t.machines, t.reviewed, t.unsure = map[string]trouble{}, h.Heard(), false
 	for name, machineType := range suspects {
@@ -173,6 +185,7 @@ func (f *Fleet) ReviewTroubles(d *store.Draft, now time.Duration) {
 			m.net -= elapsed
 		}
 		m.lasted += elapsed
+		m.burdened = t.otherAiledBy(machineType, t.reviewed-m.lasted) || cmp.Or(d.Settings().Speeds[machineType], 1) < wellUnder
 		speed := d.Settings().Speeds[machineType]
 		typeIsSlow := speed != 0 && speed < config.DegradedSpeed
 		onlyOutlier := report.Outlier && !report.Degraded
@@ -182,6 +195,9 @@ func (f *Fleet) ReviewTroubles(d *store.Draft, now time.Duration) {
 		case t.shared:
 			longSlow := m.net == sharedAfter && report.Slow && d.Settings().DemandQPS > 0
 			m.replace = m.replace || f.Failed(name) || longSlow
+			if d.Settings().DemandQPS == 0 && h.Attached(name) {
+				m.net = min(m.net, presence.MissingAfter) // or the last to recover would be replaced as soon as they were few
+			}
 		case covered && onlyOutlier && m.lasted < CoveredAfter:
 			m.net = min(m.net, presence.DeadAfter) // or it would be replaced as soon as it recovered
 		default:
@@ -191,6 +207,33 @@ func (f *Fleet) ReviewTroubles(d *store.Draft, now time.Duration) {
 			t.machines[name] = m
 		}
 	}
+}
+
+// reviewTypes notes which types have a slow machine, or run well under their profile. suspects has machines' types, by name.
+func (f *Fleet) reviewTypes(d *store.Draft, suspects map[string]string) {
+	was, is := f.troubles.ailingSince, map[string]time.Duration{}
+	note := func(machineType string) { is[machineType] = cmp.Or(was[machineType], f.presence.Heard()) }
+	for name, machineType := range suspects {
+		if f.presence.Ailment(name).Slow {
+			note(machineType)
+		}
+	}
+	for machineType, speed := range d.Settings().Speeds {
+		if speed < wellUnder {
+			note(machineType)
+		}
+	}
+	f.troubles.ailingSince = is
+}
+
+// otherAiledBy reports whether another type of the same pool has been short of its capacity since before a time.
+func (t *troubles) otherAiledBy(machineType string, at time.Duration) bool {
+	for other, since := range t.ailingSince {
+		if other != machineType && catalog.TagOf(other) == catalog.TagOf(machineType) && since < at {
+			return true
+		}
+	}
+	return false
 }
 
 // Replacing reports whether a rented machine still serves, but is to be replaced.

@@ -227,7 +227,8 @@ func (m *Moves) dropUnwell(paid, blocked catalog.Money, leaving bool) bool {
 	for _, i := range m.DearFirst() {
 		k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price
 		lack := m.wanted(i) - k.Held() - m.Rent[i]
-		if !waiting || m.Free-paid < price { // or only the quota calls for a dearer replacement, and the next swap frees it
+		mayChangeType := !waiting && len(m.Settings.Pool) == 0
+		if mayChangeType || m.Free-paid < price { // or only the quota calls for a dearer replacement, and the next swap frees it
 			m.DropExpendable[i] = min(k.Expendable, machinesFor(unpaid, price))
 		}
 		if heldDown {

@@ -4,7 +4,7 @@ import "slices"
 
 // A machine that could work is sidelined if it is ejected as an outlier (outliers.go), or parked (limit.go). Each model keeps its 99%
 // by itself, and one model's idle machines can't do another's work. So both decide for each crew apart, and neither takes a version's
-// last machine.
+// last machine. One that must rest for seconds to earn credit is sidelined too, so that admission and the rating leave it out.
 
 // crew is the machines of a cell that can stand in for each other: those of one listed version, or the shared ones.
 type crew struct {
@@ -51,7 +51,7 @@ func (d *Dispatcher) crews() []*crew {
 // isSidelined reports whether the machine is kept from work. It never is while it has the only copy of a version in a cell with others.
 // A cell with one version needs no such rule, since its weight falls with its machines, and its callers go elsewhere.
 func (w *worker) isSidelined() bool {
-	if !w.parked && !w.ejectedOutlier {
+	if !w.parked && !w.ejectedOutlier && !w.machine.Resting(w.d.env.Now()) {
 		return false
 	}
 	isOnlyCopy := func(h *holding) bool { return h.version == nil || len(h.version.machines) == 0 || h.isLast() }

@@ -207,7 +207,9 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 	return s
 }
 
-func (w *worker) countsAsParked() bool { return w.parked || w.ejectedOutlier && w.path.unspared }
+func (w *worker) countsAsParked() bool {
+	return w.parked || (w.ejectedOutlier && w.path.unspared) || w.machine.Resting(w.d.env.Now())
+}
 
 func (w *worker) count(now time.Duration) {
 	w.usage.Machines++

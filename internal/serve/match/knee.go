@@ -13,6 +13,8 @@ const (
 	// maxCooldowns is how many cooldowns a slow machine gets before it is taken to be slow and not throttled. Each is
 	// twice as long as the last, and together they refill its credit. See coolDown.
 	maxCooldowns = 4
+	// longRest is how long a machine may pause and still count as working.
+	longRest = time.Second
 	// kneeMemory is how long a knee counts against a machine. Meeting a real knee again costs about half a second of
 	// work, so this keeps that cost under 1%.
 	kneeMemory = 3 * time.Minute
@@ -155,6 +157,13 @@ func (m *Machine) coolDown(now time.Duration) {
 	all := Scale(k.listed.limit, 3/k.listed.income())
 	k.cooldownUntil = now + Scale(c.lastBatch, 2/c.share) + all>>(maxCooldowns-max(1, k.cooldowns))
 	k.cooldowns++
+}
+
+// Resting reports whether the machine is in a cooldown that is longer, by longRest, than its latest batches call for. One with
+// a large credit can be in it for minutes, and is no part of the capacity meanwhile.
+func (m *Machine) Resting(now time.Duration) bool {
+	until := m.CooldownUntil()
+	return now < until && until-m.knee.seen > longRest+Scale(m.credit.lastBatch, 2/m.credit.share) && len(m.open) == 0
 }
 
 // testKnee judges the first batch after a cooldown, given its time as a multiple of the profile's.

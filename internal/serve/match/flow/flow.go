@@ -100,7 +100,7 @@ func (p *Policy) Add(m *match.Machine) { p.addAs(m.Type, m) }
 func (p *Policy) addAs(profile *catalog.Type, m *match.Machine) {
 	i := slices.IndexFunc(p.groups, func(g *group) bool { return g.Type == profile })
 	if i < 0 {
-		i, p.groups = len(p.groups), append(p.groups, &group{Type: profile, table: p.tables.of(profile, m.Type)})
+		i, p.groups = len(p.groups), append(p.groups, &group{Type: profile, sampledAt: -node.Never, table: p.tables.of(profile, m.Type)})
 	}
 	p.groups[i].add(p, m)
 	p.reviewAt = -node.Never
@@ -135,6 +135,7 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 	p.idle = -1
 	p.dropHopeless(now, out)
 	p.sendExpress(now, out)
+	p.sampleIdle(now, out)
 	next, reserved := node.Never, 0
 	for _, g := range p.groups {
 		retry, wanted := p.serve(now, g, reserved, out)

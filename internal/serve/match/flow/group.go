@@ -19,7 +19,8 @@ type group struct {
 	table *table
 	// Warm machines are busy, and have the credit to go straight on. The rest are cold.
 	warm, cold members
-	strength   float64 // the sum of the machines' capacities, as multiples of the profile's
+	strength   float64       // the sum of the machines' capacities, as multiples of the profile's
+	sampledAt  time.Duration // when sampleIdle last chose one of them
 
 	// Each review sets these.
 	full       fit           // the batch of the present length
