@@ -16,7 +16,7 @@ type keeper struct{ l *leader }
 func (k keeper) Saved() ledger.Saved {
 	c := &k.l.state.Config
 	return ledger.Saved{
-		Requests: c.Requests, Counted: c.Counted(), Rebuilding: c.Rebuilding, Whole: c.HoldsWholeBill(),
+		Requests: c.Requests, Counted: c.Counted(), Rebuilding: c.Rebuilding, Whole: c.HoldsWholeBill(), NoOrphans: c.HoldsItsLaunches(),
 		Empty: c.Version.Machines == 0, Rated: c.Rating.LimitQPS > 0, Predecessors: c.Predecessors, Debts: c.Debts,
 		Founding: c.Founding, Unused: c.Founding && c.CountedEpoch == 0 && !c.Rebuilding && len(k.l.state.Eras) == 1,
 		Unseen: k.l.opts.NewTag && c.InStage(store.Booting)+c.InStage(store.Serving) == 0,

@@ -26,8 +26,8 @@ type Saved struct {
 	// Requests are those that aren't settled, oldest first.
 	Requests []provider.Request
 	// Counted says that the version has the proof. Rebuilding says that it has been restored, and takes orphans into its pool.
-	// Whole says that it has the proof, and knows of no orphans.
-	Counted, Rebuilding, Whole bool
+	// NoOrphans says that it knows of none, and Whole that it has the proof too.
+	Counted, Rebuilding, NoOrphans, Whole bool
 	// Empty says that the pool has no machines, and Rated that it has a rating.
 	Empty, Rated bool
 	Predecessors Predecessors

@@ -212,8 +212,8 @@ func (l *Ledger) readOwn(saved *Saved, got provider.Instance) {
 	case l.keeper.Owns(got):
 		delete(l.orphans, got.ID)
 		return
-	case got.Ended && !orphaned && saved.Whole:
-		return // an earlier leader held its money for as long as it was billed
+	case got.Ended && !orphaned && saved.NoOrphans:
+		return // Vet has found its launch in this history, so an earlier leader held its money for as long as it was billed
 	case l.Billed(got.ID):
 		l.orphans[got.ID] = got
 		if saved.Rebuilding {

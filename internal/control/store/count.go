@@ -12,8 +12,11 @@ func (c *Config) Counted() bool { return c.CountedEpoch != 0 && c.CountedEpoch =
 
 // HoldsWholeBill reports whether the version itself holds the whole bill, so that a leader may rent before it has read a listing.
 func (c *Config) HoldsWholeBill() bool {
-	return c.Counted() && !c.Rebuilding && !c.Orphaned && len(c.Debts) == 0
+	return c.Counted() && c.HoldsItsLaunches()
 }
+
+// HoldsItsLaunches reports whether the version holds all that its own history has launched, and that may still be billed.
+func (c *Config) HoldsItsLaunches() bool { return !c.Rebuilding && !c.Orphaned && len(c.Debts) == 0 }
 
 // Spendable returns the part of the budget that the predecessors and the stuck machines leave.
 func (d *Draft) Spendable() catalog.Money {
