@@ -60,3 +60,7 @@ type RegistrarReport struct {
 	// Slowest is the longest that it took to answer, or has owed an answer.
 	Slowest time.Duration `json:"slowest"`
 }
+
+// RememberLost is how long one of the operator's own workers stays in the list after it has gone. No saved pool names
+// it, so nothing else would show that it is missing.
+const RememberLost = 10 * time.Minute

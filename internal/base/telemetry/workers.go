@@ -11,10 +11,6 @@ import (
 	"larkspur/internal/base/sets"
 )
 
-// rememberGone is how long one of the operator's own workers stays in the list after it has gone. No saved pool names
-// it, so nothing else would show that it is missing.
-const rememberGone = 10 * time.Minute
-
 // maxKeptInOrder is the longest list that is cheaper to build by insertion than by sorting every worker.
 const maxKeptInOrder = 500
 
@@ -116,8 +112,10 @@ func (m *Meter) sightWorkers(now time.Duration, dispatcher string, src *source, 
 		if w == nil {
 			w = new(sighting)
 			m.workers[report.Name] = w
+		} else if report.State == config.WorkerGone {
+			continue // what is known of it is later
 		}
-		*w = sighting{Worker{WorkerReport: report, Dispatcher: dispatcher}, now, src.round}
+		*w = sighting{Worker{WorkerReport: report, Dispatcher: dispatcher, Lost: report.State == config.WorkerGone}, now, src.round}
 	}
 	if s.LastWorkers {
 		src.round++
@@ -148,7 +146,7 @@ func (m *Meter) forgetWorkers(now time.Duration) {
 		case src.round > w.round+2:
 			w.lose("its dispatcher no longer has it")
 		}
-		return w.State == config.WorkerGone && (!w.Own || now-w.at > rememberGone)
+		return w.State == config.WorkerGone && (!w.Own || now-w.at > config.RememberLost)
 	})
 }
 

@@ -38,7 +38,7 @@ func TestWorkersAreFollowedAsTheyMoveAndGo(t *testing.T) {
 	m.Observe(now, "a", &config.Summary{Machines: []config.Machine{{Name: "own", State: config.Gone}}}) // old news
 	rounds(3, nil, []config.WorkerReport{own}, "rented gone ", "new booting ", "own serving b")
 	rounds(5, nil, nil, "own gone b", "rented gone ", "new booting ")
-	rounds(int(rememberGone/time.Second), nil, nil, "rented gone ", "new booting ")
+	rounds(int(config.RememberLost/time.Second), nil, nil, "rented gone ", "new booting ")
 }
 
 // largePool has 12,000 workers in 52 cells, of which w7777 is slow.

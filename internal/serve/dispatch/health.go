@@ -90,6 +90,7 @@ func (w *worker) report(state config.MachineState) {
 		c.Lost = state == config.Gone && c.State != config.Drained && !w.leavesWell
 		c.State, c.Slow, c.Degraded, c.TooSlow, c.Outlier = state, slow, degraded, tooSlow, outlier
 		w.d.tally.note(*c)
+		w.d.tally.lost.note(w.d.env.Now(), c)
 	}
 }
 

@@ -36,6 +36,7 @@ type tally struct {
 	lent                    config.Lent
 	usage                   []*config.Usage
 	changed                 []config.Machine
+	lost                    lostWorkers
 
 	misses        [wire.Misses]uint64
 	byMachine     map[*config.Machine]config.MachineMisses
@@ -167,6 +168,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 	s.Holdings = d.summarizeHoldings(full)
 	if full {
 		s.Machines = nil
+		t.lost.describe(now, &s)
 	}
 	for _, w := range d.workers {
 		warned := w.retireAt != node.Never
@@ -198,7 +200,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 	d.listing.summarize(&s)
 	clear(t.byMachine)
 	*t = tally{
-		since: now, usage: t.usage, offered: t.offered, latency: make([]uint32, 0, len(t.latency)),
+		since: now, usage: t.usage, offered: t.offered, latency: make([]uint32, 0, len(t.latency)), lost: t.lost,
 		byMachine: t.byMachine, machineName: t.machineName, nextDescribed: t.nextDescribed, withdrawn: t.withdrawn,
 	}
 	for hop, h := range s.Hops {
