@@ -8,6 +8,6 @@
 
 The worker took such a crash for an error, so the query wasn't remembered, and crashed servers again whenever it was sent. A result now says that the server hung up, and a query that has had that in both of its tries is remembered as fatal. A good query whose connection is cut in both is refused for a minute too.
 
-**Left.** A server that is back at once stays in the pool, so a merged batch is split to find the query, which takes a crash in each round.
+A merged batch was split in four, again and again, which took a crash in each round. Its queries now go alone at once, and its hang-up counts as their first. Where there is no time for that, it is split as before.
 
-**Tests.** `TestAFatalQueryThatIsSentAgainSparesASupervisedServer`, `TestAFatalQueryCrashesASupervisedServerTwiceAtMost`.
+**Tests.** `TestAFatalQueryInAMergedBatchCrashesSupervisedServersTwiceAtMost`, `TestAFatalQueryThatIsSentAgainSparesASupervisedServer`, `TestAFatalQueryCrashesASupervisedServerTwiceAtMost`.

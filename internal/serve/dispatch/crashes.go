@@ -47,13 +47,6 @@ func (q *query) recognise(now time.Duration, rows *wire.Rows) cause {
 	return undecided
 }
 
-// condemn remembers a query as one that has crashed two servers, though a supervisor had each back before its worker could see it gone.
-func (q *query) condemn(now time.Duration, last *worker) {
-	on := retry.Machine{Name: last.config.Name, Since: now}
-	q.d.policy.lane.crashes.Note(now, retry.Crash{Content: q.content(q.rows()), Arrived: q.Arrived, On: on, First: retry.Elsewhere, How: retry.Crashed})
-	q.d.tellPeersSoon(now)
-}
-
 // noteScored notes that a real server has given a query its last scores.
 func (w *worker) noteScored(now time.Duration, q *query) {
 	crashes := &w.d.policy.lane.crashes

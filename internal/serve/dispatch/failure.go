@@ -36,7 +36,7 @@ type setback struct {
 	// hedgedFrom is the machine whose batches of it were hedged, and hedgedTo the one that got the copies.
 	hedgedFrom, hedgedTo *worker
 	recalled             bool          // a slice of it failed, or can't be joined to another, so only the whole query counts
-	hangUps              int           // by servers that had it alone and as it was sent
+	hungUpOn             *worker       // the last whose server hung up on a batch of it. See hangups.go.
 	wasted               time.Duration // the slot time of the failed batches that it was in
 	reason               []byte        // the model's, for its latest failure
 }
@@ -74,9 +74,12 @@ func (w *worker) unscored(now time.Duration, b *batch, r *wire.Result) {
 		if slices.ContainsFunc(b.parts, func(p match.Part) bool { return p.Query.Ended }) {
 			w.check(now, b.holding.model) // no second try will show whose fault this was
 		}
-		if len(b.parts) == 1 {
+		switch {
+		case len(b.parts) == 1:
 			w.strike(now, b, r)
-		} else {
+		case r.HungUp:
+			w.scatter(now, b.parts)
+		default:
 			w.split(now, b.parts)
 		}
 	case wire.Expired:
@@ -212,7 +215,11 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 		s.witnesses = append(s.witnesses, witness{patient{w, b.holding}, b.id})
 	}
 	if step != retry.Stale && f.AsSent && r.HungUp {
-		s.hangUps++
+		if b.alone && w.hangsUpSecond(now, q) {
+			step = retry.ModelError
+			q.condemn(now, w)
+		}
+		s.hungUpOn = w
 	}
 	switch step {
 	case retry.Again:
@@ -231,9 +238,6 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 		w.d.policy.Retry(now, p)
 	case retry.ModelError:
 		s.reason = s.strikes.Explain(r.Body)
-		if r.HungUp && (s.hangUps > 1 || s.inherited == wire.StrikeErred) {
-			q.condemn(now, w)
-		}
 		q.end(now, modelFailed)
 		q.release(p.Count)
 	}

@@ -42,4 +42,3 @@ func TestKnownIssueAMinorityOfQueriesThatShareNoCallIsInTheRating(t *testing.T) 
 		t.Error("a third of the queries take a call each, and the controllers are told nothing")
 	}
 }
-

@@ -1,0 +1,49 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/policy"
+	"larkspur/internal/serve/worker"
+	"larkspur/lab/machine"
+)
+
+// supervised is a server that is back at once from each crash.
+type supervised struct {
+	realPicky
+	crashes *int
+}
+
+func (s supervised) Start(j *worker.Job) {
+	if !s.spoiled(j) {
+		s.Backend.Start(j)
+		return
+	}
+	*s.crashes++
+	s.env.NewTimer(func() { j.Finish(s.env.Now(), &worker.Failure{End: wire.Erred, HungUp: true, Cause: errDown}) }).Set(s.env.Now() + s.after)
+}
+
+func TestAFatalQueryInAMergedBatchCrashesSupervisedServersTwiceAtMost(t *testing.T) {
+	t.Parallel()
+	for servers := 1; servers <= 6; servers++ {
+		const queries, fatal = 10, 7
+		r, crashes := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)}), 0
+		r.addBackends(map[string]int{"cpu": servers}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+			return supervised{realPicky{picky{b, env, 5 * ms, func(shopper uint64) bool { return shopper == fatal }}}, &crashes}
+		})
+		r.world.RunFor(3 * time.Second)
+		for i := range queries {
+			r.send(0, fmt.Sprint("q", i), 20, serverDeadline, "")
+		}
+		r.world.RunFor(time.Second)
+		for i, s := range r.sent {
+			if want := [queries]wire.Outcome{fatal: wire.ModelError}[i]; s.result.Outcome != want || crashes > 2 {
+				t.Fatalf("%d servers: query %d ended as %v, after %d crashes", servers, i, s.result.Outcome, crashes)
+			}
+		}
+	}
+}
