@@ -57,7 +57,7 @@ Its queue is on its own host, where a request's age leaves no trace. If we serve
 | case | why serving sooner could give a second response |
 | --- | --- |
 | One of three is dead, and another has lost its folder | A key that was won at those two, while the third was cut off, is nowhere in reach. A proof that the old process is dead doesn't help, though its host's boot and its bound port would give one |
-| One is dead, and another reads a large folder | The same key is only in that folder. To vote at once, the folder would have to be a table that is searched in place, or each registrar would have to copy its peers all the time. Neither was built |
+| One is dead, and another reads a large folder | The same key is only in that folder. To vote at once, the folder would have to be a table that is searched in place, or each registrar would have to copy its peers all the time. Neither was built. Sizing the table beforehand would save only the 28% of the reading that sweeps take |
 | A majority restarts after a long outage | It may have run meanwhile behind a partition, and come back with the earlier disks. So it waits out the 6 s |
 | A majority restarts with no leader and half of the dispatchers | Its folders may be from before a handover. The half that is left may have slept through that, while the other half serves with the next registrars |
 
