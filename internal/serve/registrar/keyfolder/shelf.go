@@ -38,6 +38,7 @@ type shelf struct {
 	failedUntil time.Duration
 
 	lock     *os.File // nil unless it has been taken
+	isShared bool     // a namesake has had the lock
 	identity []byte
 	isSaved  bool     // the identity
 	files    []file   // oldest first
@@ -116,11 +117,17 @@ func (s *shelf) take() (err error) {
 	if err := os.MkdirAll(s.path, 0o700); err != nil {
 		return err
 	}
-	s.lock, err = lockWithin(s.path, 200*time.Millisecond) // a namesake may only be recalling it
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		s.folder.log.Warn("another registrar has this one's folder, so this one will lose its identity as it stops: give it --dir", "path", s.path)
-	} else if err != nil {
+	patience := 200 * time.Millisecond // a namesake may only be recalling it
+	if s.isShared {
+		patience = 0
+	}
+	s.lock, err = lockWithin(s.path, patience)
+	if err != nil && !errors.Is(err, unix.EWOULDBLOCK) {
 		return err
+	}
+	if err != nil && !s.isShared {
+		s.isShared = true
+		s.folder.log.Warn("another registrar has this one's folder, so this one will lose its identity as it stops: give it --dir", "path", s.path)
 	}
 	s.files = nil
 	for _, name := range namesIn(s.path, fileSuffix) {
