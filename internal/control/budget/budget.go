@@ -85,6 +85,9 @@ func Divide(all []*Stake, budget catalog.Money) []catalog.Money {
 	return allowances
 }
 
+// Cheapest returns its floor on the cheapest machines that serve it.
+func (k *Stake) Cheapest() catalog.Money { return min(k.Floor, cmp.Or(k.Least, k.Floor)) }
+
 // holds is the money that no other pool may count on.
 func (k *Stake) holds() catalog.Money { return max(k.Spent, k.Kept+k.owed) }
 
@@ -173,7 +176,7 @@ func fitFloors(all []*Stake, left catalog.Money) {
 	ranked := slices.SortedStableFunc(slices.Values(all), func(a, b *Stake) int { return a.Rank - b.Rank })
 	least := make([]catalog.Money, len(ranked))
 	for i, k := range ranked {
-		if cheapest := min(k.Floor, cmp.Or(k.Least, k.Floor)); cheapest <= left {
+		if cheapest := k.Cheapest(); cheapest <= left {
 			least[i], left = cheapest, left-cheapest
 		}
 	}

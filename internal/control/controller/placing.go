@@ -41,7 +41,7 @@ func (l *leader) placeVersions(d *store.Draft, p *poolRound, rerated bool) map[s
 	}
 	orders, parts := l.holdings.Orders(l.versionsToPlace(d, p, false), now)
 	l.sendOrders(orders)
-	return rateVersions(d, parts, &p.rating, l.holdings.Growing(), l.unmetRises(d.Settings(), p) > 0)
+	return rateVersions(d, parts, p, l.holdings.Growing(), l.unmetRises(d.Settings(), p) > 0)
 }
 
 // ableToPlace reports whether the leader knows what every machine holds. An edit's draft may never be saved, so it orders nothing.
@@ -187,8 +187,8 @@ func (l *leader) rollBackIfFailed(d *store.Draft, m *store.Model) *store.Model {
 
 // rateVersions gives each version its part of the pool's rating, in queries of its own size. It returns nil if the saved ratings stand.
 // With holdsBack, the pool is growing for a load that has been given only what the others leave.
-func rateVersions(d *store.Draft, parts map[string]holdings.Part, whole *pool.Rating, growing, holdsBack bool) map[string]pool.Rating {
-	s, saved := d.Settings(), d.Base.Rating.Versions
+func rateVersions(d *store.Draft, parts map[string]holdings.Part, p *poolRound, growing, holdsBack bool) map[string]pool.Rating {
+	s, saved, whole := d.Settings(), d.Base.Rating.Versions, &p.rating
 	ratings, products, changed := make(map[string]pool.Rating, len(parts)), whole.QPS*s.Workload.MeanSize()*s.MeanCost(), false
 	s.EachVersion(func(m *store.Model, v *store.ModelVersion) {
 		part, held := parts[v.Tag]
@@ -196,6 +196,10 @@ func rateVersions(d *store.Draft, parts map[string]holdings.Part, whole *pool.Ra
 			return
 		}
 		r, qps := saved[v.Tag], part.Share*products/store.WorkOf(m, v)
+		if usual := p.settings.Usual; usual != nil && !store.OddBeside(&m.Traffic.Workload, usual) {
+			demand := m.Needs(m.Traffic, v) / (1 - 2*ratingSlack)
+			qps = max(qps, min(demand, part.Share*whole.UsualProducts*s.MeanCost()/store.WorkOf(m, v)))
+		}
 		switch sure := part.Sure / store.WorkOf(m, v); {
 		case whole.Unready > 0 && !holdsBack: // the pool's rating may then be more than it holds, since that has a floor
 			qps = min(qps, sure)

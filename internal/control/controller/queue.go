@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -156,7 +157,7 @@ func (l *leader) draftOf(r *request) (*store.Draft, error) {
 		return d, nil
 	}
 	if err == nil {
-		err = l.checkRoom(d)
+		err = cmp.Or(l.checkRoom(d), l.checkFirstMachines(d))
 	}
 	if err != nil && !errors.Is(err, edits.ErrConflict) {
 		err = fmt.Errorf("%w: %w", edits.ErrInvalid, err)

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/sets"
@@ -38,6 +40,27 @@ func (l *leader) divideBudget(d *store.Draft, c *fleet.Census, pools []*poolRoun
 			p.allowance = allowance
 		}
 	}
+}
+
+// checkFirstMachines refuses a draft that adds models, if the budget buys machines for all only once another model has given up its
+// last one for a cheaper one. That model would have none for a boot.
+func (l *leader) checkFirstMachines(d *store.Draft) error {
+	isNew := func(m store.Model) bool { return d.Base.Settings.Model(m.Name) == nil }
+	if d.Settings().SharesMachines || d.Free() < 0 || !slices.ContainsFunc(d.Settings().Models, isNew) {
+		return nil
+	}
+	var floors, cheapest catalog.Money
+	c := l.fleet.TakeCensus(d)
+	for _, p := range l.poolsOf(d) {
+		l.member.ShowLife()
+		k := l.stakeOf(d, c, p)
+		floors, cheapest = floors+k.Floor, cheapest+k.Cheapest()
+	}
+	if cheapest > d.Spendable() || floors <= d.Spendable() {
+		return nil
+	}
+	return fmt.Errorf("a new model's first machine could be paid for only with another model's last one: raise the budget by $%g an hour",
+		(floors - d.Spendable()).USD())
 }
 
 // rollsBackAtOnce reports whether the pool's version gets its weight back as soon as it has a machine.

@@ -34,6 +34,8 @@ type Settings struct {
 	InsureZone  bool
 	Sharing     plan.Sharing
 	Minor       bool
+	// Usual is the mix of most of a shared pool's models. It is nil unless a few others make the whole mix far harder.
+	Usual *catalog.Workload
 }
 
 func count(is bool) int {

@@ -21,6 +21,8 @@ type Rating struct {
 	RegistrarsQPS float64 `json:"registrars_qps,omitempty"`
 	// UnreservedQPS is what QPS would be without the reserve. A provisional rating has none.
 	UnreservedQPS float64 `json:"unreserved_qps,omitempty"`
+	// UsualProducts is the products a second that it would be rated for in the Settings.Usual mix, if there is one.
+	UsualProducts float64 `json:"usual_products,omitempty"`
 	// Healthy counts the machines that it is based on, the operator's own too.
 	Healthy plan.Pool `json:"healthy,omitempty"`
 	// Degraded has the mean speed of each type that has degraded machines at work. Settings.Speeds leaves those machines out,
@@ -43,6 +45,7 @@ func (r *Rating) Add(other Rating) {
 	maps.Copy(r.Healthy, other.Healthy)
 	maps.Copy(r.Degraded, other.Degraded)
 	r.QPS, r.LimitQPS, r.UnreservedQPS = r.QPS+other.QPS, r.LimitQPS+other.LimitQPS, r.UnreservedQPS+other.UnreservedQPS
+	r.UsualProducts += other.UsualProducts
 	r.Provisional, r.Unready = r.Provisional || other.Provisional, max(r.Unready, other.Unready)
 }
 
@@ -92,6 +95,22 @@ func (s *Situation) rehearse(r *Rating) {
 		r.QPS = min(r.UnreservedQPS, s.rating(all))
 	}
 	r.leaveOutUnready()
+	if usual := s.inUsualMix(); usual != nil {
+		other := *r
+		usual.rehearse(&other)
+		r.UsualProducts = other.QPS * usual.Settings.Workload.MeanSize()
+	}
+}
+
+// inUsualMix returns the situation with the Settings.Usual mix, or nil if there is none.
+func (s *Situation) inUsualMix() *Situation {
+	w := s.Settings.Usual
+	if w == nil {
+		return nil
+	}
+	usual := *s
+	usual.Settings.Workload, usual.Settings.Usual = s.Settings.Servable(*w, w.Delay), nil
+	return &usual
 }
 
 // leaveOutUnready lowers the rating, though not so far that the pool would be under-rated.
@@ -122,6 +141,15 @@ func provisional(s *Situation, r, old Rating, efficiency float64) *Rating {
 	r.leaveOutUnready()
 	if r.LimitQPS >= old.LimitQPS {
 		r.QPS = max(r.QPS, old.QPS)
+	}
+	if usual := s.inUsualMix(); usual != nil {
+		size := usual.Settings.Workload.MeanSize()
+		old.LimitQPS = usual.Limit(old.Healthy)
+		if old.UsualProducts > 0 && old.LimitQPS > 0 {
+			efficiency = min(1, old.UsualProducts/size/old.LimitQPS)
+		}
+		old.QPS = efficiency * old.LimitQPS
+		r.UsualProducts = size * provisional(usual, r, old, efficiency).QPS
 	}
 	return &r
 }

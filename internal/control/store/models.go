@@ -114,7 +114,7 @@ func (s *Settings) PoolSettings(m *Model, tags ...string) pool.Settings {
 	p := *s.AsPool()
 	p.Minor = s.isMinor(m)
 	if m.Traffic == nil { // as the shared pool's is
-		p.Sharing = s.sharing()
+		p.Sharing, p.Usual = s.sharing(), s.usualMix()
 	}
 	p.Traffic, p.Budget, p.Speeds, p.Retiring = *s.TrafficOf(m), 0, nil, nil
 	p.Catalog.Features, p.Catalog.Bytes, p.Catalog.Types = m.Features, m.Bytes, s.Catalog.TypesOf(tags[0])
