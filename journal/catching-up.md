@@ -40,7 +40,7 @@ A random schedule showed a fifth fault. A zone got a version's queries only once
 | --- | --- |
 | A version prefers the machines that its rivals don't wait for. I had guessed that quick models crowded the old machines while new ones idled | New machines went from 74% busy to 77%, and as many answers were short. They lack the models, not the turn. `catching-up-idle-machines.patch` has three forms of it |
 | A growing pool's rating rises only 2 s after its capacity | It cures shared schedule 15, where a model has 98.7%. Nine variants with 16 to 25 models, surges and lost zones kept every promise with it. It hasn't been played at scale 1, so it is only in `catching-up-settling.patch` |
-| A model that has clearly lost share gives its part up at once | After a swap of the busiest model, the old part lingers for minutes and keeps machines idle. This took the pool's misses after the swap from 15% to about 2%, but the run still broke the promise. `many-models --scale 0.1` cost 0.2% more in one run, and scale 1 has under 0.4% to spare. See `catching-up-fallen-shares.patch` |
+| A model that has clearly lost share gives its part up at once | After a swap of the busiest model, the old part lingers for minutes and keeps machines idle. This took the pool's misses after the swap from 15% to about 2%, but the run still broke the promise. `many-models --scale 0.1` cost 0.2% more in one run, and scale 1 has under 0.4% to spare. It has since been adopted, for the sake of the other models' ratings |
 
 ## What is still open
 

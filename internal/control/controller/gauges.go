@@ -30,8 +30,11 @@ type gauges struct {
 	shares watch.Shares
 	// loads has the queries a second of each model's latest sample.
 	loads map[string]float64
-	// granted has as much of each model's demand as a shared pool has been rented for. See loads.go.
-	granted map[string]float64
+	// granted has as much of each model's demand as a shared pool has been rented for, and grantedSizes as much of its mean size.
+	// See loads.go.
+	granted, grantedSizes map[string]float64
+	// cramp follows the versions that have no room on a shared pool.
+	cramp cramp
 	// flooded names the models whose queries a shared pool's watcher doesn't hear, so that they can't move its mix or its reserve.
 	flooded map[string]bool
 	// InUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
@@ -238,6 +241,7 @@ func (l *leader) followSharer(d *store.Draft, m *store.Model, sample *observe.Sa
 	}
 	v := &watch.Sharer{
 		Traffic: *m.Traffic, Pool: &s.Traffic, Sample: sample, Blind: l.presence.Blind(), Flooded: l.gauges.flooded[m.Name], Auto: s.Auto && m.Share > 0,
+		RatedQPS: m.RatedQPS(d.Base.VersionRating), Now: l.env.Now(),
 	}
 	for _, note := range l.stateOf(m).watcher.FollowSharer(v) {
 		d.NoteFor(m, nil, note)

@@ -36,6 +36,7 @@ func (l *leader) placeVersions(d *store.Draft, p *poolRound, rerated bool) map[s
 	}
 	l.advanceInPlace(d)
 	l.dropOldLayouts(d)
+	l.followCramp(d, p, now)
 	if !due && d.Empty() {
 		return nil
 	}
@@ -189,7 +190,7 @@ func (l *leader) rollBackIfFailed(d *store.Draft, m *store.Model) *store.Model {
 // With holdsBack, the pool is growing for a load that has been given only what the others leave.
 func rateVersions(d *store.Draft, parts map[string]holdings.Part, p *poolRound, growing, holdsBack bool) map[string]pool.Rating {
 	s, saved, whole := d.Settings(), d.Base.Rating.Versions, &p.rating
-	ratings, products, changed := make(map[string]pool.Rating, len(parts)), whole.QPS*s.Workload.MeanSize()*s.MeanCost(), false
+	ratings, products, changed := make(map[string]pool.Rating, len(parts)), ratedWork(s, p), false
 	s.EachVersion(func(m *store.Model, v *store.ModelVersion) {
 		part, held := parts[v.Tag]
 		if !held {

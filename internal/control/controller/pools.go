@@ -155,7 +155,7 @@ func (l *leader) situate(d *store.Draft, c *fleet.Census, p *poolRound) {
 	if sharesBudget := p.allowance > 0 && p.allowance < d.Spendable(); sharesBudget && d.Free() >= 0 {
 		settings.Budget = p.SteadyBudget(p.allowance, p.spent, p.demandQPS)
 	}
-	settings.Catalog.Types = l.withRealMemory(settings.Catalog.Types)
+	settings.Catalog.Types, settings.Sharing.LeastGB = l.withRealMemory(settings.Catalog.Types), l.gauges.cramp.leastGB
 	s := l.fleet.Survey(d, c, settings)
 	s.Free, s.MeetsDemand = p.free(d), p.rating.QPS >= p.demandQPS
 	s.Shifting, s.Growing = p.model.Rollout.Active(), p.growing()
@@ -236,7 +236,7 @@ func (l *leader) carryOut(d *store.Draft, p *poolRound, m *pool.Moves) {
 		if n > 0 {
 			victims := l.victimsIn(d, p, match)
 			for _, v := range victims[:min(n, len(victims))] {
-				if l.fleet.Vacated(v) {
+				if l.fleet.Vacated(v) && !(l.gauges.cramp.holdsMachines && l.fleet.Stays(v)) {
 					d.Move(v, store.Draining, cause)
 				}
 			}

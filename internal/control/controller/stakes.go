@@ -18,9 +18,11 @@ import (
 func (l *leader) divideBudget(d *store.Draft, c *fleet.Census, pools []*poolRound) {
 	stakes := make([]*budget.Stake, len(pools))
 	awaited := map[*store.Model]catalog.Money{} // the price of the first machines that an immediate rollback waits for
+	lapsed := l.lapsedParts(d.Settings())
 	for i, p := range pools {
 		l.member.ShowLife()
 		stakes[i] = l.stakeOf(d, c, p)
+		stakes[i].Work *= 1 - lapsed[p.model.Name]
 		if p.rollsBackAtOnce() && stakes[i].Kept == 0 {
 			awaited[p.model] += stakes[i].Floor
 		}

@@ -25,6 +25,7 @@ type Sample struct {
 	Heard       bool          // whether any dispatcher reported
 	Products    float64       // offered a second
 	Queries     float64       // the same
+	Lent        float64       // those of the Products that are a tenant's excess, and so in neither Queries nor Offered
 	Delay       catalog.Delay // that the cells have in common; zero if none has measured it
 	Offered     []config.Offered
 	Refusing    bool               // over refusingShare of the queries were refused as overloaded
@@ -46,6 +47,7 @@ type reading struct {
 	span     time.Duration
 	products uint64
 	queries  uint64
+	lent     uint64
 	delay    catalog.Delay
 	types    []config.Usage
 	zones    []config.ZoneLoad
@@ -74,7 +76,7 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 		r.products, r.queries = r.products+o.Products, r.queries+o.Queries
 	}
 	r.zones = append(r.zones, s.Zones...)
-	r.products += s.Lent.Products
+	r.products, r.lent = r.products+s.Lent.Products, r.lent+s.Lent.Products
 	m.offered = append(m.offered, s.Offered...)
 	m.refused += s.Outcomes[wire.Overloaded]
 	m.answered += s.Outcomes[wire.Overloaded] + s.Outcomes[wire.Predicted]
@@ -94,6 +96,7 @@ func (m *Meter) Take() Sample {
 			s.Heard = true
 			s.Products += float64(r.products) / r.span.Seconds()
 			s.Queries += float64(r.queries) / r.span.Seconds()
+			s.Lent += float64(r.lent) / r.span.Seconds()
 			for _, z := range r.zones {
 				s.Origins[z.Zone] += float64(z.Products) / r.span.Seconds()
 			}

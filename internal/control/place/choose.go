@@ -155,6 +155,33 @@ func (p *pool) rescue() {
 	}
 }
 
+// claimNewMachines gives the room of machines that hold nothing yet to the versions that are stuck without it. They may have been
+// rented for just that, and other versions' further homes would otherwise fill each as it came.
+func (p *pool) claimNewMachines() {
+	first := right{strain: math.Inf(1)}
+	for _, m := range p.machines {
+		if m.Leaving || m.cell.founding || slices.ContainsFunc(m.copies, func(r replica) bool { return !r.fresh }) {
+			continue
+		}
+		if i := slices.IndexFunc(p.versions, func(v *version) bool { return v.stuck() && m.fits(v.groupIn(m.cell), first) }); i >= 0 {
+			m.load(p.versions[i].groupIn(m.cell), first)
+			m.reserved = true
+		}
+	}
+}
+
+// stuck reports whether the version's copies can't carry its planned load, and no later step will add any.
+func (v *version) stuck() bool {
+	capacity := 0.0
+	for _, g := range v.groups {
+		if g.waiting {
+			return false
+		}
+		capacity += g.listed.capacity
+	}
+	return v.spreads() && capacity+rounding < v.Planned*min(1, v.model.fullness)
+}
+
 // useSpareMemory meets the needs that come after safety. Each may free memory for another, so it goes on until none adds a copy.
 func (c *cell) useSpareMemory() {
 	for added := true; added; {

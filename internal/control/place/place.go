@@ -87,6 +87,7 @@ func Next(machines []Machine, versions []Version) Step {
 	p.makeShift((*version).started)
 	p.startRollouts()
 	p.rescue()
+	p.claimNewMachines()
 	for _, c := range p.cells {
 		c.useSpareMemory()
 	}

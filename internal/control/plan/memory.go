@@ -46,7 +46,7 @@ func (r *Request) needMemory(p *ilp.Problem, machines []ilp.Sum, qps float64, fu
 		return
 	}
 	need := func(has ilp.Sum, least float64) { p.AtLeast(has.Plus(least, lacking), least) }
-	var all, room, roomy, largest, served ilp.Sum
+	var raw, all, room, roomy, largest, served ilp.Sum
 	for i := range r.Catalog.Types {
 		t := &r.Catalog.Types[i]
 		sideBySide := place.BatchesOf(t, r.Workload).SideBySide(place.QueriesOf(r.Workload))
@@ -54,7 +54,7 @@ func (r *Request) needMemory(p *ilp.Problem, machines []ilp.Sum, qps float64, fu
 		p.AtMost(busy.Plus(-1, machines[i]), 0)
 		served = served.Plus(r.products(i), busy)
 		worth := packing / sideBySide
-		all = all.Plus(worth*t.MemoryGB, machines[i])
+		raw, all = raw.Plus(t.MemoryGB, machines[i]), all.Plus(worth*t.MemoryGB, machines[i])
 		room = room.Plus(worth*t.MemoryGB, machines[i]).Plus(-worth*min(s.BusyGB, t.MemoryGB), busy)
 		if fit := math.Floor(t.MemoryGB / s.LargestGB); fit >= 1 {
 			roomy, largest = roomy.Plus(1, machines[i]), largest.Plus(min(fit, 2), machines[i])
@@ -63,6 +63,9 @@ func (r *Request) needMemory(p *ilp.Problem, machines []ilp.Sum, qps float64, fu
 	p.AtLeast(served, qps*r.Workload.MeanSize())
 	need(room.Plus(-1, furtherGB), s.MemoryGB-float64(s.Copies)*min(s.BusyGB, 2*s.LargestGB)) // a busy model's fewest copies are among those for its load
 	need(all, s.MemoryGB)
+	if s.LeastGB > 0 {
+		need(raw, s.LeastGB)
+	}
 	levels := r.memoryLevels()
 	if len(levels) > 0 && slices.Max(levels) >= s.LargestGB { // or the others are all that can be served
 		need(roomy, float64(s.Copies))

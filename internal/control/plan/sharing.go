@@ -37,6 +37,8 @@ type Sharing struct {
 	// The largest model has LargestGB. Copies is the most that any model needs.
 	LargestGB float64
 	Copies    int
+	// LeastGB is the memory that the machines must have together whatever those figures say, since some copy has found no room in less.
+	LeastGB float64
 	// sizes has the copies that MemoryGB is the sum of, largest first.
 	sizes []sized
 }

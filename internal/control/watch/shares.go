@@ -61,23 +61,46 @@ func (s *Shares) FollowLate(demandQPS, carriedQPS float64, parts []Part) (change
 		late[i].LoadQPS, s.previous[p.Model] = previous[p.Model], p.LoadQPS
 	}
 	s.calm++
-	if exceeds(Load(parts), carriedQPS) {
+	if exceeds(Load(parts), max(0, carriedQPS)) {
 		s.calm = 0
 	}
 	if s.calm < 3 {
 		s.Rising = nil
 		return grown(parts, demandQPS)
 	}
+	s.forgetFallen(demandQPS, parts)
 	return s.Follow(demandQPS, late)
+}
+
+// forgetFallen lets the parts of the models that have clearly lost share fall at once, if other parts have risen meanwhile. Shared
+// machines' time and memory are divided by the parts. So the old part of a model that had given a third of the load to another would
+// keep machines idle for minutes, while every other model was over its rating.
+func (s *Shares) forgetFallen(demandQPS float64, parts []Part) {
+	const clearFall = 0.9
+	if demandOf(parts) <= (1+minShareDrift)*demandQPS {
+		return
+	}
+	load := max(1, Load(parts))
+	for _, p := range parts {
+		has, mean := p.DemandQPS/demandQPS, s.models[p.Model]
+		chance := shareSigmas * math.Sqrt(has/load*recentGain/(2-recentGain))
+		if mean != nil && mean.recent < min(clearFall*has, has-chance) {
+			mean.slow = min(mean.slow, max(mean.recent, mean.quick))
+		}
+	}
+}
+
+func demandOf(parts []Part) (qps float64) {
+	for _, p := range parts {
+		qps += p.DemandQPS
+	}
+	return qps
 }
 
 // grown returns the parts scaled up to a demand, or nil if they nearly make that already.
 func grown(parts []Part, demandQPS float64) []Part {
 	const nearly = 0.9
-	had := 0.0
-	for _, p := range parts {
-		had += p.DemandQPS
-	}
+	had := demandOf(parts)
 	if had == 0 || had > nearly*demandQPS {
 		return nil
 	}

@@ -45,3 +45,16 @@ func TestNeitherNoiseNorAFloodNorATrickleMovesTheShares(t *testing.T) {
 		t.Errorf("a trickle left %+v", parts)
 	}
 }
+
+func TestOnSharedMachinesThePartsSoonAddUpAgainAfterASwap(t *testing.T) {
+	var shares Shares
+	parts := []Part{{Model: "a", Declared: 0.9, DemandQPS: 900, LoadQPS: 95}, {Model: "b", Declared: 0.1, DemandQPS: 100, LoadQPS: 855}}
+	for range 30 {
+		for _, changed := range shares.FollowLate(1000, 1000, parts) {
+			parts[slices.IndexFunc(parts, func(p Part) bool { return p.Model == changed.Model })] = changed
+		}
+	}
+	if demandOf(parts) > 1050 || parts[0].DemandQPS < 95 || parts[1].DemandQPS < 855 {
+		t.Errorf("30 s after a swap, the parts are %+v", parts)
+	}
+}

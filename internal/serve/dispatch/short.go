@@ -34,7 +34,7 @@ func (q *query) fittingSize(now time.Duration) int {
 	rating.Portion, rating.Exceeded = v.rating.Offer(now, float64(q.Size), now-q.Arrived)
 	rating.Excess = v.rating.Excess()
 	q.OverRating = v.shared && rating.Exceeded
-	q.Excess = float32(rating.Excess)
+	q.Excess, q.Owed = float32(rating.Excess), float32(rating.Portion)
 	policy, shortens := v.Policy.(match.Shortener)
 	if !asks || !shortens || v.takesWhole(q) {
 		return q.Size

@@ -21,8 +21,8 @@ type Query struct {
 	Least int
 	// Tenant tells the queries of one tenant from those of the others.
 	Tenant uint32
-	// Excess is Rating.Excess as it arrived. It is set only where machines are shared.
-	Excess float32
+	// Excess and Owed are Rating.Excess and Rating.Portion as it arrived. They are set only where machines are shared.
+	Excess, Owed float32
 	// Standing says who should bear the refusals of an overload.
 	Standing Standing
 	// OverRating says that its version is being sent more than it is rated for. It is set only where machines are shared.

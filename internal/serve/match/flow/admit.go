@@ -22,6 +22,9 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	index, ahead := p.queue.place(q.Deadline)
 	p.plan.noteGap(p, q.Arrived)
 	fits := p.fitted == fitted{q, now, q.Size, p.queue.products} || p.hasRoom(now, &e, index, ahead, p.leeway(now, q))
+	if !fits && p.squeezeFor(now, q) {
+		fits = p.hasRoom(now, &e, index, ahead, p.leeway(now, q))
+	}
 	admitted := fits || (index == 0 && p.express(now, &e) != nil)
 	if p.isExpress(now, &e) && e.allowed-p.transit() >= p.quickest {
 		p.expressUntil = now + expressMemory
@@ -31,8 +34,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	}
 	p.noteFavored(q, !admitted || q.Cut > 0)
 	p.plan.noteQuery(q, admitted)
-	refusedExcess := !admitted && q.OverRating
-	if refusedExcess && p.hasRivals() && p.plan.refused > standingShare { // which one burst stays under
+	if !admitted && q.OverRating && p.hasRivals() {
 		p.stake.refusingUntil = now + squeezeMemory
 	}
 	if admitted {

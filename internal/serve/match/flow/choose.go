@@ -35,7 +35,7 @@ func (p *Policy) batchFor(s *slot, e *entry, backlog int) fit {
 	usable := e.allowed - p.transit()
 	length := match.Scale(p.length(s.group, usable, backlog), 1/s.caution)
 	length = min(length, max(s.left(e.deadline-p.margin(usable)), s.group.efficient, match.Scale(length, minCut)))
-	length = min(length, s.left(e.deadline-match.Scale(usable, minMargin)), s.hold, s.group.hold)
+	length = min(length, s.left(e.deadline-match.Scale(usable, minMargin)), s.longest, s.group.hold)
 	return s.group.fit(length, s.left(e.deadline), p.tie)
 }
 
@@ -44,6 +44,7 @@ func (p *Policy) choose(now time.Duration, s *slot) (index, size int) {
 	if p.whole {
 		return p.chooseWhole(now, s)
 	}
+	s.leaveRivalsTime()
 	// Only products that an earlier Match left waiting are a backlog. The rest have just arrived.
 	backlog := min(p.pressure.backlog, p.queue.products)
 	index, best := p.youngest(s, backlog)

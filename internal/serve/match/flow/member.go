@@ -90,6 +90,7 @@ type slot struct {
 	// A batch whose profile time is d can hold an entry if d × caution ≤ its deadline − opens.
 	opens   time.Duration
 	caution float64
+	longest time.Duration // that the batch may take: the member's hold, or less
 }
 
 func (m *member) slot(now time.Duration) slot {
@@ -104,7 +105,7 @@ func (m *member) slot(now time.Duration) slot {
 
 func (m *member) slotAt(now, frees time.Duration) slot {
 	l := m.Link
-	return slot{m, max(frees, now+l.Hop+l.Out) + l.Hop + max(l.Back, l.Turn+match.UsualJitter) + m.FlushDelay, m.Caution()}
+	return slot{m, max(frees, now+l.Hop+l.Out) + l.Hop + max(l.Back, l.Turn+match.UsualJitter) + m.FlushDelay, m.Caution(), m.hold}
 }
 
 // left returns the profile's time of the longest batch that ends by a deadline.

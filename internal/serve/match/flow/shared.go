@@ -72,10 +72,13 @@ func (g guest) Match(now time.Duration, out match.Sink) time.Duration {
 	return node.Never
 }
 
-// Spare falls from all to none as the machines go from idleBusy to fullBusy, or as the version's queue fills.
+// Spare falls from all to none as the machines go from idleBusy to fullBusy, or as the version's queue fills. That lags, so a
+// version with no lead also has some until the crowding is fullCrowd. Its tenants' debts then end with an overload.
 func (g guest) Spare() float64 {
-	const idleBusy, fullBusy = 0.4, 0.95
-	return min(1-g.Pressure(), max(0, (fullBusy-g.pressure.busy)/(fullBusy-idleBusy)))
+	const idleBusy, fullBusy, fullCrowd = 0.4, 0.95, 0.15
+	lately := (fullBusy - g.pressure.busy) / (fullBusy - idleBusy)
+	justNow := (1 - g.stake.lead) * (1 - g.crowding(node.Never, true)/fullCrowd)
+	return min(1-g.Pressure(), max(0, lately, justNow))
 }
 
 // wake gives a version a turn in the next Match.

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -29,7 +30,8 @@ const (
 	leewayRamps = 2
 	// A version that shares machines may have a short queue only because it goes first. So its portion also follows their crowding,
 	// on a ramp of its own, and it is squeezed once they are crowded. All versions that are over their ratings then give up like shares.
-	crowdStart, crowdRamp, crowded = 0.08, 0.2, 0.2
+	// The ramp starts owedCrowd later for one that has no lead.
+	crowdStart, crowdRamp, crowded, owedCrowd = 0.08, 0.2, 0.2, 0.05
 	// One whose excess is under crowdedExcess waits until it has no room, since a small cell is often crowded by chance.
 	crowdedExcess = 0.15
 	// Such a version gives up at most excessCuts times its excess over its rating. With no more than the excess, stale queues would
@@ -51,7 +53,10 @@ func (p *Policy) Fit(now time.Duration, q *match.Query, rating match.Rating) int
 	}
 	e := newEntry(match.Part{Query: q, Count: q.Size}, now)
 	index, ahead := p.queue.place(q.Deadline)
-	memory := max(p.mix.usual, squeezeMemory)
+	memory := p.squeezeSpan()
+	if rating.Exceeded {
+		p.stake.mayCutUntil = now + squeezeMemory
+	}
 	fitsInFull := p.hasRoom(now, &e, index, ahead, 0)
 	if fitsInFull && !rating.Exceeded {
 		p.fitted = fitted{q, now, q.Size, p.queue.products}
@@ -65,9 +70,9 @@ func (p *Policy) Fit(now time.Duration, q *match.Query, rating match.Rating) int
 	}
 	start, ramp := p.ramp()
 	faded := 1 - float64(p.squeezedUntil[q.Tenant]-now)/float64(memory)
-	cut := max((p.owed(now)-start)/ramp, (crowding-crowdStart)/crowdRamp)
+	cut := max((p.owed(now)-start)/ramp, (crowding-crowdStart-owedCrowd*rating.Portion)/crowdRamp)
 	e.Count = q.SizeAt(min(1, max(p.floor(rating), 1+faded-cut)))
-	if now < p.stake.refusingUntil && rating.Exceeded && crowding > crowdStart/2 {
+	if pressed := crowding > crowded || rating.Portion < 1; pressed && rating.Exceeded && now < p.stake.refusingUntil {
 		e.Count = q.Least
 	}
 	for !fitsInFull && e.Count > q.Least && !p.hasRoom(now, &e, index, ahead, (leewayRamps-1)*ramp) {
@@ -89,6 +94,24 @@ func (p *Policy) floor(rating match.Rating) float64 {
 		return rating.Portion
 	}
 	return 0
+}
+
+func (p *Policy) squeezeSpan() time.Duration {
+	if p.hasRivals() {
+		return max(p.tightest(), squeezeMemory)
+	}
+	return max(p.mix.usual, squeezeMemory)
+}
+
+// squeezeFor follows a query that has no room among rivals, and may not be one that can be cut. If others can, its tenant is
+// squeezed. It reports whether that is new.
+func (p *Policy) squeezeFor(now time.Duration, q *match.Query) bool {
+	if !q.OverRating || !p.hasRivals() || now >= cmp.Or(p.stake.mayCutUntil, -node.Never) {
+		return false
+	}
+	was := p.squeezed(now, q)
+	p.squeezedUntil[q.Tenant] = now + p.squeezeSpan()
+	return !was
 }
 
 func (p *Policy) squeezed(now time.Duration, q *match.Query) bool {

@@ -67,6 +67,19 @@ func limitHold(machine *match.Machine) {
 	}
 }
 
+// leaveRivalsTime shortens the slot's batch for the rivals that may have no other slot in time.
+func (s *slot) leaveRivalsTime() {
+	var needs time.Duration
+	for other := firstMember(s.Machine); other != nil; other = other.sibling {
+		rival := other.policy
+		waits := other != s.member && len(rival.queue.entries) > 0
+		if waits && rival.slots <= narrowSlots && rival.stake.delay == 0 {
+			needs += other.group.Curve.Time(max(1, min(rival.queue.products, other.group.full.size)))
+			s.longest = min(s.longest, max(match.Scale(s.hold, leastHold), s.left(rival.queue.entries[0].deadline)-needs))
+		}
+	}
+}
+
 // reschedule follows a change in the machine's timeline.
 func (m *member) reschedule(now time.Duration) {
 	m.schedule(now)
@@ -104,7 +117,7 @@ func (m *member) rivalWork(deadline time.Duration, yielding bool) (work time.Dur
 	return work
 }
 
-// crowding returns the work that waits for a version's machines, its rivals' included, as a share of the usual deadline. It is 0
+// crowding returns the work that waits for a version's machines, its rivals' included, as a share of its tightest deadline. It is 0
 // for a version with no rivals. A few machines of each type stand for the rest.
 func (p *Policy) crowding(deadline time.Duration, overRating bool) float64 {
 	const sampled = 4
@@ -123,5 +136,8 @@ func (p *Policy) crowding(deadline time.Duration, overRating bool) float64 {
 		}
 		work += match.Scale(sum, g.rate/max(1, p.capacity)/float64(count))
 	}
-	return float64(work) / float64(p.mix.usual)
+	return float64(work) / float64(p.tightest())
 }
+
+// tightest returns the shortest deadline that is listed, or the usual one if that is shorter.
+func (p *Policy) tightest() time.Duration { return min(p.mix.usual, p.mix.listedShortest) }

@@ -12,6 +12,8 @@ import (
 const (
 	// A batch can't be interrupted, so it takes at most holdShare of the shortest deadline among its machine's versions.
 	holdShare = 0.6
+	// It also ends in time for the queries that wait in any rival with up to narrowSlots, as far as leastHold of that length allows.
+	narrowSlots, leastHold = 4, 0.4
 	// A version with many slots can split its work finely, and one with few must get a slot soon. So where that costs little, the
 	// first keeps its batches to briefShare of its deadline. They may always take briefCosts times their fixed cost.
 	briefShare, briefCosts = 0.4, 8
@@ -27,15 +29,17 @@ const (
 	staleShare = 0.55
 	// A queue of up to smallBursts may wait for staleSmall longer. Refusing it frees little time, and costs its version a large share.
 	staleSmall, smallBursts = 0.2, 6
-	// A version that is over its rating yields: it competes as if its deadline were later, by yieldDelay of one times its excess.
-	// So a flood goes after any rival that is falling behind, and a version that is only just over doesn't starve.
-	yieldDelay = 0.8
+	// A version that is sent more than its rating yields, mostly by its lead: how far it has also had more than that, from 0 to 1.
+	// So however many are overloaded, each gets its rating first. It competes as if its deadline were later, by yieldDelay of its
+	// shortest, times its lead and its excess. A flood then goes after any rival that is falling behind.
+	yieldDelay = 0.4
 	// Its queue holds what it is served in yieldWait of a query's time, at the rate of about the last sentDeadlines, or minSentMemory.
 	yieldWait, sentDeadlines = 0.7, 1.5
 	minSentMemory            = 100 * time.Millisecond
-	// It takes no more queries at a crowding of yieldCrowd, less floodCrowd times its excess, so that a flood is refused before a version
-	// that is only just over. With more, the rivals' queues all go stale. One whose lists are being cut has until cuttingCrowd.
-	yieldCrowd, floodCrowd, cuttingCrowd = 0.23, 0.1, 0.32
+	// It takes no more queries at a crowding of yieldCrowd, less floodCrowd times its excess and leadCrowd times its lead. With more,
+	// the rivals' queues all go stale. One whose lists are being cut starts from cuttingCrowd, since the cuts must come first.
+	yieldCrowd, floodCrowd, leadCrowd = 0.25, 0.1, 0.12
+	cuttingCrowd, cuttingLeadCrowd    = 0.6, 0.25
 	// A plan allows rivalGain times the rivals' work that waits, since some that comes later goes first too.
 	rivalGain = 1.6
 	// One large query can take a tiny version over its rating. So a version yields only once it has had, or waits for, yieldBursts,
@@ -51,6 +55,7 @@ type stake struct {
 	rivals int           // the other versions' members on its machines
 	yields bool          // see yieldDelay
 	delay  time.Duration // by which it does
+	lead   float64       // as its latest query arrived
 
 	gap         time.Duration // the mean time between the ends of its machines' batches
 	sent        float64       // the products in its batches, each faded over sentMemory
@@ -58,8 +63,10 @@ type stake struct {
 	blocksUntil time.Duration // when its latest batch that blocks a slot ends: see blocks
 
 	// refusingUntil is squeezeMemory after it last refused a query while it was over its rating. Until then it cuts all that
-	// it may, unless its machines are running out of work.
+	// it may, unless it has no lead and its machines aren't crowded.
 	refusingUntil time.Duration
+	// mayCutUntil is as long after it was last sent a query that takes a short answer, while it was over its rating.
+	mayCutUntil time.Duration
 
 	// These belong to Shared.
 	listed  bool          // as waiting
@@ -84,7 +91,7 @@ func (p *Policy) reviewStake() {
 // noteArrival decides whether the version yields, as a query arrives.
 func (p *Policy) noteArrival(now time.Duration, q *match.Query) {
 	s := &p.stake
-	s.yields, s.delay = false, 0
+	s.yields, s.delay, s.lead = false, 0, leadOf(q)
 	if q.OverRating && p.hasRivals() {
 		p.noteSent(now, 0)
 		taken := s.sent + float64(p.queue.products)
@@ -92,9 +99,11 @@ func (p *Policy) noteArrival(now time.Duration, q *match.Query) {
 		s.yields = beyondChance && taken*float64(q.Excess) > harmlessShare*p.capacity*p.sentMemory().Seconds()
 	}
 	if s.yields {
-		s.delay = match.Scale(p.mix.longest, yieldDelay*float64(q.Excess))
+		s.delay = match.Scale(p.mix.listedShortest, yieldDelay*float64(q.Excess)*s.lead)
 	}
 }
+
+func leadOf(q *match.Query) float64 { return 1 - float64(q.Owed) }
 
 // sentMemory follows the deadline, since a model whose batches take half a second would otherwise seem to get none.
 func (p *Policy) sentMemory() time.Duration {
@@ -182,24 +191,25 @@ func (p *Policy) rivalsLeaveRoom(now time.Duration, e *entry, ahead int, leeway 
 
 // crowdLimit returns the crowding at which a query of a version that yields is refused.
 func (p *Policy) crowdLimit(q *match.Query, cutting bool) float64 {
-	if cutting && q.Standing == match.Borrowing { // its share limits it already, and others have yet to be cut
-		return math.Inf(1)
+	if !cutting {
+		return yieldCrowd - floodCrowd*float64(q.Excess) - leadCrowd*leadOf(q)
 	}
-	if cutting { // where the version has few slots, one query moves the crowding by more than the ramp
-		return cuttingCrowd + float64(p.timeFor(int(p.mix.burst)))/float64(p.mix.usual)
+	// Where the version has few slots, one query moves the crowding by more than the ramp.
+	limit := cuttingCrowd + float64(p.timeFor(int(p.mix.burst)))/float64(p.tightest())
+	if q.Tenant != 0 { // its share limits it already, and the lead may be another's
+		return limit
 	}
-	return yieldCrowd - floodCrowd*float64(q.Excess)
+	return limit - cuttingLeadCrowd*leadOf(q)
 }
 
 // isStale reports whether over one burst of products waits ahead of a query, and has waited too long. Where lists are being cut,
-// that relieves the queue, so it may wait as long as a small one.
+// that relieves the queue, so only a long one can be stale.
 func (p *Policy) isStale(now time.Duration, ahead int, cutting bool) bool {
 	bursts := float64(ahead) / max(1, p.mix.burst)
-	grace := staleSmall
-	if !cutting {
-		grace *= min(1, smallBursts/bursts)
+	if cutting {
+		return bursts > smallBursts && p.staleness(now) > staleShare+staleSmall
 	}
-	return bursts > 1 && p.staleness(now) > staleShare+grace
+	return bursts > 1 && p.staleness(now) > staleShare+staleSmall*min(1, smallBursts/bursts)
 }
 
 // staleness is the share of its time that the first query in the queue has used.

@@ -5,16 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"larkspur/lab/known"
+	"larkspur/lab/long"
 	"larkspur/lab/report"
 )
 
 // overloadEveryModel sends each of three shared models three times its rating, with deadlines from 120 ms to 3 s.
 func overloadEveryModel(t *testing.T) *report.Result {
-	catalog, err := filepath.Abs("testdata/shop/catalog.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
 	r, _ := playText(t, fmt.Sprintf(`name: overload
 catalog: %s
 budget_usd_per_hour: 3
@@ -28,12 +24,13 @@ classes:
   - {name: d, share: 0.1, deadline: 300ms, sizes: [[20, 1], [300, 1]], least_scored: 0.3}
   - {name: e, share: 0.1, deadline: 3s, sizes: [[1, 1], [600, 1]]}
 load: [{at: 0s, rated: 3}, {at: 20s, rated: 3}]
-`, catalog), 1)
+`, shopCatalog(t)), 1)
 	return r
 }
 
-func TestKnownIssueSharedModelsThatAreAllOverloadedLoseAlike(t *testing.T) {
-	known.Issue(t, "yielding goes by what each is sent, and not by what it has had")
+func TestSharedModelsThatAreAllOverloadedLoseAlike(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	r := overloadEveryModel(t)
 	checkSafe(t, r)
 	least, most := 1.0, 0.0
@@ -45,7 +42,34 @@ func TestKnownIssueSharedModelsThatAreAllOverloadedLoseAlike(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOverloadedSharedModelsAnswerWhatTheyAdmit(t *testing.T) {
-	known.Issue(t, "about a twentieth of what is admitted expires in the queue")
+func TestOverloadedSharedModelsAnswerWhatTheyAdmit(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	wantNoViolation(t, overloadEveryModel(t))
+}
+
+func TestAFloodOfSmallQueriesMovesNoSharedModelsRating(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	r, _ := playText(t, fmt.Sprintf(`name: flood
+catalog: %s
+budget_usd_per_hour: 20
+demand_qps: 3000
+dispatchers: 3
+clients: {count: 12, zipf: 0.5}
+tenants: [{name: shop, weight: 3, traffic: 0.75}, {name: crawler, weight: 1, traffic: 0.25}]
+models: {count: 6, zipf: 0.5, memory_gb: [4, 1, 3, 0.5, 2], load: {fixed: 2s, per_gb: 2s, slows_calls_by: 1.2}, min_zones: 2}
+classes: [{name: a, share: 1, deadline: 60ms, sizes: [[30, 3], [150, 4], [400, 2], [1000, 0.3]]}]
+load: [{at: 0s, qps: 2850}, {at: 22s, qps: 2850}]
+events: [{at: 8s, flood: {tenant: crawler, model: 1, qps: 4500, deadline: 60ms, sizes: [[50, 1]], for: 14s}}]
+`, shopCatalog(t)), 1)
+	wantNoViolation(t, r)
+}
+
+func shopCatalog(t *testing.T) string {
+	path, err := filepath.Abs("testdata/shop/catalog.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
 }
