@@ -37,6 +37,8 @@ const (
 	recentGain, lookAhead = 1.0 / 7, 6
 	// A part changes only by minShareDrift of itself, and by shareSigmas standard deviations of the mean that calls for it.
 	minShareDrift, shareSigmas = 0.02, 4
+	// All the parts are scaled together only if their sum is off by more than this ratio.
+	nearly = 0.9
 )
 
 // Load returns the load of all the parts.
@@ -67,6 +69,10 @@ func (s *Shares) FollowLate(demandQPS, carriedQPS float64, parts []Part) (change
 	if s.calm < 3 {
 		s.Rising = nil
 		return grown(parts, demandQPS)
+	}
+	if Load(late) == 0 && nearly*demandOf(parts) > demandQPS && demandQPS > 0 { // an idle demand has fallen
+		s.Rising = nil
+		return scaled(parts, demandQPS)
 	}
 	s.forgetFallen(demandQPS, parts)
 	return s.Follow(demandQPS, late)
@@ -99,11 +105,15 @@ func demandOf(parts []Part) (qps float64) {
 
 // grown returns the parts scaled up to a demand, or nil if they nearly make that already.
 func grown(parts []Part, demandQPS float64) []Part {
-	const nearly = 0.9
 	had := demandOf(parts)
 	if had == 0 || had > nearly*demandQPS {
 		return nil
 	}
+	return scaled(parts, demandQPS)
+}
+
+func scaled(parts []Part, demandQPS float64) []Part {
+	had := demandOf(parts)
 	parts = slices.Clone(parts)
 	for i := range parts {
 		parts[i].DemandQPS *= demandQPS / had

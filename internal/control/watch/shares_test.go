@@ -58,3 +58,16 @@ func TestOnSharedMachinesThePartsSoonAddUpAgainAfterASwap(t *testing.T) {
 		t.Errorf("30 s after a swap, the parts are %+v", parts)
 	}
 }
+
+func TestOnSharedMachinesIdlePartsFallWithTheDemand(t *testing.T) {
+	var shares Shares
+	parts := []Part{{Model: "a", Declared: 0.9, DemandQPS: 900}, {Model: "b", Declared: 0.1, DemandQPS: 100}}
+	for range 3 {
+		if changed := shares.FollowLate(10, 1000, parts); changed != nil {
+			parts = changed
+		}
+	}
+	if parts[0].DemandQPS != 9 || parts[1].DemandQPS != 1 {
+		t.Errorf("the parts are %+v", parts)
+	}
+}
