@@ -50,6 +50,8 @@ func (r *Router) CellWithRoom(q Excess) string {
 			return rank, false
 		case o.link.refusing:
 			return rank, q.GoesFirst && !full
+		case q.Weight > 0 && now >= o.link.fullUntil: // a version that seems full has the time that its machines' others leave
+			return rank, true
 		}
 		return rank, !q.HasShortAnswer || !full
 	})
