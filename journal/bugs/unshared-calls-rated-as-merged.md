@@ -14,6 +14,15 @@ While most queries are rare, it reports the machines as taking queries whole. A 
 
 **Cost.** Each real query's whole-query tensors are hashed once. The caller with four sets now has 64% in time, and the other 100%.
 
-**Left.** Nothing foretells the inputs' order, and sorting them would change what a server that reads by place answers. The rating also stays too high where under half of the queries are rare, on shared machines, and where some queries must be split.
+That left the rating too high where under half of the queries are rare, or some must be split. Cells now report the share that is rare, a fifth too high, and the leader saves the highest. The planner's curves get a call's fixed time for each such query in a batch. On shared machines, a model that takes one shopper, or rows of any length, is rated as whole.
 
-**Tests.** `TestQueriesThatCannotShareACallAreNotRatedAsMerged`, `TestTheSignatureForeseesWhichShoppersShareACall`, `TestACallerWithFewOrManySetsOfParametersMakesNoOtherLate`.
+| option | why not |
+| --- | --- |
+| rate as whole from a lower share | A twentieth of rare queries would rent up to thirty times the machines |
+| report a lower speed | That slows a lone query too, so the pool would be rated 0 |
+| start every model with several inputs as whole | Nearly every caller keeps one order, and its first pool would be as many times too large |
+| sort the inputs where a probe finds that their order changes nothing | A model that reads by place, and scores `a + b*b`, passes a probe of zeros and ones. A wrong score is worse than a late rating |
+
+**Left.** Nothing foretells the inputs' order or the parameters, so the rating follows only once such queries have come, and on shared machines never. `TestKnownIssueQueriesThatShareNoCallAreRatedForFromTheFirst`.
+
+**Tests.** `TestAMinorityOfQueriesThatShareNoCallIsInTheRating`, `TestTheRatingFollowsTheShareOfQueriesThatTakeACallEach`, `TestSharedModelsThatTakeOneShopperInACallAreRatedForACallEach`, `TestQueriesThatCannotShareACallAreNotRatedAsMerged`, `TestTheSignatureForeseesWhichShoppersShareACall`, `TestACallerWithFewOrManySetsOfParametersMakesNoOtherLate`.

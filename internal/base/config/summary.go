@@ -117,6 +117,8 @@ type Machine struct {
 	Shared bool `json:"shared,omitempty"`
 	// CallForEach says that most of its queries share no call to the model, though they may be merged.
 	CallForEach bool `json:"-"`
+	// Unshared is otherwise the share of them that share none.
+	Unshared float64 `json:"-"`
 	// Lost says that it has Gone through a fault: its worker said no farewell, or its model's server has failed.
 	Lost bool `json:"lost,omitempty"`
 	// Slow says that it runs well under its profile, so it should be the first of its type to be released.

@@ -60,6 +60,8 @@ type Signature struct {
 	Ranking Ranking `json:"ranking,omitzero"`
 	// Whole says that the model's usual query is neither merged nor split, which its machines are then rated for.
 	Whole bool `json:"whole,omitempty"`
+	// Unshared, only in a Brief, is the share of its queries that take a call each, though the others are merged.
+	Unshared float64 `json:"unshared,omitempty"`
 	// RawAnswers says that the model's server answers every gRPC request with raw tensors, which its callers then rely on.
 	RawAnswers bool `json:"raw_answers,omitempty"`
 	// Weights is a hash of the model's answer to a fixed request, if its server names no version and its queries are split.
@@ -148,11 +150,11 @@ func SignatureOf(m *wire.Model) *Signature {
 	return s
 }
 
-// Brief returns as much of a model's signature as controllers need, which is whether its queries go whole, or take a call each
-// all the same.
-func Brief(m *wire.Model, callForEach bool) string {
+// Brief returns as much of a model's signature as controllers need, which is whether its queries go whole, or how many take a call
+// each all the same.
+func Brief(m *wire.Model, callForEach bool, unshared float64) string {
 	if s := SignatureOf(m); s != nil {
-		return (&Signature{Whole: s.Whole || callForEach}).Encode()
+		return (&Signature{Whole: s.Whole || callForEach, Unshared: unshared}).Encode()
 	}
 	return ""
 }

@@ -20,7 +20,7 @@ const costStep = 1.1
 func (f *follower) followCosts(d *store.Draft) {
 	d.Settings().EachVersion(func(m *store.Model, v *store.ModelVersion) {
 		signature := tensor.SignatureOf(new(f.holdings.Model(v.Tag)))
-		whole := signature != nil && signature.Whole
+		whole := signature != nil && takesACallEach(d.Settings(), m, signature)
 		measured, saved := costOf(d.Settings(), m, v, f.holdings.Speed(v.Tag), whole), cmp.Or(v.Cost, 1)
 		if measured > 0 && max(measured/saved, saved/measured) > costStep {
 			d.EditModel(m.Name).Version(v.Version).Cost = measured

@@ -44,6 +44,7 @@ func (f *follower) keepToRealModel(d *store.Draft) {
 	f.keepToOneModel(d)
 	f.confirmFirstVersion(d)
 	f.followWhole(d)
+	f.followUnshared(d)
 	if d.Settings().SharesMachines && d.Settings().RealModel {
 		f.followSignatures(d)
 		f.followCosts(d)

@@ -26,7 +26,7 @@ func (f *follower) followSignatures(d *store.Draft) {
 			widths = append(widths, signature.Ranking.Width)
 			// The saved cost follows from the pool's kind, so it can't decide that.
 			work := m.Planned(m.Traffic, v) * m.Traffic.Workload.MeanSize() * cmp.Or(f.holdings.Speed(v.Tag).Cost, 1)
-			if signature.Whole {
+			if takesACallEach(d.Settings(), m, signature) {
 				whole += work / curve.Rate(int(max(1, m.Traffic.Workload.MeanSize())))
 			} else {
 				merged += work / curve.Rate(curve.Max())

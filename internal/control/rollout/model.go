@@ -43,6 +43,8 @@ type Model struct {
 	Share float64 `json:"share,omitempty"`
 	// GivenShare is its Share as a file gave it, before the shares were scaled to sum to 1.
 	GivenShare float64 `json:"given_share,omitempty"`
+	// Unshared is the share of its queries that take a call each, though its others are merged.
+	Unshared float64 `json:"unshared,omitempty"`
 	// HeldFeatures takes the place of Features once shared machines hold the model, and have said how many it takes.
 	HeldFeatures *int `json:"held_features,omitempty"`
 	// MinZones is as in a Footprint.

@@ -179,3 +179,18 @@ func TestSharedSimulatedMachinesGetLargeRequestBytesOnceToo(t *testing.T) {
 		t.Errorf("the outcomes are %v, and the machines got its bytes %d times", outcomes, r.read/bytes)
 	}
 }
+
+func TestAMinorityOfQueriesThatShareNoCallIsInTheRating(t *testing.T) {
+	r := newReaders(t, tensor.Ranking{OneEntry: true})
+	send, _ := r.caller("")
+	for _, c := range []struct{ every, queries int }{{50, 4000}, {3, 900}, {10, 4000}} {
+		for i := range c.queries {
+			send(time.Duration(i)*20*ms, 20, 1+i*(i%c.every/(c.every-1)))
+		}
+		r.world.RunFor(time.Duration(c.queries)*20*ms + time.Second)
+		told := tensor.SignatureOf(&r.dispatchers["a"].ListMachines()[0].Model).Unshared
+		if ratio := told * float64(c.every); ratio < 0.85 || ratio > 1.7 {
+			t.Errorf("one query in %d takes a call, and the controllers are told of %.3f", c.every, told)
+		}
+	}
+}

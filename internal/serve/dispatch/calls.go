@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 
 	"larkspur/internal/base/tensor"
@@ -19,6 +20,8 @@ const (
 	fewestMergedKinds, mostMergedKinds = 2, 8
 	// A version is rated as taking its queries whole once over mostlyApart of them share no call, and until under seldomApart do.
 	mostlyApart, seldomApart = 0.5, 0.25
+	// Otherwise it is rated for the share of its last longMemory queries that share none, with a margin, if that is over fewestUnshared.
+	longMemory, unsharedMargin, fewestUnshared = 4 * recentKinds, 1.2, 0.004
 )
 
 // callKind has hashes of what two queries need in common to share a call. Either is 0 if it asks for nothing.
@@ -36,12 +39,14 @@ type calls struct {
 	parameters, forms recentHashes
 	apart             float64 // the share of its latest queries that share none
 	ratedWhole        bool
+	usuallyApart      float64 // apart, over longMemory
+	unshared          float64 // that, as the controllers are told it. It changes seldom, since each change is saved.
 }
 
 // newCalls starts from what the model's inputs suggest, so that the first rating is right too.
 func newCalls(m *wire.Model) *calls {
 	if s := tensor.SignatureOf(m); s != nil && s.SeldomShares() {
-		return &calls{apart: 1, ratedWhole: true}
+		return &calls{apart: 1, usuallyApart: 1, unshared: 1, ratedWhole: true}
 	}
 	return new(calls)
 }
@@ -72,8 +77,20 @@ func (v *version) sharesNoCall(q *query) bool {
 
 func (c *calls) note(apart bool) {
 	c.apart -= c.apart / recentKinds
+	c.usuallyApart -= c.usuallyApart / longMemory
 	if apart {
 		c.apart += 1.0 / recentKinds
+		c.usuallyApart += 1.0 / longMemory
+	}
+	chance := 3 * math.Sqrt(c.apart/(2*recentKinds)) // a rise that is greater counts at once
+	if c.apart-chance > c.usuallyApart {
+		c.usuallyApart = c.apart
+	}
+	switch usual := c.usuallyApart; {
+	case usual < fewestUnshared/2:
+		c.unshared = 0
+	case usual > max(c.unshared, fewestUnshared) || usual*unsharedMargin*unsharedMargin+fewestUnshared < c.unshared:
+		c.unshared = min(1, usual*unsharedMargin)
 	}
 	c.ratedWhole = c.apart > mostlyApart || (c.ratedWhole && c.apart >= seldomApart)
 }
@@ -81,26 +98,24 @@ func (c *calls) note(apart bool) {
 // isRatedWhole reports whether the version's machines make a call for nearly each query. A workload with queries that must be split
 // can't be rated so.
 func (v *version) isRatedWhole(w *worker) bool {
-	if v == nil || v.calls == nil || !v.calls.ratedWhole {
+	if v == nil || v.calls == nil {
 		return false
 	}
-	for _, class := range v.workload.Classes {
-		for _, size := range class.Sizes {
-			if w.machine.Type.Curve.Time(size.Products) > class.Deadline/2 {
-				return false
-			}
-		}
-	}
-	return true
+	return v.calls.ratedWhole && !w.machine.Type.Curve.MustSplit(v.workload)
 }
 
-// reportCalls has the controllers told if a machine's queries now take a call each, or no longer do.
+// reportCalls has the controllers told if more or fewer of a machine's queries now take a call each.
 func (w *worker) reportCalls() {
 	if w.machine == nil || w.left || w.config.Shared || len(w.held) != 1 || !w.config.Model.Real {
 		return
 	}
-	if each := w.held[0].version.isRatedWhole(w); each != w.config.CallForEach {
-		w.config.CallForEach = each
+	v, unshared := w.held[0].version, 0.0
+	each := v.isRatedWhole(w)
+	if v != nil && v.calls != nil && !each {
+		unshared = v.calls.unshared
+	}
+	if each != w.config.CallForEach || unshared != w.config.Unshared {
+		w.config.CallForEach, w.config.Unshared = each, unshared
 		w.d.tally.note(w.config)
 	}
 }

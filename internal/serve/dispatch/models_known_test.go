@@ -29,16 +29,15 @@ func TestKnownIssueASickPoolThatCachesScoresBlamesNoQuery(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAMinorityOfQueriesThatShareNoCallIsInTheRating(t *testing.T) {
-	known.Issue(t, "a version is rated either as merging all of its queries, or none")
+func TestKnownIssueQueriesThatShareNoCallAreRatedForFromTheFirst(t *testing.T) {
+	known.Issue(t, "only the queries themselves show that they differ")
 	r := newReaders(t, tensor.Ranking{OneEntry: true})
 	send, _ := r.caller("")
-	before := r.dispatchers["a"].ListMachines()[0]
-	for i := range 900 {
-		send(time.Duration(i)*20*ms, 20, 1+i*(i%3/2))
+	for i := range 100 {
+		send(time.Duration(i)*5*ms, 20, 1+i)
 	}
-	r.world.RunFor(19 * time.Second)
-	if r.dispatchers["a"].ListMachines()[0] == before {
-		t.Error("a third of the queries take a call each, and the controllers are told nothing")
+	r.world.RunFor(time.Second)
+	if s := tensor.SignatureOf(&r.dispatchers["a"].ListMachines()[0].Model); !s.Whole && s.Unshared < 0.9 {
+		t.Errorf("every query has taken a call, and the controllers are told %s", s.Encode())
 	}
 }

@@ -194,7 +194,8 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		*u = config.Usage{Type: u.Type}
 	}
 	for i := range s.Machines {
-		s.Machines[i].Model.Signature = tensor.Brief(&s.Machines[i].Model, s.Machines[i].CallForEach) // the rest is long, and controllers have no use for it
+		m := &s.Machines[i]
+		m.Model.Signature = tensor.Brief(&m.Model, m.CallForEach, m.Unshared) // the rest is long, and controllers have no use for it
 	}
 	s.Offered = t.offered.take(nil, "")
 	d.listing.summarize(&s)
