@@ -19,6 +19,8 @@ type fakeDisk struct {
 	isCopy   bool
 	failed   time.Duration
 	delay    time.Duration // before it gives its first file
+
+	keepsakes map[string][]byte
 }
 
 func (d *fakeDisk) Use(uint64) ([]byte, func() ([]byte, bool)) {
@@ -37,8 +39,8 @@ func (d *fakeDisk) KeepIdentity(identity []byte) { d.identity, d.isCopy = identi
 
 func (d *fakeDisk) IsCopy() bool { return d.isCopy }
 
-func (*fakeDisk) KeepKeepsake(string, []byte) {}
-func (*fakeDisk) Keepsake(string) []byte      { return nil }
+func (d *fakeDisk) KeepKeepsake(cluster string, data []byte) { d.keepsakes[cluster] = data }
+func (d *fakeDisk) Keepsake(cluster string) []byte           { return d.keepsakes[cluster] }
 
 func (d *fakeDisk) Append(block []byte) {
 	if last := &d.files[len(d.files)-1]; !d.isFull {

@@ -13,7 +13,7 @@ type Keepsake struct {
 
 // keep takes a leader's keepsake. It may replace the last run's whatever its version, since the leader has first judged that one.
 func (s *Server) keep(k *Keepsake) {
-	if kept := s.briefing.keepsake; kept != nil && k.Version <= kept.Version {
+	if kept := s.briefing.keepsake; kept != nil && kept.Cluster == k.Cluster && k.Version <= kept.Version {
 		return
 	}
 	s.briefing.keepsake = k
@@ -24,10 +24,11 @@ func (s *Server) keep(k *Keepsake) {
 
 // keepsakeFor returns what to show a controller of that cluster, or nil.
 func (s *Server) keepsakeFor(cluster string) *Keepsake {
-	if s.briefing.keepsake == nil && s.opts.Disk != nil {
+	kept := s.briefing.keepsake
+	if isAtHand := kept != nil && kept.Cluster == cluster; !isAtHand && s.opts.Disk != nil {
 		if data := s.opts.Disk.Keepsake(cluster); json.Valid(data) { // its seal shows any other damage
 			return &Keepsake{Cluster: cluster, Data: data}
 		}
 	}
-	return s.briefing.keepsake
+	return kept
 }
