@@ -7,7 +7,7 @@
 | Two workers with one `--model-version` and different weights both answered under it | Nothing compared machines | Each worker brings its answers to up to four fixed requests, and the cells tell each other of them. While two of a version's differ by more than rounding, its machines answer as `(unknown)` |
 | A reload that changed only the scores of real inputs kept the old name for good | The fixed request has made-up values | Where the operator has named the version, the worker also repeats a recent caller's request |
 
-**Rounding.** Hashes were tried before, and undone, since equal weights round differently on two machines. The values are now compared, with 0.2% allowed on one type and 5% between types. Those figures are judged, and not measured. A value near 0 is measured against the output's usual size.
+**Rounding.** Hashes were tried before, and undone, since equal weights round differently on two machines. The values are now compared, with 0.2% allowed on one type and 5% between types. Those figures are judged, and not measured. A value near 0 is measured against the output's usual size. With under four values that was first taken as 1, and an independent tester's click rates of 0.001 and 0.0025 passed for equal. It is now their largest, and at least 0.02. Integers count where a model gives no other numbers.
 
 **Randomness.** Only outputs that come twice alike are compared. A repeated request counts as changed only once its new answer has come five times.
 
@@ -23,4 +23,4 @@
 **Tests.** `TestTwoSetsOfWeightsDoNotAnswerUnderOneName`, `TestAVersionIsNamedOnlyWhileItsMachinesInEveryCellAgree`, `TestFingerprintsTellOtherWeightsFromRounding`, `TestAReloadThatAFixedRequestDoesNotShowTakesTheNameAway`, `TestAnExampleShowsAReloadAndNoRandomness`.
 
 **Left.** New weights that agree with the old on every request so far answer each call just as a model would that always had them. `TestKnownIssueAReloadThatNoEarlierRequestShowsTakesTheNameAway`.
-The same goes for two machines that agree on the fixed requests. Cells that are cut off from each other can't compare.
+The same goes for two machines that agree on the fixed requests. Cells that are cut off from each other can't compare. A server that names its version is compared with none, which would cost every cluster these calls and connections.

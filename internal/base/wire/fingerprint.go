@@ -18,10 +18,12 @@ const MaxFingerprintValues = 64
 type Fingerprint struct {
 	// Asked is a hash of the requests. Only answers to the same ones can be compared.
 	Asked uint64 `json:"asked"`
-	// Outputs has some finite values of each floating-point output that came twice alike.
+	// Outputs has some finite values of each floating-point output that came twice alike, or if there is none, of each integer one.
 	Outputs map[string][]float64 `json:"outputs"`
 	// Coarse says that an output has only 16 bits.
 	Coarse bool `json:"coarse,omitempty"`
+	// Discrete says that they are integers, such as ranks, a few of which rounding may change altogether.
+	Discrete bool `json:"discrete,omitempty"`
 	// Type is the machine's.
 	Type string `json:"type,omitempty"`
 }
@@ -41,19 +43,23 @@ func (f Fingerprint) Contradicts(other Fingerprint) bool {
 		if f.Asked != other.Asked || len(a) != len(b) {
 			continue
 		}
-		usual := max(usualSize(a), usualSize(b))
+		usual, unlike := max(usualSize(a), usualSize(b)), 0
 		for i := range a {
 			if math.Abs(a[i]-b[i]) > allowed*max(usual, math.Abs(a[i]), math.Abs(b[i])) {
-				return true
+				unlike++
 			}
+		}
+		if 2*unlike > len(a) || (unlike > 0 && !f.Discrete) {
+			return true
 		}
 	}
 	return false
 }
 
-// usualSize is what a value near 0 is measured against, since it may be the difference of two larger ones. Too few values don't show it.
+// usualSize is what a value near 0 is measured against, since it may be the difference of two larger ones. Too few values
+// may all be near 0 by chance.
 func usualSize(values []float64) float64 {
-	const fewest = 4
+	const fewest, least = 4, 0.02
 	sizes := make([]float64, len(values))
 	for i, v := range values {
 		sizes[i] = math.Abs(v)
@@ -61,7 +67,7 @@ func usualSize(values []float64) float64 {
 	slices.Sort(sizes)
 	sizes = slices.Compact(sizes)
 	if len(sizes) < fewest {
-		return 1
+		return slices.Max(append(sizes, least))
 	}
 	return sizes[len(sizes)/2]
 }

@@ -19,8 +19,10 @@ const surveyed = 4
 // Survey returns the answers by which other machines can compare their weights with those of a Fingerprint, or nil if a call fails.
 func (c *Codec) Survey(w *Weights, infer Infer) *wire.Fingerprint {
 	f, asked := &wire.Fingerprint{Outputs: map[string][]float64{}}, xxhash.New()
+	f.Discrete = !slices.ContainsFunc(w.answer, func(t oip.Tensor) bool { return t.Datatype.Float() })
+	counts := func(t *oip.Tensor) bool { return t != nil && t.Datatype.Size() > 0 && t.Datatype.Float() != f.Discrete }
 	for _, t := range w.answer {
-		if t.Datatype.Float() && surveyed*len(f.Outputs) < wire.MaxFingerprintValues {
+		if counts(&t) && surveyed*len(f.Outputs) < wire.MaxFingerprintValues {
 			f.Outputs[t.Name], f.Coarse = nil, f.Coarse || t.Datatype.Size() == 2
 		}
 	}
@@ -38,7 +40,7 @@ func (c *Codec) Survey(w *Weights, infer Infer) *wire.Fingerprint {
 			_, _ = fmt.Fprint(asked, t.Name, t.Shape, t.Parameters, p.Parameters, xxhash.Sum64(t.Raw)) // it never fails
 		}
 		for name, values := range f.Outputs {
-			if t := tensor.Find(steady, name); t != nil && t.Datatype.Float() {
+			if t := tensor.Find(steady, name); counts(t) {
 				f.Outputs[name] = appendSome(values, t, most)
 			} else {
 				delete(f.Outputs, name)
@@ -72,11 +74,20 @@ func (c *Codec) variants(fixed tensor.Part) []tensor.Part {
 func appendSome(values []float64, t *oip.Tensor, most int) []float64 {
 	n := t.Len()
 	for i := range min(n, most) {
-		v := oip.FloatAt(t, i*n/min(n, most))
+		v := numberAt(t, i*n/min(n, most))
 		if math.IsNaN(v) || math.IsInf(v, 0) {
 			v = 0
 		}
 		values = append(values, v)
 	}
 	return values
+}
+
+// numberAt reads any integer as a signed one.
+func numberAt(t *oip.Tensor, i int) float64 {
+	if t.Datatype.Float() {
+		return oip.FloatAt(t, i)
+	}
+	unused := 64 - 8*t.Datatype.Size()
+	return float64(int64(t.Bits(i, t.Datatype.Size())<<unused) >> unused)
 }

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -99,6 +100,41 @@ func TestAModelThatNeedsIDsOrRefusesTheTrialsGetsItsCallers(t *testing.T) {
 			if got, err := probed(t, oip.Metadata{}, o, infer).Run([]wire.Rows{query}, infer); err != nil || wire.FP32.Value(got) != known {
 				t.Errorf("it needs IDs: %v; per_row=%v: it got %v: %v", needsIDs, o.PerRow, got, err)
 			}
+		}
+	}
+}
+
+func TestAStrictModelLosesTheIDsOnlyIfItTakesNoSecondInput(t *testing.T) {
+	calls := 0
+	for name, c := range map[string]struct {
+		refusal func(id *oip.Tensor) error
+		inputs  int
+	}{
+		"it has no UINT64": {func(id *oip.Tensor) error {
+			return map[oip.Datatype]error{oip.Uint64: errors.New("no such type")}[id.Datatype]
+		}, 3},
+		"it knows its names and its IDs": {func(id *oip.Tensor) error {
+			if id.Name != "shopper" && id.Name != "products" {
+				return errors.New("no such input")
+			}
+			return map[bool]error{true: errors.New("no such ID")}[id.Bits(0, 8) != 1001]
+		}, 3},
+		"it names the input":    {func(id *oip.Tensor) error { return errors.New("no input " + id.Name) }, 1},
+		"it numbers its errors": {func(*oip.Tensor) error { calls++; return fmt.Errorf("error %d", calls) }, 1},
+	} {
+		var got []string
+		infer := func(r *oip.Request) (*oip.Response, error) {
+			for i := range r.Inputs {
+				if id := &r.Inputs[i]; id.Name != "features" && c.refusal(id) != nil {
+					return nil, c.refusal(id)
+				}
+			}
+			return byPlace(false, &got)(r)
+		}
+		query := trialRow
+		query.Shopper, query.IDs = 1001, tensor.AppendBits(nil, 1001, int(query.Format.IDBytes))
+		if _, err := probed(t, oip.Metadata{}, Options{}, infer).Run([]wire.Rows{query}, infer); err != nil || len(got) != c.inputs {
+			t.Errorf("%s, and got %v: %v", name, got, err)
 		}
 	}
 }
