@@ -58,7 +58,7 @@ models:
 	u.expectExit(4, "budget_usd_per_hour", "diff", second)
 	u.expectExit(0, "keep", "apply", second)
 	u.expectExit(3, `"cluster":"4"`, "diff", raised, "--json")
-	u.expectExit(1, "the last file had 5, the cluster has 4, and this file has 6", "apply", raised)
+	u.expectExit(3, "the last file had 5, the cluster has 4, and this file has 6", "apply", raised)
 	u.expectExit(1, "standard input:1: the file is empty", "diff", "-")
 
 	export := u.start("export").succeed()

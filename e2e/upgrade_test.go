@@ -141,9 +141,9 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	if got := decoded[telemetry.Status](u, "status", operator).Dispatchers; len(got) != len(dispatchers) {
 		t.Errorf("the dispatchers are %+v", got)
 	}
-	u.expectExit(1, "the cluster has 4, and this file has 5: no file has been applied yet", "apply", settings, operator)
+	u.expectExit(3, "the cluster has 4, and this file has 5: no file has been applied yet", "apply", settings, operator)
 	export := u.start("export", operator).succeed()
-	u.expectExit(1, "it has been revoked", "apply", u.writeFile("gone.yaml", strings.Replace(export, "name: web", "name: gone", 1)), operator)
+	u.expectExit(3, "it has been revoked", "apply", u.writeFile("gone.yaml", strings.Replace(export, "name: web", "name: gone", 1)), operator)
 	u.expectExit(0, "a file applied", "apply", u.writeFile("export.yaml", export), operator)
 	holds(u, 4)
 	u.start("budget", "3", operator).succeed()

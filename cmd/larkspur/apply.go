@@ -68,6 +68,9 @@ func (c *applyCommand) Run(ctx context.Context) error {
 	}
 	change.DryRun, change.BaseVersion = c.DryRun, c.BaseVersion
 	err = call(&c.operatorFlags, func(a *admin.Client) (admin.Result, error) { return a.Change(ctx, change) }, showApplied)
+	if refusalOf(err) != nil {
+		return exitError{err, exitRefused}
+	}
 	if err != nil || !c.Wait || c.DryRun {
 		return err
 	}
@@ -150,8 +153,16 @@ func showFields(t table, r *manifest.Report) {
 	}
 }
 
-// The exit codes of diff, beside 0 for no difference and 1 for a failure to compare.
+// The exit codes of diff, beside 0 for no difference and 1 for a failure to compare. A refused apply exits like its diff.
 const exitChanges, exitRefused, exitDrift = 2, 3, 4
+
+// refusalOf returns the controllers' answer if they have refused a file, and otherwise nil.
+func refusalOf(err error) *admin.Error {
+	if e, answered := errors.AsType[*admin.Error](err); answered && (e.Code == http.StatusConflict || e.Code == http.StatusBadRequest) {
+		return e
+	}
+	return nil
+}
 
 // exitError ends the program with a code of its own.
 type exitError struct {
@@ -183,9 +194,8 @@ func (c *diffCommand) Run(ctx context.Context, cli *kong.Context) error {
 			showResult(t, r)
 		}
 	})
-	refusal, answered := errors.AsType[*admin.Error](err)
-	switch {
-	case answered && (refusal.Code == http.StatusConflict || refusal.Code == http.StatusBadRequest):
+	switch refusal := refusalOf(err); {
+	case refusal != nil:
 		if refusal.Fields != nil && !c.JSON {
 			err = errors.Join(err, c.print(nil, nil, func(t table) { showFields(t, refusal.Fields) }))
 		}

@@ -5,7 +5,7 @@ image: ""
 imagePullPolicy: IfNotPresent
 imagePullSecrets: []
 
-# The settings file and the catalog of docs/formats.md. They found the cluster, and each upgrade gives them to `larkspur apply`.
+# The settings file and the catalog of docs/formats.md. They found the cluster, and each revision gives them to `larkspur apply`.
 # That changes only what you have changed here, so no upgrade undoes a budget cut.
 # The chart fills in the settings' name, catalog, controllers and dispatchers, and each type's instance_types.
 settings:
@@ -77,6 +77,7 @@ dispatcher:
   autoscaled: false
   # The chart issues certificates for this many, or for replicas if that is more. No further one can start.
   maxReplicas: 32
+  # A core is enough for about 8,000 queries a second by gRPC, and 5,000 by REST. The chart refuses a request that is too small for settings.demand_qps.
   # With a lower limit it holds fewer queries and connections. The least is 512Mi: see docs/security.md.
   resources:
     requests: {cpu: "1", memory: 1536Mi}
@@ -89,6 +90,7 @@ service:
   trafficDistribution: PreferClose  # keeps a caller in its zone while that has a ready dispatcher
 
 credentials:
+  # Under Argo CD or `helm template`, neither tokens nor certificates may be "chart".
   # "chart" makes the Secret NAME-tokens at the first install, and keeps it. With "existing", you make it.
   tokens: chart
   # Under `helm template`, which can't read that Secret: the key in the file that `larkspur bootstrap` prints.

@@ -2,7 +2,6 @@ package kubernetes
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -13,14 +12,22 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"sigs.k8s.io/yaml"
 )
 
-// render returns the chart's objects, as `helm template` gives them, by KIND/NAME.
+// render returns the objects that a first install would make, by KIND/NAME, or else the refusal.
 func render(values ...string) (map[string]map[string]any, string) {
-	args := []string{"template", "larkspur", filepath.Join(release, "deploy/helm"), "--set", "image=" + image}
+	return template([]string{"--dry-run=server", "--kubeconfig", cluster.Kubeconfig("default")}, values)
+}
+
+// renderBlind doesn't let Helm see the cluster, as Argo CD doesn't.
+func renderBlind(values ...string) (map[string]map[string]any, string) { return template(nil, values) }
+
+const ownCredentials = "credentials.tokens=existing,credentials.certificates=existing"
+
+func template(flags, values []string) (map[string]map[string]any, string) {
+	args := append([]string{"template", "larkspur", filepath.Join(release, "deploy/helm"), "--set", "image=" + image}, flags...)
 	for _, value := range values {
 		args = append(args, "--set", value)
 	}
@@ -53,6 +60,7 @@ func TestAMistakeInTheValuesIsNamed(t *testing.T) {
 		"dispatcher.resources.limits.memory=512M": "under 512Mi",
 		"registrar.resources.limits.memory=64Mi":  "under 128Mi",
 		"settings.demand_qps=300000":              "under 31454Mi",
+		"settings.demand_qps=20000":               "under 1200m",
 		"machines.hold=soon":                      "hold",
 		"machines.types.large.args={}":            "no such type",
 		"machines.types.small.server.image=ours":  "needs a model_url",
@@ -67,8 +75,8 @@ func TestAMistakeInTheValuesIsNamed(t *testing.T) {
 
 func TestWithCredentialsFromElsewhereEveryRenderingIsTheSameAndFoundsNothing(t *testing.T) {
 	values := []string{"credentials.tokens=existing", "credentials.certificates=cert-manager", "credentials.issuerRef.name=ours"}
-	first, refusal := render(values...)
-	second, _ := render(values...)
+	first, refusal := renderBlind(values...)
+	second, _ := renderBlind(values...)
 	if refusal != "" || !reflect.DeepEqual(first, second) {
 		t.Fatal("two renderings differ. ", refusal)
 	}
@@ -84,6 +92,11 @@ func TestWithCredentialsFromElsewhereEveryRenderingIsTheSameAndFoundsNothing(t *
 }
 
 func TestTheCallersSecretHasNothingOfTheOperators(t *testing.T) {
+	newUser(t, "monitored").run(`kubectl create -f - <<<'---
+{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition,
+  metadata: {name: podmonitors.monitoring.coreos.com}, spec: {group: monitoring.coreos.com, scope: Namespaced, names: {kind: PodMonitor, plural: podmonitors},
+  versions: [{name: v1, served: true, storage: true, schema: {openAPIV3Schema: {type: object, x-kubernetes-preserve-unknown-fields: true}}}]}}'
+		until kubectl get podmonitors; do sleep 0.2; done`)
 	objects, refusal := render("monitoring.podMonitors=true")
 	if refusal != "" {
 		t.Fatal(refusal)
@@ -100,19 +113,23 @@ func TestTheCallersSecretHasNothingOfTheOperators(t *testing.T) {
 	}
 }
 
-func TestARenderingThatCannotSeeTheClusterFoundsNothing(t *testing.T) {
-	objects, refusal := render()
-	if refusal != "" {
-		t.Fatal(refusal)
+// Those would differ at each sync, and would let the controllers found a cluster again.
+func TestARenderingThatCannotSeeTheClusterMakesNoCredentials(t *testing.T) {
+	for _, values := range [][]string{nil, {"credentials.tokens=existing"}, {"credentials.certificates=existing"}} {
+		if _, refusal := renderBlind(values...); !strings.Contains(refusal, "would make new credentials") {
+			t.Errorf("%v gave %q", values, refusal)
+		}
 	}
-	until := must(base64.StdEncoding.DecodeString(objects["Secret/larkspur-tokens"]["data"].(map[string]any)["new-cluster-until"].(string)))
-	if must(time.Parse(time.RFC3339, string(until))).After(time.Now()) {
-		t.Errorf("the controllers may found a cluster until %s", until)
+}
+
+func TestTheValuesOfTheLastReleaseAreTaken(t *testing.T) {
+	if _, refusal := render("cloud.storage.className=gp3", "host.replicas=4"); refusal != "" {
+		t.Error(refusal)
 	}
 }
 
 func TestTheRulesAreTheAlerts(t *testing.T) {
-	objects, refusal := render("monitoring.rules=true", "monitoring.dashboard=true", "monitoring.podMonitors=true", "monitoring.labels.release=ours")
+	objects, refusal := renderBlind(ownCredentials, "monitoring.rules=true", "monitoring.dashboard=true", "monitoring.podMonitors=true", "monitoring.labels.release=ours")
 	if refusal != "" {
 		t.Fatal(refusal)
 	}

@@ -26,7 +26,7 @@ const componentLabel = "app.kubernetes.io/component"
 func TestTheTestsKnowEveryStepOfTheManual(t *testing.T) {
 	want := map[string]int{
 		"Install": 2, "Connect": 1, "Query": 1, "Change the pool": 4, "Restart": 1, "Rotate the certificates": 1, "Upgrade": 1,
-		"Uninstall": 2, "Serve your own model": 1, "Keep your own Deployments": 1,
+		"Back up and restore": 3, "Uninstall": 2, "Serve your own model": 1, "Keep your own Deployments": 1,
 	}
 	if !maps.EqualFunc(steps(), want, func(blocks []string, count int) bool { return len(blocks) == count }) {
 		t.Errorf("the manual has %q", steps())
@@ -263,8 +263,8 @@ func TestAnotherInstallResumesTheClusterAndNeverFoundsASecond(t *testing.T) {
 	u.run(`kubectl patch secret larkspur-tokens --patch '{"stringData": {"new-cluster-until": "2001-01-01T00:00:00Z"}}'`)
 
 	u.follow("Uninstall", 0)
-	u.follow("Install", 0)
-	if out := u.run("operate status --json"); !strings.Contains(out, `"budget_usd_per_hour":1.25`) {
+	u.run(strings.TrimSpace(steps()["Install"][0]) + " --wait-for-jobs --set settings.demand_qps=120")
+	if out := u.run("operate status --json"); !strings.Contains(out, `"budget_usd_per_hour":1.25`) || !strings.Contains(out, `"demand_qps":120`) {
 		t.Errorf("after another install, the status is %s", out)
 	}
 

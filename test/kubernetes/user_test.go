@@ -197,8 +197,10 @@ func (u *user) secret(name string) map[string][]byte {
 	return must(standin.Get[core.Secret](cluster.API, standin.Secrets, u.namespace, name)).Data
 }
 
+// pods leaves out those of Jobs.
 func (u *user) pods() []core.Pod {
-	return must(standin.List[core.Pod](cluster.API, standin.Pods, u.namespace))
+	all := must(standin.List[core.Pod](cluster.API, standin.Pods, u.namespace))
+	return slices.DeleteFunc(all, func(pod core.Pod) bool { return pod.Labels[componentLabel] == "apply" })
 }
 
 // awaitReplaced waits until none of some earlier pods is left.

@@ -1,11 +1,33 @@
-{{- $name := include "larkspur.name" . }}
-{{- /* An upgrade that follows a finished one with the same settings needs no leader, so it can mend a cluster that has none. */}}
-{{- $last := sub .Release.Revision 1 }}
-{{- $finished := lookup "v1" "Secret" .Release.Namespace (printf "sh.helm.release.v1.%s.v%d" .Release.Name $last) | dig "metadata" "labels" "status" "" | eq "deployed" }}
-{{- $given := lookup "v1" "ConfigMap" .Release.Namespace (print $name "-settings") | dig "metadata" "annotations" "larkspur/given" "" }}
-{{- if not (and $finished (eq $given (include "larkspur.given" (list $ $last)))) }}
-# The controllers read the settings only to found the cluster. This gives them what has changed in the values since.
+{{- $spec := include "larkspur.apply" . }}
+{{- $given := include "larkspur.given" (list $ .Release.Revision) }}
+# The controllers read the settings only to found the cluster, and the chart can't know what they have saved since, or lost in a
+# restore. So every revision gives them its values. This is no hook, which would wait for pods that may need those values to turn ready.
 # The file doesn't get the release's revision, since every upgrade with old values could then bring back a budget that was cut.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ include "larkspur.name" . }}-apply-{{ print $given $spec | sha256sum | trunc 8 }}
+  namespace: {{ .Release.Namespace | quote }}
+  labels:
+    {{- include "larkspur.selector" (list $ "apply") | nindent 4 }}
+  annotations: {larkspur/given: {{ quote $given }}}
+spec:
+  # It waits about half an hour for a leader.
+  backoffLimit: 9
+  {{- $spec | nindent 2 }}
+
+{{- /* An upgrade that asks for nothing new succeeds with no leader, so it can mend a cluster that has none. */}}
+{{- $asksForMore := true }}
+{{- range (lookup "batch/v1" "Job" .Release.Namespace "").items }}
+  {{- $ours := eq (dig "metadata" "labels" "app.kubernetes.io/instance" "" .) $.Release.Name }}
+  {{- if and $ours (eq (dig "metadata" "annotations" "larkspur/given" "" .) (include "larkspur.given" (list $ (sub $.Release.Revision 1)))) }}
+    {{- $asksForMore = and (dig "status" "failed" 0 .) (not (dig "status" "succeeded" 0 .)) }}
+  {{- end }}
+{{- end }}
+{{- /* The hook's own Job stays only if it failed. */}}
+{{- if or $asksForMore (lookup "batch/v1" "Job" .Release.Namespace (print (include "larkspur.name" .) "-apply")) }}
+---
+# By default Helm waits only for a hook. This one repeats the apply, so that the upgrade fails unless its values are saved.
 apiVersion: batch/v1
 kind: Job
 metadata:
@@ -16,36 +38,8 @@ metadata:
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
     helm.sh/hook-output-log-policy: hook-failed
 spec:
-  # The command itself tries again through a change of leader, and a refusal would only be repeated.
+  # The command itself tries again through a change of leader.
   backoffLimit: 0
   ttlSecondsAfterFinished: 86400
-  template:
-    metadata:
-      labels:
-        {{- include "larkspur.selector" (list $ "apply") | nindent 8 }}
-    spec:
-      restartPolicy: Never
-      serviceAccountName: {{ $name }}-node
-      automountServiceAccountToken: false
-      {{- include "larkspur.everyPod" (dict "root" $ "values" (pick .Values.controller "nodeSelector" "tolerations")) | nindent 6 }}
-      containers:
-        - name: larkspur
-          {{- include "larkspur.everyContainer" $ | nindent 10 }}
-          args:
-            - apply
-            - /etc/larkspur/settings/settings.yaml
-            - --credentials=/etc/larkspur/credentials
-            - --admin={{ include "larkspur.domain" (list $ "admin") }}:7001
-          resources: {requests: {cpu: 100m, memory: 128Mi}, limits: {memory: 128Mi}}
-          volumeMounts:
-            - {name: credentials, mountPath: /etc/larkspur/credentials, readOnly: true}
-            - {name: settings, mountPath: /etc/larkspur/settings, readOnly: true}
-      volumes:
-        - {name: settings, configMap: {name: {{ $name }}-settings}}
-        - name: credentials
-          projected:
-            defaultMode: 288 # 0440
-            sources:
-              - secret: {name: {{ $name }}-operator-tls}
-              - secret: {name: {{ $name }}-tokens, items: [{key: operator.token, path: operator.token}]}
+  {{- $spec | nindent 2 }}
 {{- end }}

@@ -2,6 +2,10 @@
 {{- $roles := include "larkspur.roles" . | splitList " " }}
 {{- /* What is made at random can be shared only within one template, so the tokens and the callers' Secret are here too. */}}
 {{- $forCallers := dict }}
+{{- /* Even an empty list has fields, so only a rendering that can't see the cluster gets nothing. */}}
+{{- if and (has "chart" (list .Values.credentials.tokens .Values.credentials.certificates)) (not (lookup "v1" "Secret" .Release.Namespace "")) }}
+  {{- fail "this rendering can't read the cluster's Secrets, so each one would make new credentials, and lock every caller out. With Argo CD or `helm template`, set credentials.tokens to existing, and credentials.certificates to existing or cert-manager. To preview an install or upgrade, use --dry-run=server" }}
+{{- end }}
 {{- $tokens := (lookup "v1" "Secret" .Release.Namespace (print $name "-tokens")).data }}
 
 {{- if eq .Values.credentials.certificates "chart" }}
@@ -92,11 +96,9 @@ with them and ends an hour later. So no upgrade, reinstall or loss of disks can 
 {{- $secret := print $name "-tokens" }}
 {{- if not $tokens }}
   {{- if .Release.IsUpgrade }}
-    {{- fail (printf "the Secret %s can't be read, and new tokens would lock every caller out: restore it, or use --dry-run=server" $secret) }}
+    {{- fail (printf "the Secret %s is gone, and new tokens would lock every caller out: restore it" $secret) }}
   {{- end }}
-  {{- /* Even an empty list has fields. A rendering that gets none, as by Argo CD, can't tell a first install from a later one. */}}
-  {{- $until := "1970-01-01T00:00:00Z" }}
-  {{- if lookup "v1" "Secret" .Release.Namespace "" }}{{ $until = dateInZone "2006-01-02T15:04:05Z" (dateModify "1h" now) "UTC" }}{{ end }}
+  {{- $until := dateInZone "2006-01-02T15:04:05Z" (dateModify "1h" now) "UTC" }}
   {{- $tokens = dict "new-cluster-until" (b64enc $until) }}
   {{- range list "client.token" "operator.token" }}
     {{- $token := randAlphaNum 32 }}

@@ -1,3 +1,14 @@
+{{- /* As docs/stock-clients.md has it: a dispatcher's cores, and its queries a second on them. A demand that isn't a number counts as 0. */}}
+{{- $grpc := list 6 50000 }}
+{{- $planned := get (dict "grpc" $grpc "grpc-stream" $grpc "rest" (list 8 41000) "rest-binary" (list 8 42000)) (toString .Values.settings.protocol) | default (list 1 63000) }}
+{{- $count := ternary (max .Values.dispatcher.replicas .Values.dispatcher.maxReplicas) .Values.dispatcher.replicas .Values.dispatcher.autoscaled }}
+{{- /* In thousandths of a core, while one dispatcher is away. */}}
+{{- $needed := divf (float64 .Values.settings.demand_qps) (max 1 (sub $count 1)) (last $planned) | minf 1 | mulf (first $planned) 1000 | ceil }}
+{{- with dig "requests" "cpu" "" (.Values.dispatcher.resources | default dict) }}
+  {{- if lt (mulf (include "larkspur.number" .) 1000) $needed }}
+    {{- fail (printf "a dispatcher's CPU request of %v is under %.0fm, which settings.demand_qps needs by that protocol: raise it, or dispatcher.replicas" . $needed) }}
+  {{- end }}
+{{- end }}
 {{- /* It advertises its address and not its name, which resolvers may hold on to for half a minute after a restart. */}}
 {{- $args := list
   (print "--controllers=" (include "larkspur.addresses" (list $ "controller" .Values.controller.replicas 7000)))

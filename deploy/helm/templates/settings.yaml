@@ -8,10 +8,6 @@ apiVersion: v1
 kind: ConfigMap
 metadata:
   {{- include "larkspur.metadata" (list $ "settings") | nindent 2 }}
-  {{- /* An install on kept disks founds nothing, and applies nothing. */}}
-  {{- if or .Release.IsUpgrade (not (lookup "v1" "PersistentVolumeClaim" .Release.Namespace (printf "data-%s-controller-0" (include "larkspur.name" .)))) }}
-  annotations: {larkspur/given: {{ include "larkspur.given" (list $ .Release.Revision) | quote }}}
-  {{- end }}
 data:
   settings.yaml: |
     {{- mergeOverwrite (deepCopy .Values.settings) $filled | toPrettyJson | nindent 4 }}

@@ -43,7 +43,7 @@ func startContainer(p *pod, spec core.Container) *container {
 	go func() {
 		err := c.process.Wait()
 		expected := c.stopping.Load() || p.Labels[batch.JobNameLabel] != ""
-		if c.runsFirst() {
+		if c.runsFirst() || len(p.OwnerReferences) == 0 { // the user makes a pod by hand to run one command
 			expected = err == nil
 		}
 		stoppedBadly := func() bool { return err != nil && c.stopping.Load() && !p.cutShort.Load() }
