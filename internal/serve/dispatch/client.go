@@ -273,12 +273,20 @@ func (c *client) check(q *wire.Query) (assignment, error) {
 		if a.track == nil {
 			return a, fmt.Errorf("%s; it has %q", wire.NoSuchModel, c.d.listing.routes.IDs())
 		}
+		if a.named && !q.Reserved && c.d.isUnused(a.track) { // a gateway has said "not found" itself
+			return a, fmt.Errorf("%s: no machine runs %v", wire.NoSuchModel, a.track.usage.ModelID)
+		}
 		features = a.track.model.Features
 	}
 	if err := c.d.opts.CheckFormat(q.Rows.Format, features); err != nil && !q.Unpacked {
 		return a, err
 	}
 	return a, q.Check()
+}
+
+// isUnused reports whether a version is listed only for a rollback, and no machine in reach runs it.
+func (d *Dispatcher) isUnused(t *track) bool {
+	return t.Dormant && !d.listing.open() && d.policy.machinesOf(t) == 0 && !d.relay.reaches(t.target)
 }
 
 // notNow returns the outcome of a query that the dispatcher can't take at all. "Overloaded" would be the ID's one response,
