@@ -128,11 +128,18 @@ func (j *judge) leaderless() (out spans) {
 
 // replies checks the versions that clients saw, which doesn't depend on the dispatcher's own word.
 func (j *judge) replies(dispatcher string, saved map[uint64]record.Sighting) {
-	uses := j.tally.Trails[dispatcher].Versions
-	newer, heard := uint32(0), node.Never // of the higher versions, the one heard first
+	whole := map[uint32]uint64{} // a row has only a number's low 32 bits, and a restore lifts the numbers past those
+	for version := range saved {
+		whole[uint32(version)] = max(whole[uint32(version)], version)
+	}
+	uses := map[uint64]*Use{}
+	for low, use := range j.tally.Trails[dispatcher].Versions {
+		uses[max(whole[low], uint64(low))] = use
+	}
+	newer, heard := uint64(0), node.Never // of the higher versions, the one heard first
 	for _, version := range slices.Backward(slices.Sorted(maps.Keys(uses))) {
 		use := uses[version]
-		if _, ok := saved[uint64(version)]; !ok {
+		if _, ok := saved[version]; !ok {
 			j.violate(SavedFirst, use.FirstHeard, "%s responded with version %d, which no controller saved", dispatcher, version)
 		}
 		if use.LastSent-j.run.ClockError > heard {
