@@ -21,7 +21,9 @@ spec:
 {{- range (lookup "batch/v1" "Job" .Release.Namespace "").items }}
   {{- $ours := eq (dig "metadata" "labels" "app.kubernetes.io/instance" "" .) $.Release.Name }}
   {{- if and $ours (eq (dig "metadata" "annotations" "larkspur/given" "" .) (include "larkspur.given" (list $ (sub $.Release.Revision 1)))) }}
-    {{- $asksForMore = and (dig "status" "failed" 0 .) (not (dig "status" "succeeded" 0 .)) }}
+    {{- $asksForMore = false }}
+    {{- /* Values that were refused are still new. */}}
+    {{- range dig "status" "conditions" list . }}{{ if eq (get . "reason") "PodFailurePolicy" }}{{ $asksForMore = true }}{{ end }}{{ end }}
   {{- end }}
 {{- end }}
 {{- /* The hook's own Job stays only if it failed. */}}
