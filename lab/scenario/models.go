@@ -165,8 +165,9 @@ func (s *Scenario) readModels(v input.Value) *Models {
 	for index, share := range m.shares() {
 		if m.Count > 1 { // or it is whichever the machines run, as without the key
 			first := store.ModelShare{ModelID: s.ModelID(index), Share: share}
+			first.MinZones = m.MinZones
 			if len(m.MemoryGB) > 0 {
-				first.MemoryGB, first.MinZones = m.MemoryGB[index%len(m.MemoryGB)], m.MinZones
+				first.MemoryGB = m.MemoryGB[index%len(m.MemoryGB)]
 			}
 			s.FirstModels = append(s.FirstModels, first)
 		}

@@ -26,10 +26,13 @@ func TestALostZonesMachinesAreReplacedElsewhere(t *testing.T) {
 	keepsClause(t, s, check.InTimeQueries)
 }
 
-func TestKnownIssueEachModelServesFromItsFewestZones(t *testing.T) {
-	known.Issue(t, "the planner is not told min_zones")
+func TestEachModelServesFromItsFewestZones(t *testing.T) {
+	long.Test(t)
 	s := readScaled(t, "testdata/shop/models.yaml", 1)
 	s.Models.MinZones, s.Models.RefreshEvery, s.Events = 2, 0, nil
+	for i := range s.FirstModels { // as reading a file with min_zones does
+		s.FirstModels[i].MinZones = 2
+	}
 	s.DemandQPS, s.Load = 30, scenario.Load{{QPS: 10}, {At: time.Minute, QPS: 10}} // one machine is enough for each
 	keepsClause(t, s, check.ModelZones)
 }

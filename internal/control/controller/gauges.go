@@ -41,6 +41,8 @@ type gauges struct {
 	// plan alone, unlike a speed: more machines would only add to those hosts' load.
 	inUse   map[string]float64
 	parking observe.Speeds
+	// knowsZones says that the leader has looked for silent zones.
+	knowsZones bool
 	// linkLost says that a dispatcher has lost its link since the previous sample.
 	linkLost bool
 }
@@ -128,6 +130,9 @@ func (l *leader) readGauges(d *store.Draft, now time.Duration) {
 			d.NoteFor(m, nil, l.stateOf(m).watcher.AdoptVetted(&s))
 			*d.EditTraffic(m) = s.Traffic
 		}
+	}
+	if !g.knowsZones && l.presence.Informed(now) { // before the leader's first move
+		l.noteSilentZones(d, now)
 	}
 	if now < g.next {
 		return

@@ -16,7 +16,7 @@ func (l *leader) followZones(d *store.Draft, sample observe.Sample) {
 	if len(zones) == 0 || !l.presence.Informed(now) {
 		return
 	}
-	l.fleet.Outages().SetSilent(&s.Catalog, l.silentZones(d), d.Base.Rating.Healthy, now)
+	l.noteSilentZones(d, now)
 	var boot time.Duration
 	for _, t := range s.Catalog.Types {
 		if d.Base.Rating.Healthy[t.Name] > 0 {
@@ -27,6 +27,11 @@ func (l *leader) followZones(d *store.Draft, sample observe.Sample) {
 		d.EditSettings().ClientZones = shares
 		d.Note("the load has moved between zones")
 	}
+}
+
+func (l *leader) noteSilentZones(d *store.Draft, now time.Duration) {
+	l.fleet.Outages().SetSilent(&d.Settings().Catalog, l.silentZones(d), d.Base.Rating.Healthy, now)
+	l.gauges.knowsZones = true
 }
 
 // silentZones says, of each zone that has dispatchers, whether all of them have stopped reporting.

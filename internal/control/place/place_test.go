@@ -173,7 +173,7 @@ func TestAnyHistoryKeepsTheInvariantAndComesToRest(t *testing.T) {
 
 func TestKnownIssueAPoolWithFarTooLittleMemoryComesToRest(t *testing.T) {
 	known.Issue(t, "versions that lack a zone can take the same room from each other in turn")
-	playHistory(t, 247)
+	playHistory(t, 1263)
 }
 
 // playHistory changes a random pool in a dozen ways, and lets it settle.

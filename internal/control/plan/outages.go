@@ -203,6 +203,7 @@ func lately(times map[string]time.Duration, machineType string, now time.Duratio
 
 // zonesOut returns the zones in which a machine has died and none answers, and those in which a launch never came up and none has since.
 // Where the dispatchers are silent too, a missing machine counts as dead at once, which starts the replacements 6 s sooner.
+// A zone that is dark needs no such sign, which a new leader wouldn't have.
 // It also returns the zones in which some machine answers.
 func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Duration) (out, answers map[string]bool) {
 	answers, lastUp := map[string]bool{}, map[string]time.Duration{}
@@ -218,7 +219,7 @@ func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Dura
 			up, cameUp := lastUp[t.Zone]
 			return lately(times, t.Name, now) && (!cameUp || up <= times[t.Name])
 		}
-		died := stands(o.died) || (o.silent[t.Zone] && present[i].Missing)
+		died := stands(o.died) || o.dark[t.Zone] || (o.silent[t.Zone] && present[i].Missing)
 		zoneDied := died && !answers[t.Zone]
 		if t.Zone != "" && (zoneDied || stands(o.neverUp)) {
 			out[t.Zone] = true

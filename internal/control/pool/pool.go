@@ -34,6 +34,8 @@ type Settings struct {
 	InsureZone  bool
 	Sharing     plan.Sharing
 	Minor       bool
+	// MinZones is the fewest zones to have machines in, where the pool is one model's own.
+	MinZones int
 	// Usual is the mix of most of a shared pool's models. It is nil unless a few others make the whole mix far harder.
 	Usual *catalog.Workload
 }

@@ -248,6 +248,7 @@ func (s *Situation) solve(lim obstacles) (plan.Plan, error) {
 	if err != nil {
 		return p, err
 	}
+	r, p = s.inFewestZones(r, p)
 	temporary := s.mayPass() || s.Shifting
 	if temporary && r.DemandQPS > 0 && !p.Short {
 		p = s.withoutSwap(r, p)

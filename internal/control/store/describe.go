@@ -41,7 +41,7 @@ func (s *Settings) DescribeWith(aims func(*Model) map[string]int) *manifest.Clus
 func (s *Settings) describeModel(c *manifest.Cluster, m *Model, weights manifest.Weights) manifest.Model {
 	heaviest, t := m.Version(weights.Heaviest()), s.TrafficOf(m)
 	out := manifest.Model{Name: m.Name, Weights: weights, Share: s.ShareOf(m), MemoryGB: heaviest.MemoryGB}
-	if m.MinZones > 1 {
+	if m.MinZones > 1 && s.SharesMachines {
 		out.MinZones = m.MinZones
 	}
 	if out.Share == 0 {

@@ -112,7 +112,7 @@ func (s *Settings) PoolSettings(m *Model, tags ...string) pool.Settings {
 		tags, cost = []string{""}, s.MeanCost()
 	}
 	p := *s.AsPool()
-	p.Minor = s.isMinor(m)
+	p.Minor, p.MinZones = s.isMinor(m), m.MinZones
 	if m.Traffic == nil { // as the shared pool's is
 		p.Sharing, p.Usual = s.sharing(), s.usualMix()
 	}

@@ -41,6 +41,8 @@ func (s *Settings) ListModels(models []ModelShare) {
 		t.DemandQPS *= m.Share
 		if s.SharesMachines {
 			t.Auto, m.MinZones, m.Versions[0].MemoryGB = false, first.MinZones, first.MemoryGB
+		} else if first.MinZones > 1 {
+			m.MinZones = first.MinZones
 		}
 		s.Models, tags = append(s.Models, m), append(tags, m.Versions[0].Tag)
 	}
