@@ -31,6 +31,8 @@ type backend struct {
 	repeats nameChecks      // of its example
 	calls   context.Context // ends with abandon
 	abandon context.CancelFunc
+	// quickestTrial is how long the quickest of its trial batches took.
+	quickestTrial time.Duration
 
 	env    node.Env
 	broken func(cause error)

@@ -27,8 +27,11 @@ func (l *loader) load(id catalog.ModelID, known lineage, exited func(error)) loa
 	if err != nil {
 		return loadResult{err: cmp.Or(context.Cause(ctx), err)}
 	}
-	b.slots = l.slots
+	if b.quickestTrial <= timedFor { // a slower one is timed beside the others' batches, since the dispatcher takes the slots to be free
+		b.slots = l.slots
+	}
 	cost, err := measure(ctx, b.profile.Curve, b.time)
+	b.slots = l.slots
 	return loadResult{b, cost, err}
 }
 

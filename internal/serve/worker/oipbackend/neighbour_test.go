@@ -8,10 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"larkspur/client"
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/mocktriton"
+	"larkspur/lab/tiny"
 )
 
 func TestASlowModelWithNoQueriesGetsNoCallsWhileItsNeighbourIsInUse(t *testing.T) {
@@ -38,18 +37,29 @@ func TestASlowModelWithNoQueriesGetsNoCallsWhileItsNeighbourIsInUse(t *testing.T
 	}
 }
 
-func TestKnownIssueTheLoadOfASlowModelMakesNoNeighbourLate(t *testing.T) {
-	known.Issue(t, "its probe and its timings take the machine's slot, which the dispatcher takes to be free")
+// Each call that loads the slow model stays open until a query of its neighbour's has been answered in time.
+func TestTheLoadOfASlowModelMakesNoNeighbourLate(t *testing.T) {
+	long.Test(t)
 	b := newSharedBox(t, "http", apart, mocktriton.Options{})
-	b.put("b", 1, mocktriton.Weights{PerCall: 300 * time.Millisecond})
-	b.name = b.cluster.AddShared("http://"+b.HTTP+"/v2/models/"+apart, time.Minute)
+	var loaded, heldUp atomic.Bool
+	gate := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(&url.URL{Scheme: "http", Host: b.HTTP})
+		if r.In.URL.Path != "/v2/models/b-1/infer" {
+			return
+		}
+		for began := time.Now(); !loaded.Load() && !heldUp.Load() && !b.answers("a/1"); time.Sleep(2 * time.Millisecond) {
+			heldUp.CompareAndSwap(false, time.Since(began) > 15*time.Second)
+		}
+	}})
+	t.Cleanup(gate.Close)
+	b.put("b", 1, mocktriton.Weights{PerCall: 50 * time.Millisecond})
+	b.name = b.cluster.AddShared(gate.URL+"/v2/models/"+apart, time.Minute)
 	b.order("a/1")
 	b.awaitAnswers("a/1")
 	b.order("a/1", "b/1")
-	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
-		q := client.Query{Model: "a", Products: []uint64{1}, Features: []float32{1, 0}, Deadline: 150 * time.Millisecond}
-		if _, err := b.client.Score(t.Context(), q); err != nil {
-			t.Fatal(err)
-		}
+	tiny.Eventually(t, "b is held", func() bool { return heldUp.Load() || len(b.report.Load().Held) == 2 })
+	loaded.Store(true)
+	if heldUp.Load() {
+		t.Error("the neighbour's queries waited for a call of the load")
 	}
 }

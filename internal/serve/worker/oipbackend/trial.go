@@ -69,6 +69,7 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 		return nil, err
 	}
 	var versions []wire.Model
+	quickest := wire.MaxDeadline
 	for _, size := range []int{1, profile.Curve.Max()} {
 		rows, began, by := trial.rows(size, model), time.Now(), make([]wire.Model, profile.Slots)
 		if err := model.Check(rows); err != nil {
@@ -87,7 +88,7 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 		if took, limit := time.Since(began), batchDeadline(profile, size); took > limit {
 			return nil, fmt.Errorf("a trial batch of %d products took %v, and may take %v", size, took, limit)
 		}
-		versions = append(versions, by...)
+		versions, quickest = append(versions, by...), min(quickest, time.Since(began))
 	}
 	if len(slices.Compact(versions)) > 1 {
 		return nil, errChanged
@@ -97,7 +98,8 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 			return nil, cmp.Or(err, errors.New("two probes of the model disagree"))
 		}
 	}
-	return &backend{model: model, version: versions[0], profile: profile, trial: trial, slots: newSlots(profile.Slots)}, cmp.Or(versions[0].Check(), model.checkNumber(versions[0].Version), known.admit(model))
+	b := &backend{model: model, version: versions[0], profile: profile, trial: trial, slots: newSlots(profile.Slots), quickestTrial: quickest}
+	return b, cmp.Or(versions[0].Check(), model.checkNumber(versions[0].Version), known.admit(model))
 }
 
 // reach returns the model on new connections, if its server says that it is ready. That takes no work, so it gets little time.
