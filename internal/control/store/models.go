@@ -121,6 +121,9 @@ func (s *Settings) PoolSettings(m *Model, tags ...string) pool.Settings {
 	for _, tag := range tags[1:] {
 		p.Catalog.Types = append(p.Catalog.Types, s.Catalog.TypesOf(tag)...)
 	}
+	if m.Unshared > 0 && !s.SharesMachines {
+		p.Catalog.Types = catalog.WithUnshared(p.Catalog.Types, m.Unshared, p.Workload.MeanSize())
+	}
 	for i := range p.Catalog.Types {
 		name := p.Catalog.Types[i].Name
 		if speed, differs := s.speedOf(name); differs || cost != 1 {
