@@ -49,7 +49,7 @@ Now nothing is rationed until a pool serves or the cloud has throttled a launch.
 
 ## What is left
 
-- The signs aren't saved. A new leader that didn't see the deaths may launch into the dark zone once more.
+- The signs aren't saved. A new leader that didn't see the deaths goes by the zone's silent dispatchers, so it may launch once more into a dark zone that has none.
 - A zone that returns gets only new machines. Nothing that runs is swapped to level the zones.
 - Zones with different prices aren't alike, so the cheapest may still take a whole type.
 - A plan that the budget leaves short isn't rationed, and may spend the last tokens on small machines.

@@ -8,4 +8,4 @@
 
 **Test.** `TestASlowModelWithNoQueriesGetsNoCallsWhileItsNeighbourIsInUse`.
 
-**Still open.** Its probe and its timings take the slot in the same way while it loads. `TestKnownIssueTheLoadOfASlowModelMakesNoNeighbourLate`.
+**While it loads,** its timings took the slot in the same way. A version whose trial batches took over 20 ms is now timed beside the others' batches, as its probe always was. Its first cost may be too high for that, until real batches correct it. A server that runs only one call at a time still makes the neighbour wait. The test is `TestTheLoadOfASlowModelMakesNoNeighbourLate`.
