@@ -49,5 +49,4 @@ Other work shared the cores, so neither shows how much of that is the gateway's.
 - Beside 128 callers of 120 KB of JSON with deadlines of a minute, it had 75 to 96%. Before, it had 69 to 79%.
 - Beside 7,950 connections that each sent 15 KB of short headers at once, it had 65 and 75%, and 91% with one long header.
 
-Calls that a library queues behind a paused gateway get whole deadlines once it writes them. Of 20,000, 18,976 got late predictions. Counting them from the pause until their client had had room left 1,010 and 5,094.
-That would also refuse fresh calls for longer after each pause, so it wasn't kept.
+Calls that a library queues behind a paused gateway have [their own entry](bugs/calls-queued-behind-a-pause.md).

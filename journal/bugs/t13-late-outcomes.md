@@ -12,7 +12,7 @@ Giving up sooner only on a dispatcher that has been silent for half a deadline w
 
 No choice removes it. A query can't be given up before its deadline, so a stall of one deadline, at that moment, makes any client late.
 
-**A proxy that wakes from a pause** ends new requests late: for 0.7 s after a pause of 3 s at 3,000 queries a second, on a busy host. Its stale requests are already refused undecoded, but new ones wait behind them. That is [fixed](woken-proxys-listen-queue.md) for the listen queue, and not for open connections (`TestKnownIssueAProxyThatWakesEndsNewQueriesInTime`).
+**A proxy that wakes from a pause** ends new requests late: for 0.7 s after a pause of 3 s at 3,000 queries a second, on a busy host. Its stale requests are already refused undecoded, but new ones wait behind them. That is [fixed](woken-proxys-listen-queue.md) for the listen queue, and [for open connections](woken-proxys-open-connections.md).
 
 Two causes of outcomes from the client with no allowed cause are gone: see `q11-short-ends-long.md` and `side-connection-stays-down.md`.
 

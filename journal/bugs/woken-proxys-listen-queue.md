@@ -10,5 +10,5 @@
 
 **Test.** `TestAProxyThatWakesServesNewConnectionsFirst`. It counts the stale requests that are answered first, since a limit of 40 ms would fail by chance on a busy host.
 
-**Left.** Stale requests on connections that were already open are still read in order. 3,000 of them hold a new one up for 140 to 280 ms, on busy cores. `TestKnownIssueAProxyThatWakesEndsNewQueriesInTime` now plays that case.
+**Left.** Stale requests on connections that were already open were still read in order, until [a later fix](woken-proxys-open-connections.md).
 On one HTTP/2 connection no order but that of arrival is possible.

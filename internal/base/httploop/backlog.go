@@ -10,10 +10,13 @@ func (c *Conn) Backlogged() bool {
 	return c.raw.Flooded() || (c.filledInTurn > 0 && c.server.turn-c.filledInTurn <= turnsOfATrip)
 }
 
-// Defers implements netloop.Deferrer, if the connection's handler does.
+// Defers implements netloop.Deferrer. It also asks the connection's handler, if that is one.
 func (c *Conn) Defers() bool {
+	if c.draining {
+		return false
+	}
 	d, ok := c.handler.(netloop.Deferrer)
-	return ok && !c.draining && d.Defers()
+	return c.waitsInArrears() || (ok && d.Defers())
 }
 
 // noteBytes counts what a stream of messages has brought in this turn. Its window is renewed once a quarter is used, so a client

@@ -69,9 +69,11 @@ type Conn struct {
 	ended                       bool // the client will send no more
 	draining, lingering, closed bool
 	dismissed                   bool  // the server needs its place, or is stopping, or the client has broken the protocol
+	onlyListens                 bool  // see KeepForListener
 	stalledTo                   int64 // see Stalled
 	weight
 	delivery
+	inArrears
 }
 
 // mark is a place in the outgoing stream that someone waits for.
@@ -84,8 +86,7 @@ type mark struct {
 // Arrive implements netloop.RawHandler.
 func (c *Conn) Arrive(at time.Duration, data []byte, end error) {
 	if len(data) > 0 && !c.closed && !c.lingering {
-		c.server.now = c.server.loop.Now()
-		c.server.pause.notice(c.server.now)
+		c.server.wake()
 		c.arrived, c.heard = at, c.server.now
 		if h, shared := c.protocol.(*http2Conn); shared {
 			h.noteArrival(at, len(data))

@@ -65,8 +65,14 @@ func (x *Exchange) open() bool { return !x.answered && !x.declined && x.receiver
 // Answered reports whether the answer is complete, or the exchange has been cancelled.
 func (x *Exchange) Answered() bool { return x.answered }
 
-// Age is how long ago the latest bytes reached this host.
-func (x *Exchange) Age() time.Duration { return x.conn.server.loop.Now() - x.conn.arrived }
+// Age is how long ago the latest bytes reached this host, or would have but for our pause.
+func (x *Exchange) Age() time.Duration {
+	arrived := x.conn.arrived
+	if x.id != 0 && !x.hasMessages { // the answer to a ping overtakes the bodies of requests that have begun
+		arrived = min(arrived, x.queuedSince)
+	}
+	return x.conn.server.loop.Now() - arrived
+}
 
 // Length is that of the request's body, or -1 if it isn't declared.
 func (x *Exchange) Length() int64 { return x.length }

@@ -35,6 +35,7 @@ type inflow struct {
 	window           int64         // the room that a renewal restores
 	unheard          []grant       // the part of that room which the client may not know of yet
 	due              time.Duration // when it is cancelled, or 0
+	queuedSince      time.Duration // the start of the pause in which it may have been queued, or node.Never
 	sending, held    bool          // the client is; its window is
 	fitted           bool          // its one message has been given room
 	declined         bool          // the rest of its body isn't wanted

@@ -21,7 +21,14 @@ const (
 )
 
 // deservesPatience reports whether the connection is kept for a request that may be waiting on it.
-func (c *Conn) deservesPatience() bool { return !c.stranger && !c.dismissed && !c.ended }
+func (c *Conn) deservesPatience() bool {
+	isWanted := !c.stranger || c.onlyListens
+	return isWanted && !c.dismissed && !c.ended
+}
+
+// KeepForListener has even a stranger's connection outlast a partition. It is for a client that writes only when it is written to, and
+// so would never learn of a close that was lost on its way.
+func (c *Conn) KeepForListener() { c.onlyListens = true }
 
 // stall gives up on the answers that a full socket has kept waiting. Their exchanges end. By HTTP/2 their bytes stay queued, since
 // the connection is of no use without them. By HTTP/1.1 the client is still waiting for its answer, and has sent nothing since.

@@ -174,3 +174,19 @@ func TestAFewFullHTTP2ConnectionsAreKeptWithoutTheirExchanges(t *testing.T) {
 		t.Errorf("%d connections took another request, want %d", served, kept)
 	}
 }
+
+func TestAStrangerThatOnlyListensOutlastsAPartition(t *testing.T) {
+	for _, listens := range []bool{false, true} {
+		e := startVirtual(timeLimits(10*time.Second, 40*time.Second))
+		c := e.drainer(t)
+		c.conn.served.SetStranger(true)
+		if listens {
+			c.conn.served.KeepForListener()
+		}
+		c.conn.socket.Cut(true, true)
+		e.RunFor(5 * time.Minute)
+		if c.conn.socket.Broken == listens {
+			t.Errorf("it listens: %v, and its connection is closed: %v", listens, c.conn.socket.Broken)
+		}
+	}
+}

@@ -59,6 +59,7 @@ type Server struct {
 	turn       int64         // counts from 1
 	sweeps     node.Timer
 	pause      pause
+	arrears    arrears
 	warnedUsed time.Duration // when an HTTP/1.1 connection that Warn has warned was last used
 
 	block block
@@ -102,7 +103,8 @@ func (s *Server) Serve(raw Socket, http2 bool, age time.Duration, h Handler) *Co
 		s.pause.awake = s.now // the loop has only slept
 		s.prepareSweep()
 	}
-	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now}
+	s.wake()
+	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now, inArrears: inArrears{pauseSeen: s.pause.ended}}
 	c.delivery = delivery{advanced: s.now, looked: s.now, retriesFor: longestPartition}
 	c.earliest = Earliest{Written: s.now - age, Sent: s.now - age, Likely: s.now - age}
 	s.conns[c] = struct{}{}
@@ -146,8 +148,7 @@ func (s *Server) Close() {
 }
 
 func (s *Server) sweep() {
-	s.now = s.loop.Now()
-	s.pause.notice(s.now)
+	s.wake()
 	if len(s.conns) > 0 { // or else the loop is left asleep
 		s.prepareSweep()
 	}

@@ -39,6 +39,7 @@ func startVirtual(limits httploop.Limits) virtualEcho {
 type virtualConn struct {
 	world    *virtual.World
 	socket   *tcp.Socket
+	served   *httploop.Conn
 	received bytes.Buffer
 	deadline time.Duration
 }
@@ -46,7 +47,8 @@ type virtualConn struct {
 func (e virtualEcho) dial(http2 bool) *virtualConn {
 	c := &virtualConn{world: e.World, deadline: e.Now() + time.Hour}
 	c.socket = tcp.New(e.echo.loop, func(b []byte) { c.received.Write(b) })
-	c.socket.Arrive = e.echo.server.Serve(c.socket, http2, 0, e.echo).Arrive
+	c.served = e.echo.server.Serve(c.socket, http2, 0, e.echo)
+	c.socket.Arrive = c.served.Arrive
 	return c
 }
 

@@ -41,6 +41,7 @@ func newDiscoveryCall(call grpcCall) (*discoveryCall, error) {
 	}
 	c := &discoveryCall{grpcCall: call, session: session}
 	front.streams[c] = struct{}{}
+	call.conn.served.KeepForListener()
 	return c, nil
 }
 

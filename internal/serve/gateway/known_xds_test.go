@@ -19,12 +19,18 @@ import (
 	"larkspur/lab/tiny"
 )
 
-// steeredBy returns what makes a call with that timeout, once a first has been answered.
-func steeredBy(t *testing.T, servers ...string) (call func(time.Duration) error) {
+// steeredService returns once a first call has been answered.
+func steeredService(t *testing.T, servers ...string) pb.GRPCInferenceServiceClient {
 	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.Plaintext(), servers...)))
 	steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
 	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials())))
 	orPanic(service.ServerLive(t.Context(), &pb.ServerLiveRequest{}))
+	return service
+}
+
+// steeredBy returns what makes a call with that timeout.
+func steeredBy(t *testing.T, servers ...string) (call func(time.Duration) error) {
+	service := steeredService(t, servers...)
 	return func(timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()

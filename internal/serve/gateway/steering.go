@@ -151,7 +151,7 @@ func (c *conn) noteStatus(code codes.Code) {
 		return
 	}
 	c.failedInRow++
-	if erred := &c.front.g.steering.erred; c.failedInRow >= xds.FailuresToEject && !erred.Load() {
+	if erred := &c.front.g.steering.erred; !erred.Load() && xds.MayEject(c.failedInRow, time.Since(epoch)-time.Duration(c.used.Load())) {
 		erred.Store(true)
 	}
 }

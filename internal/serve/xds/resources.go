@@ -105,7 +105,7 @@ var ejection = &cluster.OutlierDetection{
 	EnforcingFailurePercentage:     wrapperspb.UInt32(100),
 	FailurePercentageThreshold:     wrapperspb.UInt32(99),
 	FailurePercentageMinimumHosts:  wrapperspb.UInt32(1),
-	FailurePercentageRequestVolume: wrapperspb.UInt32(FailuresToEject),
+	FailurePercentageRequestVolume: wrapperspb.UInt32(1), // a caller that waits for each call may have no more in a round
 }
 
 // newEndpoints makes each gateway a locality, since gRPC weighs those and not endpoints. See Session.renew for the generation.

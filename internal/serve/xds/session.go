@@ -33,8 +33,11 @@ const (
 	reseatGap = 2 * time.Millisecond
 )
 
-// FailuresToEject is the fewest failures in a row for which a caller ejects a gateway.
-const FailuresToEject = 2
+// MayEject reports whether a caller is likely to eject a gateway for that many failures in a row, the last of which came so long
+// after the answer before it. One is enough for a caller that is too quiet to have a success in the same round.
+func MayEject(failures int, sinceLastAnswer time.Duration) bool {
+	return failures > 1 || sinceLastAnswer > judgeAfter/3
+}
 
 const (
 	// beatEvery is the least time between heartbeats. A gateway polls every 50 ms, so they are 250 ms apart.
@@ -80,6 +83,7 @@ type Session struct {
 	allowed      time.Time // when answers was last reset
 	answers      int
 	awaitedNonce string // of a heartbeat that the caller has yet to acknowledge
+	awaitedSince time.Time
 }
 
 // subscription is the resources of one type that a caller has asked for.
@@ -186,13 +190,14 @@ func (s *Session) Poll(now time.Time) (responses [][]byte) {
 	// A caller that is paused would otherwise wake to a long queue of heartbeats.
 	listening := len(s.clusters.names) > 0 && s.awaitedNonce == ""
 	if s.clusters.owed || (beatDue && listening) {
-		s.beaten = now
+		s.beaten, s.awaitedSince = now, now
 		responses = append(responses, s.heartbeat()...)
 	}
 	if s.endpoints.owed {
 		s.regroup(s.endpoints.names)
 	}
-	if s.reshare(now) {
+	isAway := s.awaitedNonce != "" && now.Sub(s.awaitedSince) > retryEvery // updates would fill its socket, and so have it closed
+	if (s.endpoints.owed || !isAway) && s.reshare(now) {
 		responses = append(responses, s.endpointsResponse())
 	}
 	s.listeners.owed, s.clusters.owed, s.endpoints.owed = false, false, false

@@ -6,12 +6,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"larkspur/lab/known"
 )
 
-func TestKnownIssueAProxyThatWakesEndsNewQueriesInTime(t *testing.T) {
-	known.Issue(t, "a new request waits behind those that came on open connections while the proxy was paused")
+func TestAProxyThatWakesServesNewRequestsAheadOfThoseOnOpenConnections(t *testing.T) {
 	const deadline, backlog = 20 * time.Millisecond, 3000
 	c := newUser(t).startCluster()
 	proxy, addr := c.startProxy()
@@ -19,16 +16,23 @@ func TestKnownIssueAProxyThatWakesEndsNewQueriesInTime(t *testing.T) {
 	for range backlog {
 		open = append(open, c.dialUnread(addr))
 	}
+	c.answeredAt(c.sendUnread(addr, namedQuery("first", deadline, 10)))
 	time.Sleep(time.Second)
 	proxy.signal(syscall.SIGSTOP)
 	for i, conn := range open {
 		postOn(conn, namedQuery(fmt.Sprint(i), deadline, 10))
 	}
 	time.Sleep(time.Second)
+	fresh := c.sendUnread(addr, namedQuery("new", deadline, 10))
 	proxy.signal(syscall.SIGCONT)
-	sent := time.Now()
-	_, _ = c.sendUnread(addr, namedQuery("new", deadline, 10)).Read(make([]byte, 1))
-	if took := time.Since(sent); took > 2*deadline {
-		t.Errorf("its outcome took %v", took)
+	answered, ahead := c.answeredAt(fresh), 0
+	for _, conn := range open {
+		if c.answeredAt(conn).Before(answered) {
+			ahead++
+		}
+	}
+	t.Logf("%d of %d stale requests were answered first", ahead, backlog)
+	if ahead > backlog/2 {
+		t.Error("that is over half")
 	}
 }
