@@ -44,3 +44,10 @@ The shorter batches took one small pool's expired queries from 297 to 181. With 
 - In a mild overload of a cell with under a dozen slots, 1 to 2% are refused while other lists are whole.
 - Cells of three or four accelerators with 30 models lose 1 to 2% of a model's products in the queue, with no flood.
 - A tenant whose flood of a small model is within its share of the whole pool is owed 99% by one clause, and only that model's rating by another. It gets what that model's copies can score, which was 19%.
+- A flood that takes the hosts' CPU delays every model's frames alike. Parking spares a small model's machines, and can't spare it that.
+
+`lab/sim/known_sharing_test.go` shows each. These three are older:
+
+- **A share that rises faster than copies load or machines boot.** In `ALargeModelThatSoonBecomesTheBusiest` the rise starts at 5 s, and outgrows the copies at 18 s. A copy takes 18 s to load, so it would have had to be ordered before the rise began. The misses end at 27 s. Only a pool that kept every model ready for the whole demand could cover any swap, which on machines of their own multiplies the bill by the number of models.
+- **Copies that displace each other for good.** Seed 247 now comes to rest, by luck. Of the seeds from 150, the first that doesn't is 1,263, where three versions take one place in turn. I take each to have lost that cell as a home once it has loaded there, and didn't try a fix.
+- **Random schedules on small shared pools.** One that I traced had a zone's cell come back and get all of that zone's load at once, which the last change above mends. In another run of it, a model was over its rating in one cell for a second, and within it in the pool.

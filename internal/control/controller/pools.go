@@ -236,7 +236,7 @@ func (l *leader) carryOut(d *store.Draft, p *poolRound, m *pool.Moves) {
 		if n > 0 {
 			victims := l.victimsIn(d, p, match)
 			for _, v := range victims[:min(n, len(victims))] {
-				if l.fleet.Vacated(v) && !(l.gauges.cramp.holdsMachines && l.fleet.Stays(v)) {
+				if held := l.gauges.cramp.holdsMachines && l.fleet.Stays(v); l.fleet.Vacated(v) && !held {
 					d.Move(v, store.Draining, cause)
 				}
 			}
