@@ -4,8 +4,10 @@
 
 **Cause.** The replacement didn't vote, but it counted as one of the old majority that hands the IDs over.
 
-**Fix.** No copy is ordered until most old voters can't go by an earlier lineup. Each of those has heard the new one and holds its address's identity, or its host says that it has stopped. Otherwise the move names them, and waits for them or for `members forget`, as a restore does.
+**Fix.** No copy is ordered until most old voters can't go by an earlier lineup. Each of those has heard the new one and holds its address's identity. Otherwise the move names them, and waits for them or for `members forget`, as a restore does.
 
-**Cost.** With one registrar's host silent and another's folder lost, a move takes that one more command.
+At first a refused connection counted as proof of a stop. Another tester's firewall refused the leader's dials, and again all of 100 IDs got two responses.
 
-**Test.** `TestAMoveWaitsWhileTheOldRegistrarsMayHaveAMajorityUnheard`.
+**Cost.** With one registrar dead and another's folder lost, a move takes that one more command.
+
+**Tests.** `TestAMoveWaitsWhileTheOldRegistrarsMayHaveAMajorityUnheard` and `TestAMoveTakesNoRefusedConnectionForProofThatARegistrarHasStopped`.

@@ -55,7 +55,6 @@ func moveBesideABlankRegistrar(t *testing.T, lose func(*cluster)) *cluster {
 func TestAMoveWaitsWhileTheOldRegistrarsMayHaveAMajorityUnheard(t *testing.T) {
 	for name, settle := range map[string]func(*cluster){
 		"it answers":          func(c *cluster) { c.nodes["r1"].Resume() },
-		"it stops":            func(c *cluster) { c.kill("r1") },
 		"the operator's word": func(c *cluster) { c.must(c.edit(members.Edit{Forget: true})) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,4 +72,13 @@ func TestAMoveWaitsWhileTheOldRegistrarsMayHaveAMajorityUnheard(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMoveTakesNoRefusedConnectionForProofThatARegistrarHasStopped(t *testing.T) {
+	c := moveBesideABlankRegistrar(t, func(c *cluster) { c.kill("r1") })
+	c.RunFor(2 * registrar.Recent)
+	c.expect("d0", 7, unknown)
+	c.must(c.edit(members.Edit{Forget: true}))
+	c.awaitEnd()
+	c.expect("d0", 8, won)
 }

@@ -44,18 +44,18 @@ func (d *Driver) spreadWaitsFor() string {
 }
 
 // rivalsWaitFor holds the copies up while the old voters may have a majority that knows nothing of them: the silent ones, together with
-// the processes that unproven ones have replaced.
+// the processes that unproven ones have replaced. A refused connection shows nothing, since a firewall can refuse too.
 func (d *Driver) rivalsWaitFor() string {
 	if d.lineup.Step != config.Copying || d.cluster.Lists().SilentStopped {
 		return ""
 	}
-	unsure := d.shortOfMajority(d.lineup.Addrs, func(c *contact) bool { return c.stopped || (c.isTold() && !c.account.Unproven) })
+	if silent := d.shortOfMajority(d.lineup.Addrs, (*contact).answers); silent != "" {
+		return silent + " to hand the IDs over"
+	}
+	unsure := d.shortOfMajority(d.lineup.Addrs, func(c *contact) bool { return c.answers() && c.isTold() && !c.account.Unproven })
 	if unsure != "" {
 		return unsure + " to answer, each with its own folder. If their old processes can never run on, as they could behind a partition, " +
 			"say so with 'larkspur members forget'"
-	}
-	if silent := d.shortOfMajority(d.lineup.Addrs, (*contact).answers); silent != "" { // one that is stopped may return unproven
-		return silent + " to hand the IDs over"
 	}
 	return ""
 }
