@@ -7,6 +7,6 @@
 1. The dispatcher that worked had closed the silent client's connection. The frozen ones hadn't, and silence is counted in pings, so they got every query.
 2. After 512 s, drift may hide over 250 ms of a suspended host's sleep. No clock then vouched for a query from before its next reading, so the client couldn't reserve those IDs.
 
-**Fix.** A router that has stood still for 10 s dials every dispatcher afresh, and holds its queries for the first that answers. What drift may hide is added to the query's age: 1.6 s after 27 minutes. That also serves a client after a long partition. A hold still needs a clock that vouches.
+**Fix.** A router that has stood still for 10 s dials every dispatcher afresh, and holds its queries for the first that answers. A tester then showed that those which had expired in the pause were still `unavailable`, so they wait too. What drift may hide is added to the query's age: 1.6 s after 27 minutes. That also serves a client after a long partition. A hold still needs a clock that vouches.
 
-**Test.** `TestAClientThatWakesFromALongPauseIsServedByTheLastDispatcher` and `TestASleepThatDriftHidesInALongGapIsStillBounded`.
+**Tests.** `TestAQueryThatExpiredInItsClientsLongPauseGetsAResponse`, `TestAClientThatWakesFromALongPauseIsServedByTheLastDispatcher` and `TestASleepThatDriftHidesInALongGapIsStillBounded`.

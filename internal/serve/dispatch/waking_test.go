@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
 )
 
 func TestAClientThatWakesFromALongPauseIsServedByTheLastDispatcher(t *testing.T) {
@@ -35,5 +36,20 @@ func TestAClientThatWakesFromALongPauseIsServedByTheLastDispatcher(t *testing.T)
 		if got[wire.Predicted] != 450 {
 			t.Errorf("after %v, its queries ended as %v", pause, got)
 		}
+	}
+}
+
+func TestAQueryThatExpiredInItsClientsLongPauseGetsAResponse(t *testing.T) {
+	r, table := newRig(t, few), outcomes{}
+	s := r.sender("x", table)
+	q, _ := route.Pack("q", 1, []uint64{1}, nil, deadline)
+	q.Due, s.ids = s.Now(), []string{"q"}
+	s.Pause()
+	r.world.RunFor(12 * time.Second)
+	s.Post(func() { s.router.Send(&q) })
+	s.Resume()
+	r.world.RunFor(deadline)
+	if responses(table["q"]) != 1 {
+		t.Errorf("it ended as %+v", table["q"])
 	}
 }

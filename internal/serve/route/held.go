@@ -43,6 +43,7 @@ func (r *Router) noteRunning(now time.Duration) {
 	if stoodStill <= staleAfter || r.closed || r.opts.Home != "" {
 		return
 	}
+	r.woke = now
 	for _, l := range r.links {
 		if l.busy() { // a reply may wait in its socket
 			l.live = false
@@ -57,7 +58,7 @@ func (r *Router) noteRunning(now time.Duration) {
 
 // hold keeps a query that has nowhere to go, and reports whether it has.
 func (r *Router) hold(q *Query, now time.Duration) bool {
-	if !q.goesAnywhere() || now >= q.Due+q.Deadline {
+	if !q.goesAnywhere() || now >= r.holdBy(q) {
 		return false
 	}
 	awaitsRestart := r.awaitsRestart(q, now)
@@ -67,11 +68,20 @@ func (r *Router) hold(q *Query, now time.Duration) bool {
 	h := heldQuery{*q, q.Rows.Keep()}
 	h.Rows = h.kept.Rows
 	r.held, r.heldBytes = append(r.held, h), r.heldBytes+h.kept.Footprint()
-	r.wakeBy(q.Due + q.Deadline)
+	r.wakeBy(r.holdBy(q))
 	if awaitsRestart {
 		r.wakeBy(min(q.restartBy(), now+wire.PingEvery))
 	}
 	return true
+}
+
+// holdBy is until when a query may wait for a dispatcher. One whose outcome fell due while the router stood still waits a little, since
+// only a dispatcher can get it a response.
+func (r *Router) holdBy(q *Query) time.Duration {
+	if q.Due+2*q.Deadline < r.woke {
+		return r.woke + q.Deadline/2
+	}
+	return q.Due + q.Deadline
 }
 
 // goesAnywhere reports whether the query names no dispatcher.
@@ -128,9 +138,9 @@ func (r *Router) sendHeld() {
 	now, waits, held := r.env.Now(), r.awaitsMembers(), r.held
 	r.held = nil
 	for i := range held {
-		if q := &held[i]; waits && now < q.Due+q.Deadline {
+		if q := &held[i]; waits && now < r.holdBy(&q.Query) {
 			r.held = append(r.held, *q)
-			r.wakeBy(q.Due + q.Deadline)
+			r.wakeBy(r.holdBy(&q.Query))
 		} else {
 			r.heldBytes -= q.kept.Footprint()
 			r.send(&q.Query, now)

@@ -153,7 +153,7 @@ type Router struct {
 	watchesClosely bool // see WatchClosely
 	hungUp         bool // in this pass over the open queries
 	lastSent       time.Duration
-	ran            time.Duration // see noteRunning
+	ran, woke      time.Duration // see noteRunning
 	held           []heldQuery   // see held.go
 	heldBytes      int
 	refused        []Result // ended in Send, and not yet delivered
