@@ -75,10 +75,10 @@ func (r *Router) hold(q *Query, now time.Duration) bool {
 	return true
 }
 
-// holdBy is until when a query may wait for a dispatcher. One whose outcome fell due while the router stood still waits a little, since
+// holdBy is until when a query may wait for a dispatcher. One whose time ran out while the router stood still waits a little, since
 // only a dispatcher can get it a response.
 func (r *Router) holdBy(q *Query) time.Duration {
-	if q.Due+2*q.Deadline < r.woke {
+	if r.woke != 0 && q.Due+q.Deadline/2 < r.woke {
 		return r.woke + q.Deadline/2
 	}
 	return q.Due + q.Deadline
