@@ -29,16 +29,20 @@ type layout struct {
 	phases  []phase
 	// groups names the columns that are judged over the whole run: size quartiles, then busy clients, then classes, zones and floods.
 	// Those are the first shared columns. Each tenant's own quartiles and classes follow.
-	groups  []string
-	shared  int
-	owners  []int // each column's tenant, in a run with tenants
-	clients int
-	delays  []delay
-	tenants []string
-	senders []sender // by client
-	zones   []int    // the column of each client's zone; nil if callers have none
-	queues  queueLayout
-	callers record.Callers
+	groups []string
+	shared int
+	owners []int // each column's tenant, in a run with tenants
+	// mix is how many columns each tenant has. If one of several models is flooded, as many more follow from the column bystanders, for
+	// the queries of the other models meanwhile.
+	mix, bystanders int
+	floods          []scenario.Flooding
+	clients         int
+	delays          []delay
+	tenants         []string
+	senders         []sender // by client
+	zones           []int    // the column of each client's zone; nil if callers have none
+	queues          queueLayout
+	callers         record.Callers
 }
 
 type phase struct {

@@ -108,7 +108,7 @@ func TestAFloodedModelIsOwedOnlyItsOwnRating(t *testing.T) {
 		{"its excess is refused", flooded(1, 11, shed), nil},
 		{"more than that", flooded(1, 5, shed), breaks(Goodput)},
 		{"its excess is late", flooded(1, 11, late), breaks(Shedding)},
-		{"the other model is refused", flooded(0, 11, shed), breaks(ModelShare)},
+		{"the other model is refused", flooded(0, 11, shed), breaks(ModelShare, InTimeGroup)},
 	})
 }
 
@@ -247,5 +247,20 @@ func BenchmarkAHundredModels(b *testing.B) {
 		for b.Loop() {
 			Judge(&r.Run, tally, &r.Facts)
 		}
+	})
+}
+
+func TestAnotherModelsFloodExcusesNoSizeQuartile(t *testing.T) {
+	missed := func(count int) func(*run) {
+		return func(r *run) {
+			all(inModels(2), floodOf(1, 20*s), rateModels(0, 650, 450))(r)
+			r.Facts.Versions[0].RatedQPS = 1100
+			smallest := slices.MinFunc(r.Rows, func(a, b record.Query) int { return int(a.Size) - int(b.Size) })
+			missOf(0, smallest.Size, 21*s, count)(r)
+		}
+	}
+	tryPlants(t, []plant{
+		{"a few of the smallest", missed(10), nil},
+		{"under 1% of the model, but all in one quartile", missed(40), breaks(InTimeGroup)},
 	})
 }

@@ -176,6 +176,9 @@ func (t *Tally) first(q *record.Query) {
 			if int(q.Client) < len(t.senders) {
 				count(t.ownColumn(t.senders[q.Client].tenant, column))
 			}
+			if t.isBystander(q) {
+				count(t.ownColumn(len(t.tenants), column))
+			}
 		}
 	}
 	if int(q.Client) < t.clients {

@@ -66,6 +66,11 @@ func (l *layout) placeTenants(s *scenario.Scenario) {
 	for tenant := range l.tenants {
 		l.groups, l.owners = append(l.groups, mix...), append(l.owners, slices.Repeat([]int{tenant}, len(mix))...)
 	}
+	l.mix = len(mix)
+	if len(floods) > 0 && s.ModelCount() > 1 {
+		l.floods, l.bystanders = floods, len(l.groups)
+		l.groups, l.owners = append(l.groups, mix...), append(l.owners, slices.Repeat([]int{noOwner}, len(mix))...)
+	}
 }
 
 // noOwner is the owner of a group that has every tenant's queries.
@@ -76,7 +81,7 @@ func (l *layout) ownColumn(tenant, column int) int {
 	if column >= quartiles {
 		column -= l.clients
 	}
-	return l.shared + tenant*(len(l.groups)-l.shared)/len(l.tenants) + column
+	return l.shared + tenant*l.mix + column
 }
 
 // floodOf returns the column of the row's flood, or 0.

@@ -108,6 +108,7 @@ func (j *judge) timeliness() {
 		func(w *window) (uint64, uint64) { return w.InTimeProducts, w.Products }})
 	j.tenants(slices.Sorted(slices.Values(slices.Concat(atRating, above))), loads)
 	j.models(loads)
+	j.bystanderGroups(above, loads)
 	j.LowestAnsweredShare = 1
 	for w := range t.all().windows(t.outside(j.Excused, t.everyBucket()), nil) {
 		j.LowestAnsweredShare = min(j.LowestAnsweredShare, Share(w.Answered, w.Offered))
