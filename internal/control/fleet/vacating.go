@@ -18,7 +18,11 @@ const vacateWithin = 3 * time.Minute
 func (f *Fleet) VacateDrained(d *store.Draft, now time.Duration) {
 	since := f.vacatingSince
 	f.vacatingSince = map[string]time.Duration{}
-	for _, name := range d.Settings().Vacating {
+	if len(d.Settings().Vacating) < len(since) {
+		since = nil // they are being replaced in turn
+	}
+	spendsAll := d.Settings().DemandQPS == 0 && len(d.Settings().Pool) == 0
+	for i, name := range d.Settings().Vacating {
 		f.vacatingSince[name] = cmp.Or(since[name], now)
 		m, known := d.Machine(name)
 		if !known {
@@ -33,7 +37,9 @@ func (f *Fleet) VacateDrained(d *store.Draft, now time.Duration) {
 			d.StopVacating(name)
 		default:
 			trouble := f.troubles.machines[name]
-			trouble.replace, trouble.inWave = true, true
+			// Room for one more machine is enough to replace them all. Without it they go first, one at a time.
+			noRoom := d.Base.AllServing() && d.Free() < t.Price
+			trouble.replace, trouble.inWave = true, spendsAll || (noRoom && i == 0)
 			f.troubles.machines[name] = trouble
 		}
 	}
