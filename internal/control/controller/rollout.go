@@ -25,6 +25,7 @@ func (l *leader) advanceRollouts(d *store.Draft, c *fleet.Census, pools []*poolR
 	for rest := pools; len(rest) > 0; {
 		own := rest[:len(rest[0].model.Versions)]
 		l.advanceRollout(d, c, own)
+		followBytes(d, own[0].model)
 		rest = rest[len(own):]
 	}
 	var awake []*poolRound
@@ -57,6 +58,15 @@ func (l *leader) advanceRollout(d *store.Draft, c *fleet.Census, pools []*poolRo
 		for i, p := range pools {
 			p.model, p.version = moved, &moved.Versions[i]
 		}
+	}
+}
+
+// followBytes has a model's dispatchers rated for the versions that are in use.
+func followBytes(d *store.Draft, m *store.Model) {
+	if bytes := m.BytesInUse(d.Base.Dormant); bytes != m.Bytes {
+		d.EditModel(m.Name).Bytes = bytes
+		d.EditSettings().Catalog.Bytes = d.Settings().Model("").Bytes
+		d.Note("%s: the versions in use carry %d bytes a row, and %d a query", m.Name, bytes.Row, bytes.Request)
 	}
 }
 

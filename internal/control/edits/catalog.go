@@ -46,7 +46,8 @@ func (ed Editor) replaceCatalog(d *store.Draft, m *store.Model, tag string, c ca
 	} else {
 		m = d.EditModel(m.Name)
 	}
-	m.Features, m.Bytes = c.Features, c.Bytes
+	m.Features = c.Features
+	m.SetBytes(c.Bytes)
 	if m.Traffic == nil { // the default model's catalog speaks for the cluster
 		c.Types = s.Catalog.Types
 		s.Catalog = c
@@ -74,7 +75,8 @@ func shareCatalog(d *store.Draft, old, c *catalog.Catalog) {
 	for _, m := range d.Settings().Models {
 		if m.Features != c.Features || m.Bytes != c.Bytes {
 			edited := d.EditModel(m.Name)
-			edited.Features, edited.Bytes = c.Features, c.Bytes
+			edited.Features = c.Features
+			edited.SetBytes(c.Bytes)
 		}
 	}
 	for _, m := range d.Find(func(m store.Machine) bool {

@@ -213,18 +213,22 @@ func (ed Editor) AddVersion(d *store.Draft, model string, e *RolloutEdit) error 
 			like = m.Heaviest()
 		}
 		profiles, profiled := new(s.PoolSettings(m, like.Tag)).Lasting().Types, like.Profiled
+		bytes := m.Bytes
+		if len(m.Versions) > 0 {
+			bytes = m.BytesOf(like)
+		}
 		if e.Catalog != nil {
 			known := slices.Concat(profiles, s.Catalog.Types) // the model's own offers come first
 			profiles, profiled = withProfiles(catalog.Retagged(known, ""), e.Catalog).Types, true
-			// The versions that serve meanwhile still carry what they did.
-			m.Bytes = catalog.Bytes{Row: max(m.Bytes.Row, e.Catalog.Bytes.Row), Request: max(m.Bytes.Request, e.Catalog.Bytes.Request)}
-			s.Catalog.Bytes = s.Model("").Bytes
+			bytes = catalog.Bytes{Row: cmp.Or(e.Catalog.Bytes.Row, bytes.Row), Request: cmp.Or(e.Catalog.Bytes.Request, bytes.Request)}
 		}
 		if v == nil {
 			m.Versions = append(m.Versions, store.ModelVersion{Version: e.Version, Tag: m.Name + "/" + e.Version})
 			v = m.Version(e.Version)
 		}
 		v.Profiled = profiled
+		m.SetBytesOf(v, bytes)
+		s.Catalog.Bytes = s.Model("").Bytes
 		s.SetTypes(v.Tag, profiles)
 	}
 	mustRent := s.RealModel && ed.HasCloud() && !ed.HasOwnMachines()

@@ -82,6 +82,8 @@ type Version struct {
 	MemoryGB float64 `json:"memory_gb,omitempty"`
 	// Cost is how many times as long as the catalog says its queries take on shared machines. 0 stands for 1.
 	Cost float64 `json:"cost,omitempty"`
+	// Bytes is what its queries carry, if the model's versions differ in that. The model's Bytes is then the most of those in use.
+	Bytes *catalog.Bytes `json:"bytes,omitempty"`
 	// Profiled says that its profiles came with a rollout, so a cloud's own catalog doesn't describe it.
 	Profiled bool `json:"profiled,omitempty"`
 	// Unconfirmed says that an earlier release may have saved it under another name than the one that its machines load.
