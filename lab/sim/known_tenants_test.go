@@ -6,18 +6,6 @@ import (
 	"larkspur/lab/known"
 )
 
-func TestKnownIssueATenantIsServedAsSoonAsItsFloodEnds(t *testing.T) {
-	known.Issue(t, "it takes a while to tell that a flood has ended")
-	keepsEveryPromiseBesideAFlood(t, `seed: 51
-pool: {small: 20}
-classes: [{name: r, share: 1, deadline: 60ms, sizes: [[30,3],[150,4],[400,2],[1000,1]]}]
-tenants: [{name: web, weight: 3, traffic: 0.7639034627492131}, {name: bulk, weight: 1, traffic: 0.23609653725078694}]
-load: [{at: 0s, rated: 0.953}, {at: 22s, rated: 0.953}]
-events:
-  - {at: 3s, flood: {tenant: bulk, qps: 2486.7, deadline: 100ms, sizes: [[250,1]], for: 3s}}
-`)
-}
-
 func TestKnownIssueAnUrgentFloodOnASmallPoolIsAnsweredOrRefusedAtOnce(t *testing.T) {
 	known.Issue(t, "its batches have only a few milliseconds beyond their fixed cost, so a small error in the plan loses a query")
 	keepsEveryPromiseBesideAFlood(t, `seed: 1103

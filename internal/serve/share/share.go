@@ -49,6 +49,7 @@ type Account struct {
 	lent, depth float64
 	excess      excess // over its share
 	farExcess   excess // over farShares times that
+	lull        lull
 }
 
 // FarOver reports whether the account sends many times its share, whether or not there is room for that.
@@ -130,6 +131,7 @@ func (p *Pool) Drain(now time.Duration, pressure float64) {
 }
 
 func (p *Pool) advance(a *Account, now time.Duration) {
+	a.lull.advance(now-a.excess.at, p.Rate*a.Share, a.depth)
 	a.excess.advance(now, &p.Supply, a.Share)
 	a.farExcess.advance(now, &p.Supply, farShares*a.Share)
 	if p.leader == nil || a.excess.lead > p.leader.excess.lead {
@@ -147,6 +149,7 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 	p.excess.add(work, &p.Supply, heldUp)
 	a.excess.add(work, &p.Supply, heldUp)
 	a.farExcess.add(work, &p.Supply, heldUp)
+	a.lull.add(work)
 	lump, unusual := a.excess.lump, max(0, work-p.Variance)
 	if p.Senders { // the policy wouldn't keep so much out of the others' way
 		lump = 0
@@ -160,7 +163,7 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 		return true
 	}
 	a.lent, a.depth = max(0, min(a.lent+a.depth-depth, a.backlog)), depth
-	fits := a.backlog+unusual <= a.lent+p.headroom*depth+p.Rate*a.Share*min(age, p.span()).Seconds()
+	fits := a.backlog+unusual <= a.lent+a.lull.work+p.headroom*depth+p.Rate*a.Share*min(age, p.span()).Seconds()
 	if !fits && p.Flooded() {
 		p.heldBackUntil = p.drained + p.span()
 	}
