@@ -34,3 +34,7 @@ func TestAFixedPoolKeepsTheMachinesThatTakeOnASlowTypesLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestABurstyOverloadWithTwoDeadlinesGetsTheRatedGoodput(t *testing.T) {
+	keepsEveryPromise(t, "testdata/cases/bursty-overload.yaml", 1)
+}

@@ -169,7 +169,12 @@ func (pl *plan) overOwed(p *Policy, now time.Duration, e *entry, running float64
 	default:
 		_, waiting := p.queue.place(max(e.deadline, p.mix.patientAfter(now)))
 		// Where one burst is much of a deadline's work, an overload has lulls of its own, and they must count for less.
-		return running + float64(waiting) - (owedShare*work + p.aside(e) + min(lullWorth, work/lullWorth/p.mix.burst)*pl.lull)
+		room := min(lullWorth, work/lullWorth/p.mix.burst) * pl.lull
+		if len(p.mix.tiers) > 0 && pl.refused > standingShare {
+			// Such lulls would let the long deadlines wait until they were the most urgent, and cut every batch short.
+			room = min(room, max(owedShare*work, pl.lull))
+		}
+		return running + float64(waiting) - (owedShare*work + p.aside(e) + room)
 	}
 }
 
