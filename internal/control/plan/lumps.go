@@ -34,6 +34,13 @@ func largestShare(w *catalog.Workload, qps float64) float64 {
 	return size / (qps * w.MeanSize() * c.Deadline.Seconds())
 }
 
+// RoomyLimit returns the least limit at which a pool is promised RoomyShare of it. A smaller pool may hold next to nothing, because
+// two of the largest queries fill it, so its efficiency says nothing of a larger one's.
+func RoomyLimit(w *catalog.Workload) float64 { return largestShare(w, maxHugeShare) }
+
+// RoomyShare goes with RoomyLimit.
+const RoomyShare = hugeMinShare
+
 // largest returns the size of the largest query, and its class. Of several, that is the one with the longest deadline.
 func largest(w *catalog.Workload) (size float64, of catalog.Class) {
 	for _, c := range w.Classes {

@@ -10,6 +10,7 @@ import (
 // rater is a reconciler's memory of its ratings.
 type rater struct {
 	efficiency float64           // the latest rehearsed rating, as a share of its limit
+	limitQPS   float64           // that limit
 	ratedFor   *catalog.Workload // the saved rating's
 	overdue    int               // rehearsals that ran late, and are still running
 	unstarted  int               // a job's passedOver
@@ -29,7 +30,7 @@ func (r *rater) Learn(saved Rating, w catalog.Workload) {
 	r.ratedFor = &w
 	final := !saved.Provisional && saved.Unready == 0
 	if saved.LimitQPS > 0 && (final || r.efficiency == 0) {
-		r.efficiency = saved.QPS / saved.LimitQPS
+		r.efficiency, r.limitQPS = saved.QPS/saved.LimitQPS, saved.LimitQPS
 	}
 }
 
@@ -88,8 +89,17 @@ func (r *Reconciler) Rate(p *Planner, situation *Situation, in Review) func() *R
 		if j.done {
 			return r.prop(s, &in, rating)
 		}
-		return r.prop(s, &in, provisional(s, blank, *old, r.efficiency))
+		return r.prop(s, &in, provisional(s, blank, *old, r.likelyEfficiency(s, in.Healthy)))
 	}
+}
+
+// likelyEfficiency returns what to assume of a pool that has yet to be rehearsed.
+func (r *rater) likelyEfficiency(s *Situation, healthy plan.Pool) float64 {
+	roomy := plan.RoomyLimit(&s.Settings.Workload)
+	if outgrown := r.efficiency > 0 && r.limitQPS < roomy && s.Limit(healthy) >= roomy; outgrown {
+		return max(r.efficiency, plan.RoomyShare)
+	}
+	return r.efficiency
 }
 
 // prop keeps up the rating of a pool in a rollout. A version's weight rests on its rating with nothing to spare. Rehearsals are a

@@ -41,7 +41,8 @@ func stopgapFrom(s *Situation, efficiency float64, order []int, limitOf func(pla
 	limit := func() float64 {
 		return limitOf(s.Count(func(i int, k Stock) int { return k.Held() + k.Own + m.Rent[i] }))
 	}
-	needed, free := s.Settings.DemandQPS/efficiency, s.Free
+	ample := max(s.Settings.DemandQPS/plan.RoomyShare, plan.RoomyLimit(&s.Settings.Workload))
+	needed, free := min(s.Settings.DemandQPS/efficiency, ample), s.Free
 	lack := needed - limit()
 	for _, slow := range []bool{false, true} {
 		for _, i := range slices.Backward(order) {
