@@ -42,11 +42,12 @@ func startContainer(p *pod, spec core.Container) *container {
 	check(c.process.Start())
 	go func() {
 		err := c.process.Wait()
-		expected := c.stopping.Load() || p.Labels[batch.JobNameLabel] != ""
+		isJob := p.Labels[batch.JobNameLabel] != "" // whose command rightly fails if it is refused or interrupted
+		expected := c.stopping.Load() || isJob
 		if c.runsFirst() || len(p.OwnerReferences) == 0 { // the user makes a pod by hand to run one command
 			expected = err == nil
 		}
-		stoppedBadly := func() bool { return err != nil && c.stopping.Load() && !p.cutShort.Load() }
+		stoppedBadly := func() bool { return err != nil && !isJob && c.stopping.Load() && !p.cutShort.Load() }
 		if !expected || stoppedBadly() {
 			p.kubelet.noteMishap(p, fmt.Sprintf("%s exited: %v", c.Name, err))
 		}
