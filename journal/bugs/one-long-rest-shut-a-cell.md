@@ -9,3 +9,5 @@
 **Fix.** A machine whose rest is over a second longer than its batches call for is sidelined, and reported as a parked one is.
 
 **Test.** `TestOneMachinesLongRestLeavesItsCellServing`.
+
+A second tester slowed *all* of such a pool for 3 s, and every machine rested for 12 s. A long rest is now broken by a test every 3 s or less: `TestABriefSlowdownOfMachinesWithLongCreditsSoonPasses`.

@@ -13,6 +13,8 @@ const (
 	// maxCooldowns is how many cooldowns a slow machine gets before it is taken to be slow and not throttled. Each is
 	// twice as long as the last, and together they refill its credit. See coolDown.
 	maxCooldowns = 4
+	// A long cooldown is broken by a test within each testEvery, since the slowdown may pass by itself.
+	testEvery = 3 * time.Second
 	// longRest is how long a machine may pause and still count as working.
 	longRest = time.Second
 	// kneeMemory is how long a knee counts against a machine. Meeting a real knee again costs about half a second of
@@ -51,6 +53,7 @@ type knee struct {
 
 	cooldowns     int           // in the present test, or 0 if there is none
 	cooldownUntil time.Duration // no batch may start before this
+	restLeft      time.Duration // of the present cooldown, after the next test
 	latest, cured slowdown      // the latest slowdown, and the latest that a cooldown cured
 
 	// These are for watchNoisy: its pace in the last few batches, and before any slowdown, and when it was last not slow.
@@ -154,9 +157,13 @@ func (m *Machine) watchNoisy(now, took time.Duration, multiple float64) {
 // need far less, and because a whole pool meets a wrongly listed knee at once.
 func (m *Machine) coolDown(now time.Duration) {
 	k, c := &m.knee, &m.credit
-	all := Scale(k.listed.limit, 3/k.listed.income())
-	k.cooldownUntil = now + Scale(c.lastBatch, 2/c.share) + all>>(maxCooldowns-max(1, k.cooldowns))
-	k.cooldowns++
+	if k.cooldowns == 0 || k.restLeft == 0 {
+		all := Scale(k.listed.limit, 3/k.listed.income())
+		k.restLeft = all >> (maxCooldowns - max(1, k.cooldowns))
+		k.cooldowns++
+	}
+	rest := k.restLeft / (1 + k.restLeft/testEvery)
+	k.cooldownUntil, k.restLeft = now+Scale(c.lastBatch, 2/c.share)+rest, k.restLeft-rest
 }
 
 // Resting reports whether the machine is in a cooldown that is longer, by longRest, than its latest batches call for. One with
@@ -174,7 +181,7 @@ func (m *Machine) testKnee(now time.Duration, multiple float64) {
 		k.settle(now, m.pace.mean)
 		m.pace.refresh()
 		m.lowerKnee(now)
-	case k.cooldowns < maxCooldowns:
+	case k.cooldowns < maxCooldowns || k.restLeft > 0:
 		m.coolDown(now)
 	default:
 		k.cooldowns = 0

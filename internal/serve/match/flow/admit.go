@@ -18,6 +18,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	}
 	e := newEntry(match.Part{Query: q, Count: q.Size}, now)
 	p.mix.note(&e)
+	p.sampling.queries++
 	p.noteArrival(now, q)
 	index, ahead := p.queue.place(q.Deadline)
 	p.plan.noteGap(p, q.Arrived)

@@ -38,6 +38,7 @@ type Policy struct {
 	mix      mix
 	hosts    match.Hosts
 	stake    stake
+	sampling sampling
 	whole    bool // each query is a batch of its own: see undivided.go
 
 	squeezedUntil map[uint32]time.Duration // by tenant: see short.go
