@@ -6,3 +6,4 @@
 - **Fix:** The source is read as a witness is. Any informant that has the raise as saved brings it back. A lone controller's log, and an earlier release's, count whole.
 - **Cost:** A raise, or a tenant's return, that was saved in the cluster's last moment can be lost. The operator repeats it.
 - **Tests:** `TestARestoreFromAFolderTakesNoUnsavedRaise`, `TestARestoreFromAFolderKeepsARaiseThatAnotherShowsWasSaved`.
+- **The first fix had a fault,** which a tester found. An informant with just the source's version wasn't heard, so a saved raise was taken back (`TestARestoreFromAFolderKeepsASavedRaiseThatIsTheLastVersion`).

@@ -124,6 +124,42 @@ func TestARestoreFromAFolderKeepsARaiseThatAnotherShowsWasSaved(t *testing.T) {
 	r.expect(r.latest().Budget == r.initial.Budget, "the raise is undone")
 }
 
+func TestARestoreFromAFolderKeepsASavedRaiseThatIsTheLastVersion(t *testing.T) {
+	r := ready(t, withoutReserve(quick(10, 5)))
+	r.RunFor(30 * time.Second)
+	before, _ := r.disks[0].Load()
+	raise := r.change(edits.Edit{Budget: new(20 * catalog.Dollar)})
+	r.RunFor(time.Second)
+	r.expect(r.latest().Number == raise.Version.Number, "the raise isn't the last version")
+	r.killControllers()
+	log, _ := r.disks[0].Load()
+	log.Commit, r.disks[0] = before.Commit, consensus.MemoryDisk{}
+	r.restore(0, store.Source(&log), time.UnixMilli(1<<40))
+	r.startControllers()
+	r.RunFor(20 * time.Second)
+	r.expect(r.latest().Budget == 20*catalog.Dollar, "the raise is undone")
+}
+
+func TestARestoreFromAFolderKeepsACutThatHasTheNumberOfItsUnsavedVersion(t *testing.T) {
+	r := ready(t, withoutReserve(quick(10, 5)))
+	r.RunFor(30 * time.Second)
+	alone := r.leading()
+	r.nodes[alone].Cut(cut.Rule{})
+	_, err := r.try(edits.Edit{DemandQPS: new(6.0)}, false)
+	r.expect(errors.Is(err, consensus.ErrInDoubt), "the change ended with %v", err)
+	r.await("the next leader", time.Minute, func() bool { return r.leading() >= 0 && r.leading() != alone })
+	r.change(edits.Edit{Budget: new(8 * catalog.Dollar)})
+	last := r.latest().Number
+	r.killControllers()
+	log, _ := r.disks[alone].Load()
+	_, unsaved, _ := store.Replay(&log)
+	r.expect(unsaved.Number == last, "the histories end with versions %d and %d", unsaved.Number, last)
+	r.restore(alone, store.Source(&log), time.UnixMilli(1<<40))
+	r.startControllers()
+	r.RunFor(20 * time.Second)
+	r.expect(r.latest().Budget == 8*catalog.Dollar, "the cut is undone")
+}
+
 func restoreAfterAnUnsavedRaise(t *testing.T, fromThatFolder bool) {
 	r := ready(t, quick(10, 50))
 	backup := r.leader().Snapshot()

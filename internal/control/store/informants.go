@@ -100,20 +100,29 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 		d.outnumber(used)
 		return
 	}
-	if r := s.restorationIn(d); s.Restoration.Unheard && !r.Informed && used.Version == r.Source && s.Has(used) {
-		s.EditRestoration(d).Informed = true
+	if r := s.restorationIn(d); s.Restoration.Unheard && used.Version == r.Source && s.Has(used) {
+		if !r.Informed {
+			s.EditRestoration(d).Informed = true
+		}
+		if s.OwesCut() && used.Limits != nil { // it may know that the source's last raise was saved
+			s.keepLimits(d, *LegacyOf(used).Limits)
+		}
 	}
 	if config.OtherCluster(used.Cluster, s.Cluster) || s.Has(used) || s.Restoration.Epoch == 0 {
 		return
 	}
 	s.goAbove(d, used)
-	// An epoch has one history, so other content under one of its numbers was never saved.
-	if used.Limits == nil || (used.Epoch > 0 && s.InEra(used.Epoch, used.Version)) {
+	if used.Limits == nil {
 		return
 	}
 	left := LegacyOf(used)
 	s.keepLimits(d, *left.Limits)
 	s.keepRealModel(d, &left)
+	// An epoch has one history, so of two contents under one of its numbers, one was never saved. That may be the source's, if it was
+	// a log. What is kept above is safe either way.
+	if used.Epoch > 0 && s.InEra(used.Epoch, used.Version) {
+		return
+	}
 	s.keepRegistrars(d, left.Registrars)
 	d.keepTags(left.Tags)
 	s.keepWhatRan(d, used, &left)
