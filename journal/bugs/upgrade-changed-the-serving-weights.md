@@ -7,3 +7,4 @@
   A worker counts for that only if its own catalog is all that names its version, since those are the ones that 0.5.0 called version 1.
 - **Cost:** Such a cluster's first worker is turned away once.
 - **Test:** `TestALaterCatalogDoesNotSayWhatTheFirstVersionLoads`.
+- **The first fix had a fault,** which a tester found. If the image's catalog had moved on to a later version, a rollback never ended. The saved name now holds once a machine shows that, so such a rollback waits for one boot to time out.

@@ -177,6 +177,9 @@ func (t *Tracker) hearOf(c *cell, m config.Machine, now time.Duration) {
 	rented := known && !saved.Own
 	inAnotherPool := m.Type != saved.Type && catalog.TagOf(m.Type) != catalog.TagOf(saved.Type)
 	if rented && inAnotherPool && !m.Shared {
+		if catalog.TagOf(saved.Type) == "" {
+			t.described = m.Model.Version
+		}
 		return // it runs another version than it was rented for, so it never counts as up
 	}
 	delete(c.drained, m.Name)
@@ -434,7 +437,7 @@ func (t *Tracker) ResumeMissing(missing map[string]time.Duration, ago time.Durat
 // DeadAfter is how long a machine is at no dispatcher before it is given up. A shorter freeze costs less than a boot.
 const DeadAfter = 8 * time.Second
 
-// Described returns the latest config.Summary.Described.
+// Described returns what a machine of the first version was last seen to run in its place. See config.Summary.Described.
 func (t *Tracker) Described() string { return t.described }
 
 // TakeUnlisted returns the versions whose workers the dispatchers have turned away since the last call.

@@ -48,14 +48,17 @@ func (s *Settings) UnconfirmedVersion() *ModelVersion {
 	return nil
 }
 
-// ConfirmFirstVersion gives an unconfirmed version the name that its machines load, unless another version has that name.
+// ConfirmFirstVersion gives an unconfirmed version the name that its machines load. If that is another listed version, their catalog
+// has moved on, and only the saved name is left.
 func (d *Draft) ConfirmFirstVersion(loaded string) {
 	m, v := d.Settings().Model(""), d.Settings().UnconfirmedVersion()
-	if v == nil || (loaded != v.Version && m.Version(loaded) != nil) {
+	if v == nil {
 		return
 	}
 	saved := v.Version
-	if loaded != saved {
+	if m.Version(loaded) != nil {
+		loaded = saved
+	} else {
 		d.SetLayout(m, loaded, LayoutOf(d.Membership(), m, v))
 	}
 	m = d.EditModel(m.Name)
@@ -66,5 +69,5 @@ func (d *Draft) ConfirmFirstVersion(loaded string) {
 			*name = loaded
 		}
 	}
-	d.Note("the first version is %s, which is what its machines load", m.ID(v))
+	d.Note("the first version is %s, and its machines load it by that name", m.ID(v))
 }

@@ -26,6 +26,16 @@ func TestAFirstVersionThatWasSavedAs1IsOrderedByTheNameThatItLoads(t *testing.T)
 	}
 }
 
+func TestAFirstVersionKeepsItsSavedNameIfItsMachinesCatalogHasMovedOn(t *testing.T) {
+	d := upgraded(6, map[string]uint64{CatalogSetting: 5})
+	m := d.EditModel("ranker")
+	m.Versions = append(m.Versions, ModelVersion{Version: "8", Tag: "ranker/8"})
+	d.ConfirmFirstVersion("8")
+	if runs := d.Settings().Runs("cpu"); runs == nil || runs.Version != "1" {
+		t.Errorf("machines are told to run %+v", runs)
+	}
+}
+
 func TestALaterCatalogDoesNotSayWhatTheFirstVersionLoads(t *testing.T) {
 	for _, setting := range []string{CatalogSetting, AnySetting} {
 		for _, loaded := range []string{"1", "3", "7"} {
