@@ -164,7 +164,7 @@ func (l *leader) round() {
 		l.fleet.Advance(d, now)
 		l.fleet.TakeBackProtected(d, l.state.SetIn)
 		realmodel.Follow(d, l.presence, l.holdings, l.env.Now())
-		l.editor().KeepRollbacks(d)
+		l.fleet.DrainRolledBack(d, &l.state)
 		l.fleet.DropRetired(d)
 		l.readGauges(d, now)
 		l.fleet.ExpireSpeeds(d, now)

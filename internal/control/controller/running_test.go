@@ -75,8 +75,11 @@ func TestARestoreFromBeforeTheFirstRolloutGivesARolledBackVersionNoQueries(t *te
 	r.RunFor(15 * time.Second)
 	r.restoreWith(ownFolder, backup)
 	r.RunFor(15 * time.Second)
-	r.expect(!r.model("ranker").Open() && r.weight("1") == whole, "every version that runs gets queries")
-	r.expect(r.modelRating("ranker") > 0, "the first version isn't rated")
+	drained := func(name string) bool { return r.leader().Config().Machine(name).Leaving() }
+	r.expect(drained("w2") && !drained("w1") && r.latest().RatedQPS > 0, "version 1 doesn't serve alone")
+	r.change(edits.Edit{Undrain: "w2"})
+	r.RunFor(5 * time.Second)
+	r.expect(!drained("w2"), "the operator is overruled")
 }
 
 func TestARestoreKeepsAVersionThatItsBackupLacksWhileTheCloudIsDown(t *testing.T) {

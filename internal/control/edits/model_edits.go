@@ -110,31 +110,11 @@ func (ed Editor) rollOut(d *store.Draft, edit *Edit) error {
 
 func isWeight(w int) bool { return w >= 0 && w <= config.WholeWeight }
 
-// KeepRollbacks names a restored open model if machines run a version that was rolled back after the backup. An open model gives
-// queries to every version that runs.
-func (ed Editor) KeepRollbacks(d *store.Draft) {
-	m := d.Settings().Model("")
-	if !m.Open() || len(m.TakenBack) == 0 {
-		return
-	}
-	found := ed.ServingVersions(d.Settings().RealModel)
-	wanted := slices.DeleteFunc(slices.Collect(maps.Keys(found)), func(id catalog.ModelID) bool { return slices.Contains(m.TakenBack, id.Version) })
-	if len(wanted) == 0 || len(wanted) == len(found) {
-		return
-	}
-	first := slices.MinFunc(wanted, func(a, b catalog.ModelID) int { return cmp.Compare(a.String(), b.String()) })
-	if described := d.Settings().Catalog.First(); slices.Contains(wanted, described) {
-		first = described
-	}
-	if giveFirstVersion(d, first) == nil {
-		d.Note("only %v serves, since other machines run a version that was rolled back", first)
-	}
-}
-
 // nameOpenModel gives the open model the name and the version that its machines run now.
 // They may already run the version that is being rolled out, too.
 func (ed Editor) nameOpenModel(d *store.Draft, next catalog.ModelID) error {
-	found := ed.ServingVersions(d.Settings().RealModel)
+	s := d.EditSettings()
+	found := ed.ServingVersions(s.RealModel)
 	if len(found) > 1 {
 		delete(found, next)
 	}
@@ -145,11 +125,7 @@ func (ed Editor) nameOpenModel(d *store.Draft, next catalog.ModelID) error {
 	case len(running) > 1:
 		return fmt.Errorf("the machines run %v, and a first rollout starts from one version: stop the others' workers", running)
 	}
-	return giveFirstVersion(d, running[0])
-}
-
-func giveFirstVersion(d *store.Draft, first catalog.ModelID) error {
-	s := d.Settings()
+	first := running[0]
 	names := []string{first.Model, s.Catalog.First().Model, catalog.FirstModel.Model}
 	if !s.RealModel {
 		names[0], names[1] = names[1], names[0]
@@ -164,7 +140,7 @@ func giveFirstVersion(d *store.Draft, first catalog.ModelID) error {
 		}
 	}
 	m.TakenBack = s.Models[0].TakenBack // which a restore may have kept
-	d.EditSettings().Models = []store.Model{m}
+	s.Models = []store.Model{m}
 	d.SetLayout(&m, first.Version, config.Layout{Cells: d.Membership().Cells, Homes: d.Membership().Homes})
 	d.EditMembership().Homes = nil
 	return nil
