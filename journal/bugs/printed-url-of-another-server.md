@@ -15,3 +15,7 @@ A reading of that fix found two more cases.
 | The URL is on another host | If the server is ready as its URL is printed, nothing shows whose it is, and it answers as `(unknown)` | Such a command must print its URL first, or its server must name its version |
 
 **Tests.** `TestAServerAtAURLThatTwoVersionsCommandsRaceForIsTakenForNeither`, `TestAServerOnAnotherHostThatWasReadyBeforeItsURLWasPrintedNamesNoVersion`, `TestACommandThatPrintsAnotherServersURLIsNotTakenForIt`.
+
+**A tester of that** had the loser announce first, and had a later server share the port by `SO_REUSEPORT`. A worker that had joined never looked again. It now does at each poll, and answers as `(unknown)` while another version's command may have opened a socket at its URL. `TestAServerLosesItsNameToALaterCommandOnlyIfThatMayHaveOpenedItsSocket`.
+
+**Left.** Until that other command has printed its URL, and the next poll, answers carry the wrong version.

@@ -50,7 +50,7 @@ var errNotStarted = errors.New("the server names no version, and was listening b
 
 // serves announces the process's URL, and returns the names for its model.
 func (p *process) serves(ctx context.Context, url string, names Names) Names {
-	p.announce(url, names.ordered())
+	p.announce(url, names.ordered(), names.earlier)
 	if names.earlier == nil {
 		return names
 	}
@@ -62,7 +62,7 @@ func (m *Model) mayBeForeign() error {
 	switch {
 	case m.predatesCommand():
 		return errNotStarted
-	case m.isContested():
+	case m.names.Basis == LoadedByName && m.checkContest():
 		return errContested
 	}
 	return nil
@@ -90,8 +90,6 @@ func (m *Model) predatesCommand() bool {
 		return false
 	}
 	now := listenersAt(m.client.Address())
-	isNew := func(l listener) bool {
-		return !slices.ContainsFunc(*before, func(old listener) bool { return old.inode == l.inode })
-	}
+	isNew := func(l listener) bool { return !l.isAmong(*before) }
 	return len(now) > 0 && !slices.ContainsFunc(now, isNew)
 }

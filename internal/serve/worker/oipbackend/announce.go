@@ -31,30 +31,40 @@ func announcements(client *modelclient.Client, version string) (ofModel, ofVersi
 	return ofModel, fmt.Sprintf("%s%x/", ofModel, xxhash.Sum64String(version))
 }
 
-// announce says that the process serves a version at a URL, until it ends.
-func (p *process) announce(url, version string) {
+// nameOf returns how an announcement ends, given the sockets that were listening at its URL before its command ran.
+func nameOf(sockets []listener) string {
+	var sum uint64
+	for _, l := range sockets {
+		sum += l.inode
+	}
+	return fmt.Sprintf("/%x", sum)
+}
+
+// announce says that the process serves a version at a URL, until it ends. earlier is as in Names.
+func (p *process) announce(url, version string, earlier *[]listener) {
 	client, err := modelclient.Open(url)
 	if err != nil {
 		return // connecting will fail too, and say why
 	}
 	defer client.Close()
 	_, name := announcements(client, version)
-	if socket, err := net.Listen("unix", name+rand.Text()); err == nil { // a sandbox may forbid it
+	name += rand.Text()
+	if earlier != nil {
+		name += nameOf(slices.DeleteFunc(listenersAt(client.Address()), func(l listener) bool { return !l.isAmong(*earlier) }))
+	}
+	if socket, err := net.Listen("unix", name); err == nil { // a sandbox may forbid it
 		context.AfterFunc(p.life, func() { _ = socket.Close() })
 	}
 }
 
-// isContested reports whether another version's command may be the one that has started the server. Once none has been, a later one
-// takes nothing away.
-func (m *Model) isContested() bool {
-	if m.names.Basis != LoadedByName || m.namesake.uncontested.Load() {
-		return false
-	}
+// checkContest notes and reports whether another version's command may have opened a socket at the model's URL.
+func (m *Model) checkContest() bool {
 	ofModel, ofVersion := announcements(m.client, m.names.ordered())
-	contested := slices.ContainsFunc(listeners(), func(l listener) bool {
-		return strings.HasPrefix(l.path, ofModel) && !strings.HasPrefix(l.path, ofVersion)
+	contested := slices.ContainsFunc(unixListeners(), func(l listener) bool {
+		isRival := strings.HasPrefix(l.path, ofModel) && !strings.HasPrefix(l.path, ofVersion)
+		return isRival && !strings.HasSuffix(l.path, nameOf(listenersAt(m.client.Address())))
 	})
-	m.namesake.uncontested.Store(!contested)
+	m.namesake.contested.Store(contested)
 	return contested
 }
 

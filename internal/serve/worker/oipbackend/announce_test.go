@@ -29,7 +29,7 @@ func TestAServerAtAURLThatTwoVersionsCommandsRaceForIsTakenForNeither(t *testing
 		version string
 		want    error
 	}{{"1", nil}, {"1", nil}, {"2", errContested}} {
-		(&process{life: life}).announce(url, c.version)
+		(&process{life: life}).announce(url, c.version, nil)
 		if _, err := probeAt(t, url, Names{Version: c.version, Basis: LoadedByName}); !errors.Is(err, c.want) {
 			t.Errorf("version %s got %v", c.version, err)
 		}
@@ -51,5 +51,25 @@ func TestAServerOnAnotherHostThatWasReadyBeforeItsURLWasPrintedNamesNoVersion(t 
 		if m, err := probeAt(t, url, names); err != nil || m.naming() != c.want {
 			t.Errorf("%+v doesn't hold: %v", c, err)
 		}
+	}
+}
+
+func TestAServerLosesItsNameToALaterCommandOnlyIfThatMayHaveOpenedItsSocket(t *testing.T) {
+	before := listeners()
+	listener := httptest.NewServer(new(server))
+	defer listener.Close()
+	url := listener.URL + "/v2/models/later"
+	m, err := probeAt(t, url, Names{Version: "1", Basis: LoadedByName})
+	if err != nil {
+		t.Fatal(err)
+	}
+	rival := &process{life: t.Context()}
+	rival.announce(url, "2", new(listeners()))
+	if m.checkContest() || m.naming() != wire.Named {
+		t.Error("a command that began after the socket was open has taken its name")
+	}
+	rival.announce(url, "3", &before)
+	if !m.checkContest() || m.naming() != wire.Doubted {
+		t.Error("it has kept its name beside a command that began before")
 	}
 }

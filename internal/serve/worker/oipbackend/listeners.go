@@ -15,9 +15,13 @@ type listener struct {
 	port  int
 }
 
+func (l listener) isAmong(others []listener) bool {
+	return slices.ContainsFunc(others, func(other listener) bool { return other.inode == l.inode })
+}
+
 // listeners returns those that /proc lists.
 func listeners() (all []listener) {
-	const tcpListen, acceptsConnections = 0x0a, 1 << 16
+	const tcpListen = 0x0a
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil
@@ -29,6 +33,15 @@ func listeners() (all []listener) {
 		if s.St == tcpListen {
 			all = append(all, listener{inode: s.Inode, ip: s.LocalAddr, port: int(s.LocalPort)})
 		}
+	}
+	return append(all, unixListeners()...)
+}
+
+func unixListeners() (all []listener) {
+	const acceptsConnections = 1 << 16
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil
 	}
 	if unix, err := proc.NetUNIX(); err == nil {
 		for _, s := range unix.Rows {

@@ -45,6 +45,8 @@ type Model struct {
 	namesake *namesake
 	// namedByServer says that the server or its URL named the version in the probe.
 	namedByServer bool
+	// mayBeContested says that its server names no version, and is taken for the one that a command was given.
+	mayBeContested bool
 	// fingerprint lets dispatchers compare its weights with other machines'. It is nil unless it had a name to lose when it was probed.
 	fingerprint *wire.Fingerprint
 }
@@ -144,6 +146,7 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 	if err == nil && !named {
 		probed.meetNamesake(ctx, infer)
 		probed.unnamed = probed.unnamed && !named // those may have been the first calls
+		probed.mayBeContested = !named && m.names.Basis == LoadedByName
 		if probed.hasNameToLose() {
 			probed.fingerprint = probed.Survey(m.namesake.first.Load(), infer)
 		}
@@ -158,7 +161,7 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		weights = nil
 	case m.names.Version == "":
 		probed.Codec, err = probed.KeepTo(nil, errUnnamed, largest, infer)
-	case drifts || m.namesake.unseen.Load():
+	case drifts:
 		probed.Codec, err = probed.KeepTo(nil, errDrifts, largest, infer)
 	default:
 		probed.Codec, err = probed.KeepTo(weights, errUnweighed, largest, infer)
@@ -244,9 +247,6 @@ func (m *Model) persist(ctx context.Context, request *oip.Request) (response *oi
 func (m *Model) reweigh(ctx context.Context) error {
 	if m.weights == nil {
 		return nil
-	}
-	if m.Divides() && m.namesake.unseen.Load() {
-		return errReweighed
 	}
 	same, err := m.weights.Hold(func(r *oip.Request) (*oip.Response, error) { return m.persist(ctx, r) })
 	if err == nil && !same {

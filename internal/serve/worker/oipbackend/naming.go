@@ -23,11 +23,10 @@ const (
 // namesake is the weights that a version's name was first given to, as far as their answer to a fixed request shows them.
 // A server may load others at any time and say nothing. It lasts for all of a machine's stays in the pool.
 type namesake struct {
-	first       atomic.Pointer[codec.Weights] // nil while the model has given no answer twice alike
-	replaced    atomic.Bool
-	unseen      atomic.Bool // they were replaced, and the fixed request doesn't show it
-	examples    examples
-	uncontested atomic.Bool // see announce.go
+	first     atomic.Pointer[codec.Weights] // nil while the model has given no answer twice alike
+	replaced  atomic.Bool
+	examples  examples
+	contested atomic.Bool // see announce.go
 }
 
 // meetNamesake notes the weights of a server that names no version, or at a later stay, checks them.
@@ -60,7 +59,7 @@ func (m *Model) checkName(ctx context.Context) wire.Naming {
 // naming returns what is known without a call.
 func (m *Model) naming() wire.Naming {
 	switch {
-	case m.unnamed && m.namesake.replaced.Load():
+	case m.unnamed && m.namesake.replaced.Load(), m.mayBeContested && m.namesake.contested.Load():
 		return wire.Doubted
 	case m.unnamed && (m.names.Basis == Assumption || m.names.Version == ""):
 		return wire.Assumed

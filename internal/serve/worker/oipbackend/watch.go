@@ -30,6 +30,8 @@ func (b *backend) noteDoubt(changed bool) {
 		why := "its answer to a fixed request has changed"
 		if b.model.names.Basis == Unproven {
 			why = "its server is on another host, and was ready before the start command printed its URL"
+		} else if b.model.mayBeContested {
+			why = "another version's start command has the same URL"
 		}
 		b.env.Log().Warn("answers no longer name the model's version, since "+why+": "+nameAdvice, "model", b.Model())
 	}
@@ -51,6 +53,9 @@ func (b *backend) watch(known *lineage, done func()) {
 	b.env.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pollWait)
 		defer cancel()
+		if b.model.mayBeContested {
+			b.model.checkContest()
+		}
 		err = b.model.Ready(ctx)
 		if err == nil {
 			err = b.model.unchanged(ctx)
