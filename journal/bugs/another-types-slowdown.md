@@ -17,3 +17,8 @@ The sweep showed two more early releases, which are mended too:
 **Cost.** Such a machine may really be faulty. On a full budget it then stays, rated for what it does.
 
 **Test.** `TestAFixedPoolKeepsTheMachinesThatTakeOnASlowTypesLoad`.
+
+## Spare machines went just after the others had slowed down
+
+A random schedule with zones found a second cause. Stand-ins were released when their successors came up, 4 s after the rest of the pool had slowed to a third. For its first 8 or 13 s, a degraded machine still counts in the plan at full speed.
+No machine now counts as spare while more such machines are undecided than the first reserve covers. `TestNoMachineIsSpareJustAfterTheOthersHaveSlowedDown` shows it.

@@ -45,7 +45,8 @@ type troubles struct {
 	ailingSince map[string]time.Duration
 	// shared says that over half of the machines are unwell, and mostWell that over half are well.
 	shared, mostWell bool
-	// unsure says that some are in trouble, and that this leader is too new to have seen whether it lasts.
+	// unsure says that some are in trouble, and that this leader is too new to have seen whether it lasts. It also says that more have
+	// just slowed down than the reserve covers. Either way, a machine that looks spare may be needed.
 	unsure bool
 }
 
@@ -171,6 +172,7 @@ func (f *Fleet) ReviewTroubles(d *store.Draft, now time.Duration) {
 	covered := float64(outliers) < (d.Settings().ReserveState().Share-plan.StartingReserve)*float64(all)
 
 	f.reviewTypes(d, suspects)
+	undecided := 0 // degraded machines that the plan still counts at full speed
 	elapsed, was := h.Watched(t.reviewed), t.machines
 	t.machines, t.reviewed, t.unsure = map[string]trouble{}, h.Heard(), false
 	for name, machineType := range suspects {
@@ -206,7 +208,9 @@ func (f *Fleet) ReviewTroubles(d *store.Draft, now time.Duration) {
 		if m.net > 0 {
 			t.machines[name] = m
 		}
+		undecided += sets.OneIf(report.Degraded && !m.replace && m.lasted <= sharedAfter)
 	}
+	t.unsure = t.unsure || float64(undecided) > plan.StartingReserve*float64(all)
 }
 
 // reviewTypes notes which types have a slow machine, or run well under their profile. suspects has machines' types, by name.
