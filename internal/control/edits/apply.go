@@ -50,7 +50,11 @@ func (ed Editor) apply(d *store.Draft, e *ApplyEdit, base *uint64) error {
 	aims := askedAims(last.Fields, file, e.Overwrite)
 	live := s.DescribeWith(aims).At(now)
 	target, report := manifest.Merge(manifest.FieldsAt(last.Fields, now), live, file, e.Overwrite)
+	conflicts := len(report.Refused)
 	refuseReturns(ed.saved, &report, e)
+	if last.Version == 0 {
+		refuseUnknownPast(&report, conflicts, e.Overwrite)
+	}
 	d.Report = &report
 	if len(report.Refused) > 0 {
 		return &Refusal{report}
@@ -110,19 +114,21 @@ func askedAims(last manifest.Fields, file *manifest.Cluster, overwrite []string)
 
 func versionField(model string) string { return "models." + model + ".version" }
 
+// refuseUnknownPast refuses every change of a cluster's first file, and says so of the merge's own conflicts, which come first.
+func refuseUnknownPast(r *manifest.Report, conflicts int, overwrite []string) {
+	for i := range conflicts {
+		r.Refused[i].Why = "no file has been applied yet, so a command may have set it"
+	}
+	for _, added := range slices.Clone(r.Changed) {
+		r.Refuse(added.Field, "no file has been applied yet, so a command may have taken it out", overwrite)
+	}
+}
+
 // refuseReturns refuses what would bring back a budget that was cut, a tenant that was revoked, or a rollout that was rolled back.
 // The merge alone allows that once a newer file has agreed to the cut: the older file then looks like one more change. Only a higher
 // revision proves that a file is newer than the last, and so than what was taken back before that one was applied.
 func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 	file, revision := e.File, s.Settings.Revision
-	if s.Applied.Version == 0 {
-		for _, added := range slices.Clone(r.Changed) { // a command may have taken it out
-			r.Refuse(added.Field, "", e.Overwrite)
-		}
-		for i := range r.Refused {
-			r.Refused[i].Why = "no file has been applied yet, so a command may have set it"
-		}
-	}
 	if file.Revision < revision && !manifest.Covers(e.Overwrite, "revision") {
 		latest := fmt.Sprint(revision)
 		r.Refused = append(r.Refused, manifest.Difference{Field: "revision", Last: latest, Live: latest, File: fmt.Sprint(file.Revision), Why: "this file is older"})
