@@ -218,7 +218,7 @@ func underOneName(t *testing.T, settings string) map[float64]bool {
 func TestTwoSetsOfWeightsDoNotAnswerUnderOneName(t *testing.T) {
 	t.Parallel()
 	for _, options := range []string{"", "?per_row=*"} {
-		if named := underOneName(t, options); len(named) > 1 {
+		if named := underOneName(t, options); len(named) > 0 {
 			t.Errorf("with %q, version 1 has the weights %v", options, named)
 		}
 	}
