@@ -35,6 +35,7 @@ The shorter batches took one small pool's expired queries from 297 to 181. With 
 
 - **Holding a version with no lead to no cuts at all.** The second after a flood went from 97.0 to 98.4% for that model, but three more cases refused before they had cut.
 - **A low limit of crowding for a version with a lead, while it cuts.** It protects a flood's neighbours, but among tenants the lead may be another's. So only queries with no tenant have it.
+- **Refusing a version with a lead from a crowding of 0.11, and not 0.18.** None of the 80 cases showed its harm. In `many-models --scale 0.1` the model whose share rises is over its rating for seconds, and had 97.4 to 98.7% with three seeds. So the lead now only takes back the room that a version without one has gained. `TestAQuietSharedModelIsServedWhileItsRatingCatchesUpWithItsShare` shows it.
 - **More urgency for versions with few slots.** At 1.6 gaps and not 0.5, more queries expired.
 - **Three cells for `many-models --scale 0.1`.** On real processes its one cell's dispatcher takes most of a core, over half of it in the kernel: 200 clients get nearly every reply in a write of its own. Three cells of 15 machines would end that, for 2% more. But in the simulator six models then had windows of 97 to 99%, where one cell keeps every promise.
 

@@ -4,7 +4,7 @@
 - **How it showed:** At three times the demand, a model that was rated for 46 queries a second got 9 to 34. In the simulator the three models had 31, 50 and 24% in time, and 94% of what was admitted.
 - **Cause:** A version that is over its rating yields by its measured excess, times its longest deadline. With a class of 3 s, chance in that excess outweighs a deadline of 120 ms. Nothing looks at what each has had.
 - **Fix:** A version yields by its lead, which is how far it has had more than its rating. Its delay and its crowding are measured in its shortest deadline. [The journal](../yielding-by-lead.md) has the trials.
-- **Cost:** A flood gets a little less of the time that the others leave.
+- **Cost:** Machines are a little more crowded in an overload of all.
 
 These earlier attempts kept the long deadlines. Each row is one seed of three, which were much alike.
 

@@ -7,6 +7,7 @@ import (
 
 	"larkspur/lab/long"
 	"larkspur/lab/report"
+	"larkspur/lab/sim"
 )
 
 // overloadEveryModel sends each of three shared models three times its rating, with deadlines from 120 ms to 3 s.
@@ -72,4 +73,10 @@ func shopCatalog(t *testing.T) string {
 		t.Fatal(err)
 	}
 	return path
+}
+
+func TestAQuietSharedModelIsServedWhileItsRatingCatchesUpWithItsShare(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	wantKeptOn(t, readScaled(t, "testdata/shop/rising-model.yaml", 1), sim.Hosts{})
 }

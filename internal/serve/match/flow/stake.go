@@ -36,9 +36,9 @@ const (
 	// Its queue holds what it is served in yieldWait of a query's time, at the rate of about the last sentDeadlines, or minSentMemory.
 	yieldWait, sentDeadlines = 0.7, 1.5
 	minSentMemory            = 100 * time.Millisecond
-	// It takes no more queries at a crowding of yieldCrowd, less its excess times floodCrowd, and leadCrowd more with a full lead. With more,
+	// It takes no more queries at a crowding of yieldCrowd, less floodCrowd times its excess and leadCrowd times its lead. With more,
 	// the rivals' queues all go stale. One whose lists are being cut starts from cuttingCrowd, since the cuts must come first.
-	yieldCrowd, floodCrowd, leadCrowd = 0.25, 0.1, 0.18
+	yieldCrowd, floodCrowd, leadCrowd = 0.3, 0.1, 0.07
 	cuttingCrowd, cuttingLeadCrowd    = 0.6, 0.25
 	// A plan allows rivalGain times the rivals' work that waits, since some that comes later goes first too.
 	rivalGain = 1.6
@@ -192,7 +192,7 @@ func (p *Policy) rivalsLeaveRoom(now time.Duration, e *entry, ahead int, leeway 
 // crowdLimit returns the crowding at which a query of a version that yields is refused.
 func (p *Policy) crowdLimit(q *match.Query, cutting bool) float64 {
 	if !cutting {
-		return yieldCrowd - (floodCrowd+leadCrowd*leadOf(q))*float64(q.Excess)
+		return yieldCrowd - floodCrowd*float64(q.Excess) - leadCrowd*leadOf(q)
 	}
 	// Where the version has few slots, one query moves the crowding by more than the ramp.
 	limit := cuttingCrowd + float64(p.timeFor(int(p.mix.burst)))/float64(p.tightest())
