@@ -18,3 +18,8 @@ Nothing was tried for these, for the following reasons. Goodput is counted in pr
 - `AFloodWithAVeryShortDeadline…`: the other tenant uses 80% of the rating, and batches of 8 ms score under half as much in the rest. That makes the 90% that is measured.
 - `AnUrgentFloodOnASmallPool…`: an accelerator scores at most 52,000 products a second within 20 ms, against 72,000 within a second. So 97% is out of reach, though the 47% that is measured could be bettered.
 - `AFloodOfQueriesThatFillTheCell…`: each holds every machine for over half of the other tenant's deadline. The spare share that protects that tenant is what lowers the goodput.
+
+## Two tests that pass by little
+
+The lull at first applied to senders too. That, and a second without sampling at the start, moved `overload-noisy` to 98.96% and `rated-noisy` from 85.7% in time to 84.2%, against bounds of 99% and 85%.
+Both were put back, and both tests pass. Neither has any margin, so an unrelated change can tip them.

@@ -149,7 +149,9 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 	p.excess.add(work, &p.Supply, heldUp)
 	a.excess.add(work, &p.Supply, heldUp)
 	a.farExcess.add(work, &p.Supply, heldUp)
-	a.lull.add(work)
+	if !p.Senders { // which are held back only while the whole pool is flooded
+		a.lull.add(work)
+	}
 	lump, unusual := a.excess.lump, max(0, work-p.Variance)
 	if p.Senders { // the policy wouldn't keep so much out of the others' way
 		lump = 0

@@ -24,6 +24,9 @@ type sampling struct {
 
 func (p *Policy) reviewSampling(now time.Duration) {
 	s, machines := &p.sampling, 0
+	if s.since == 0 { // the load can't be measured from before the policy began
+		*s = sampling{on: true, since: now}
+	}
 	if now-s.since < sampleAfter {
 		return
 	}
