@@ -13,7 +13,6 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/sets"
 )
 
 const (
@@ -112,7 +111,7 @@ func (l *Limits) void(token string) {
 	}
 }
 
-// Merge adds what other limits know. Of two budgets with one stamp, the lower holds, and of two such words on a tenant, a revocation.
+// Merge adds what other limits know. Of two budgets with one stamp, the lower holds.
 func (l *Limits) Merge(other Limits) {
 	l.Revision = max(l.Revision, other.Revision)
 	if b := other.Budget; b.Amount >= 0 && cmp.Or(b.compare(l.Budget.Stamp), cmp.Compare(l.Budget.Amount, b.Amount)) > 0 {
@@ -128,7 +127,7 @@ func (l *Limits) Merge(other Limits) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(other.Tenants)) {
 		later, earlier := other.Tenants[name], l.Tenants[name]
-		if _, known := l.Tenants[name]; known && cmp.Or(later.compare(earlier.Stamp), sets.OneIf(later.Revoked)-sets.OneIf(earlier.Revoked)) <= 0 {
+		if _, known := l.Tenants[name]; known && later.compare(earlier.Stamp) <= 0 {
 			later, earlier = earlier, later
 		}
 		if earlier.Token != later.Token {

@@ -49,6 +49,9 @@ func Source(log *consensus.State) []byte {
 			s.Settings.Tenants = tenants
 		}
 	}
+	if sure, _ := StateOf(log.Committed()); sure.Version.Number < s.Version.Number {
+		s.Restoration.SureUpTo, s.Restoration.UnsureUpTo = sure.Version.Number, s.Version.Number
+	}
 	return s.Snapshot()
 }
 

@@ -112,17 +112,14 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 		return
 	}
 	s.goAbove(d, used)
-	if used.Limits == nil {
+	// An epoch has one history, so other content under the number of a saved version was never saved.
+	isUnsure := s.Restoration.SureUpTo < used.Version && used.Version <= s.Restoration.UnsureUpTo
+	if used.Limits == nil || (used.Epoch > 0 && s.InEra(used.Epoch, used.Version) && !isUnsure) {
 		return
 	}
 	left := LegacyOf(used)
 	s.keepLimits(d, *left.Limits)
 	s.keepRealModel(d, &left)
-	// An epoch has one history, so of two contents under one of its numbers, one was never saved. That may be the source's, if it was
-	// a log. What is kept above is safe either way.
-	if used.Epoch > 0 && s.InEra(used.Epoch, used.Version) {
-		return
-	}
 	s.keepRegistrars(d, left.Registrars)
 	d.keepTags(left.Tags)
 	s.keepWhatRan(d, used, &left)
