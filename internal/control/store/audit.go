@@ -43,11 +43,12 @@ func Witness(log *consensus.State) *State {
 func Source(log *consensus.State) []byte {
 	const notesSavedRaisesFrom = 7
 	s, _ := StateOf(log) // the caller has audited it
-	if log.Members() > 1 && s.format >= notesSavedRaisesFrom {
-		s = Witness(log)
-		if tenants, notes := s.Limits.Enforce(s.Settings.Tenants); len(notes) > 0 {
-			s.Settings.Tenants = tenants
-		}
+	if log.Members() == 1 || s.format < notesSavedRaisesFrom {
+		return s.Snapshot()
+	}
+	s = Witness(log)
+	if tenants, notes := s.Limits.Enforce(s.Settings.Tenants); len(notes) > 0 {
+		s.Settings.Tenants = tenants
 	}
 	if sure, _ := StateOf(log.Committed()); sure.Version.Number < s.Version.Number {
 		s.Restoration.SureUpTo, s.Restoration.UnsureUpTo = sure.Version.Number, s.Version.Number
