@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"larkspur/internal/control/edits"
+	"larkspur/lab/long"
 )
 
 func TestALateFileDoesNotFollowOneThatChangedNothing(t *testing.T) {
+	long.Test(t)
 	r := foundedFrom(t, modelsFile)
 	late := r.applying(modelsFile.with("hour: 100", "hour: 1000"))
 	late.Base = new(r.latest().Number)

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
+	"larkspur/lab/long"
 )
 
 // canaryOf is a rollout to every shopper, after a canary of that weight.
@@ -139,6 +140,7 @@ func TestACanaryWhoseMachinesKeepDyingIsRolledBack(t *testing.T) {
 }
 
 func TestAVersionWithNoCanaryIsRolledBackOnlyIfItsMachinesKeepFailingToStart(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for failsFor, want := range map[time.Duration]rollout.Phase{3 * time.Second: rollout.Done, time.Hour: rollout.RolledBack} {
 		r := ready(t, quick(40, 3000))

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/control/edits"
+	"larkspur/lab/long"
 )
 
 // realSharing is sharing for real models, whose machines report a cost for m1, and a signature for all.
@@ -59,6 +60,7 @@ func TestASharedPoolFollowsWhatItsMachinesSayOfTheModels(t *testing.T) {
 
 // The machines' time that the models' ratings need must fit in the pool, and fill most of it, whichever kind has most of the work.
 func TestAPoolOfWholeAndMergedModelsIsRatedForTheTimeThatEachTakes(t *testing.T) {
+	long.Test(t)
 	for _, wholeCost := range []float64{0.15, 1} {
 		r := realSharing(t, &wholeCost, new(tensor.Signature))
 		inner := r.edit

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
 	"larkspur/internal/control/store"
+	"larkspur/lab/long"
 )
 
 func (r *rig) catalogOf(name string) *catalog.Catalog {
@@ -94,6 +95,7 @@ func TestTheClustersCatalogLeavesAModelItsOwnProfiles(t *testing.T) {
 }
 
 func TestACatalogThatASharedModelCouldNotLiveWithIsRefused(t *testing.T) {
+	long.Test(t)
 	r := foundedFrom(t, sharedFile.with("boot: 4s", "boot: 4s, zones: [a, b]", "boot: 3s", "boot: 3s, zones: [a, b]", "[[1, 1], [1000, 101]]", "[[1, 40], [1000, 101]]"))
 	urgent := rolloutOf("feed/1")
 	urgent.DemandQPS, urgent.Rollout.Footprint, urgent.Rollout.Deadline = new(5.0), store.Footprint{MemoryGB: 1, MinZones: 2}, 35*time.Millisecond

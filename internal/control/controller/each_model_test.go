@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/rollout"
 	"larkspur/internal/control/store"
+	"larkspur/lab/long"
 )
 
 // sizedModels returns a file whose models m0, m1, ... have one size, and share machines of 8 GB at a light load.
@@ -236,6 +237,7 @@ func TestALowerCommonDemandLeavesAModelThePartThatItUses(t *testing.T) {
 }
 
 func TestASharedPoolIsRentedForEachModelsOwnSizes(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := foundedFrom(t, sharedFile)
 	feed := canaryOf("feed/1", 0, 0)
@@ -284,6 +286,7 @@ func TestACutSwapsNoMachineForOneThatCannotServe(t *testing.T) {
 }
 
 func TestATypeIsNotRentedAgainForMemoryThatItsMachinesLacked(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := foundedFrom(t, sizedModels(6, 3.5))
 	r.reportMemory(8, func(name string) bool { return r.live[name] == "cheap" })

@@ -58,6 +58,7 @@ func TestARolloutOnAShortBudgetKeepsTheMachineOfTheVersionThatItRaises(t *testin
 }
 
 func TestTwoShortModelsSpendTheWholeBudget(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, ads := ready(t, twoSizes(90, 1400)), shareOf("ads/1", 100)
 	ads.DemandQPS = new(1400.0)
@@ -70,6 +71,7 @@ func TestTwoShortModelsSpendTheWholeBudget(t *testing.T) {
 }
 
 func TestAnImmediateRollbackIsPaidForByTheVersionThatGoes(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, ads := ready(t, twoSizes(200, 1200)), shareOf("ads/1", 100)
 	ads.DemandQPS = new(300.0)

@@ -15,6 +15,7 @@ import (
 	"larkspur/internal/control/store"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 // saveVersions saves n versions that change nothing of note.
@@ -38,6 +39,7 @@ func trialDisks(t *testing.T, versions int) [3]consensus.MemoryDisk {
 }
 
 func TestADiskOfAnotherClusterNeverTakesPart(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		versions   int
 		allRestart bool

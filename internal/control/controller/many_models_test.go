@@ -88,6 +88,7 @@ func TestTheLeadersOwnVersionsPushNoEditOutOfTheHistory(t *testing.T) {
 }
 
 func TestEditsOfACommonDemand(t *testing.T) {
+	long.Test(t)
 	r := founded(t, 3) // with 6, 3 and 2 elevenths of it
 	expect := func(shared float64, auto bool, demands ...float64) {
 		t.Helper()

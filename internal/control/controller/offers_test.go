@@ -154,6 +154,7 @@ func TestAModelKeepsItsOwnInstanceTypesUntilItIsGivenOthers(t *testing.T) {
 }
 
 func TestAModelKeepsItsLastMachineWhileACheaperOneBoots(t *testing.T) {
+	long.Test(t)
 	s := quick(0, 40)
 	s.Budget, s.Catalog.Types = 100*cent, s.Catalog.Types[1:]
 	s.Catalog.Types[0].Price, s.Catalog.Types[0].Preemptible, s.Catalog.Types[0].Boot = 17*cent, false, 15*time.Second

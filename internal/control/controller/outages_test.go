@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 )
 
 // inZones puts every type in the zones a, b and c.
@@ -45,6 +46,7 @@ func (r *rig) swallow(span time.Duration, matches func(machineType string) bool)
 func inZoneA(machineType string) bool { return strings.HasSuffix(machineType, "/a") }
 
 func TestADarkZonesMachinesAreReplacedElsewhereAndOneProbes(t *testing.T) {
+	long.Test(t)
 	r := ready(t, inZones(settings(100, 2000)))
 	r.expect(r.swallow(50*time.Second, inZoneA) > 1, "the zone had no share of the pool")
 	r.expect(r.latest().RatedQPS >= 2000, "the replacements don't serve")
@@ -58,6 +60,7 @@ func TestADarkZonesMachinesAreReplacedElsewhereAndOneProbes(t *testing.T) {
 }
 
 func TestLaunchesThatNeverComeUpAreMadeElsewhere(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		settings store.Settings
 		broken   func(string) bool
@@ -82,6 +85,7 @@ func TestLaunchesThatNeverComeUpAreMadeElsewhere(t *testing.T) {
 }
 
 func TestADrySpotPoolReleasesNoSpotMachineInAnotherZone(t *testing.T) {
+	long.Test(t)
 	for _, budget := range []catalog.Money{40, 50, 60, 100} {
 		for _, notice := range []time.Duration{0, 20 * time.Second, 2 * time.Minute} {
 			r := ready(t, inZones(settings(budget, 3000)))

@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 // In all of these the rig fails the test at the instant at which the cloud could bill more than the budget.
@@ -38,6 +39,7 @@ func TestALaggingListingFreesNoMoneyForANewLeader(t *testing.T) {
 }
 
 func TestTheCapIsReservedWhileTheSpotPriceIsLow(t *testing.T) {
+	long.Test(t)
 	r := readyOn(t, settings(30, 100), cloud.Habits{})
 	setSpotPrice := func(cents catalog.Money) []string {
 		warned, err := r.cloud.SetSpotPrice("cheap", cents*catalog.Dollar/100)

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/store"
+	"larkspur/lab/long"
 )
 
 // limitsStory is a state without controllers, and what its operator last said.
@@ -92,6 +93,7 @@ func (s *limitsStory) restore(exact bool) {
 }
 
 func TestAnyRestoresInARowKeepTheOperatorsLatestLimits(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(1000) {
 		s := &limitsStory{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), now: time.UnixMilli(1 << 40), budget: 5}

@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/control/rollout"
 	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 )
 
 // restoreAll restores a backup in the first folder, and leaves the other folders and the dispatchers as they are.
@@ -192,6 +193,7 @@ func TestAControllerThatCopiesALogKnowsHowOldItsEditsAre(t *testing.T) {
 }
 
 func TestARestoreFromBeforeARolloutKeepsServingUntilItCanRent(t *testing.T) {
+	long.Test(t)
 	for _, budget := range []catalog.Money{100, 34} {
 		r := newRigOn(t, 1, quick(100, 3000), &cloud.Habits{ListLag: 30 * time.Second})
 		r.await("the first pool", 10*time.Second, r.steady)
