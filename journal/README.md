@@ -69,6 +69,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [lasting-stalls](lasting-stalls.md) | A small cell on stalling hosts leaves time to hedge | stands |
 | [deaf-clients](deaf-clients.md) | A client that never reads is no longer read | stands |
 | [input-limits](input-limits.md) | Every input is counted before it is decoded | stands |
+| [yielding-by-lead](yielding-by-lead.md) | An overloaded shared model yields by what it has had, measured in its shortest deadline | stands |
 
 ## Query IDs
 

@@ -95,3 +95,29 @@ At `06d817ba`, three runs each, in turn:
 | `peak --duration 20s` | Each kept every promise, on 14.7, 14.2 and 13.9 cores | The same, on 13.8, 13.6 and 14.7 |
 | `many-models --scale 0.1 --duration 15s` | Each kept every promise | Each broke `2.model` |
 | `overload` | One kept every promise. One broke `2.shedding`, with 97.7%. One broke promises 1 and 2, with 74% of the rated goodput, though no core was withheld | One kept every promise. Two had about 75% of the rated goodput, with 0.5 and 0.1 cores withheld |
+
+At `a3646344`, three runs each, in turn. Cores that the hypervisor withheld are in brackets.
+
+| `bench`, in time | `a3646344` | `34f3f314` |
+| --- | --- | --- |
+| `peak --duration 20s` | 99.982 (0.7), 99.995 and 99.995% (0.1), for $499.78, $499.57 and $498.83. Each kept every promise | 45.8 (9.6), 99.06 (1.7) and 99.997%. The last kept every promise, for $498.84 |
+| `many-models --scale 0.1 --duration 15s` | 99.10, 99.999 and 94.8%. The second kept every promise | 97.7, 99.39 and 99.986%. The last kept every promise |
+
+`many-models` kept its promises only where the dispatchers took under 1.1 cores. The same load took from 0.94 to 1.52, and one dispatcher has every machine.
+
+## Overload at full scale
+
+At `34f3f314`, three of three runs of `bench overload` broke promises 1 and 2. One had no core withheld, and 87% of the rated goodput.
+The runs below play only its step to three times the rating, for 11 s. All of them broke both promises.
+
+| build and flags | runs | rated goodput | 99th percentile of the wait for the ID | each registrar's core |
+| --- | --- | --- | --- | --- |
+| `6f59a2f6`, without its one starved run | 2 | 78 and 84% | 44 and 46 ms | 51 to 60% |
+| `34f3f314` | 3 | 74 and 80%, and one not noted | 40 to 64 ms | 78 to 97% |
+| with `--pack 200` | 1 | 83% | 60 ms | |
+| with `--dispatchers 14` | 2 | 71 and 80% | 54 and 68 ms | |
+| with both | 1 | 61% | 68 ms | |
+
+The first guess was that the dispatchers were too few, since they were 60 to 95% busy. More didn't help. Every refusal reserves its ID, and each registrar has one thread for all of them.
+A fifth of its time went on growing its table, mostly in first touches of memory. Clients hung up within 0.1 s of the step, and then claimed their IDs, which adds to that load.
+The longer memory made a registrar about half again as dear, but the release fails too. No fix was built.

@@ -11,3 +11,4 @@
   - A role that delays its own stop. The grace period ends that, and a whole cluster could no longer be stopped one node at a time.
   - A check while the chart is rendered. It covers neither a rollback nor a node that is lost during the update.
 - **Test:** `TestNoUpdateOrRollbackStopsAPodWhileAnotherOfItsRoleIsDown`.
+- **Still open:** the rollback showed again in 2 of 3 runs. By reading, both policies are blind if a pod is removed while it still counts as ready. The set's counts by revision can't tell a stopping pod from one of the abandoned revision. A policy that denies on a missing pod would also deny an uninstall. Neither was built.
