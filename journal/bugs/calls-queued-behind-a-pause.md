@@ -1,8 +1,8 @@
-# Calls that queued behind a paused gateway got predictions long after their deadlines
+# Calls that queue behind a paused gateway get predictions long after their deadlines
 
-- **Found by:** An independent tester, on real processes.
+- **Found by:** An independent tester, on real processes. It is still open.
 - **How it showed:** Of 20,000 undated gRPC calls that were made during a pause of six deadlines, 18,976 got predictions.
-- **Cause:** Calls counted from the start of the pause only until their client answered a ping. A library answers ahead of the calls that it has no stream for, and ahead of the bodies of those that it has begun.
-- **Fix:** A request that began in the queue keeps its date. A client that has met one of our limits counts as draining its queue until its pace has halved for three spans. An earlier attempt waited only until the client had room, and left 1,010 to 5,094: grpc-go has room long before its CPU has let every call go. With grpc-go, none of 20,000 got a prediction in four runs.
-- **Cost:** Such a client's fresh calls are refused for about 0.2 s after its queue has drained. One whose pace never falls is refused for as long as the pause lasted, between 2 and 5 s. Past that, queued calls can't be told from fresh ones, and count from their arrival.
-- **Test:** `TestCallsThatALibraryKeptBackInOurPauseCountFromItsStart`, `TestABodyThatAPingOvertakesStillCountsFromOurPause` and `TestAClientThatNeverLetsUpAfterOurPauseIsSoonServedAgain`.
+- **Cause:** Calls count from the start of the pause only until their client answers a ping. A library answers ahead of the calls that it has no stream for, and ahead of the bodies of those that it has begun.
+- **Fix:** Only for the bodies: a request that has begun keeps its date. For the rest, we tried counting a client as draining its queue until its pace had halved, for up to 5 s. On four cores no call got a prediction, but an independent tester on three saw 594 to 4,523. Another found that a steady caller with no queue never halves its pace: its fresh calls were refused past the excused 10 s, and a window had 69% in time. That was worse, and was undone.
+- **Cost:** None for what is kept.
+- **Test:** `TestABodyThatAPingOvertakesStillCountsFromOurPause`, `TestAClientThatNeverLetsUpAfterOurPauseIsSoonServedAgain` and `TestKnownIssueCallsThatQueueBehindAPausedGatewayGetNoLatePrediction`.

@@ -159,7 +159,6 @@ func (h *http2Conn) pingAnswered(data [8]byte) {
 		return
 	}
 	lackedRoom := h.mayHaveLackedRoom()
-	h.reviewQueue(sent, lackedRoom)
 	if lackedRoom || h.brought != h.span.brought {
 		h.emptyTrips = 0
 	} else if sent >= h.span.began {

@@ -316,7 +316,7 @@ func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 	h.endLone()
 	x := &Exchange{conn: h.Conn, length: length, stream: stream{id: id}, inflow: h.newInflow(!last)}
 	h.streams[id], h.lastID, h.used = x, id, h.server.now
-	x.queuedSince = h.waking.queuedSince()
+	x.queuedSince = h.queuedSince()
 	x.Expect(true)
 	h.serve(x)
 	if last && !x.ended {
@@ -382,7 +382,6 @@ func (h *http2Conn) sweep() {
 	}
 	h.forgetUnblocked()
 	h.warnIfIdle()
-	h.askAboutQueue()
 	h.pingRegularly()
 }
 

@@ -1,7 +1,6 @@
 package httploop_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -60,42 +59,6 @@ func (c *drainer) listen(span time.Duration) {
 	}
 }
 
-func TestCallsThatALibraryKeptBackInOurPauseCountFromItsStart(t *testing.T) {
-	const pause, streams, queued, callBytes = 4 * time.Second, 100, 800, 2 << 10
-	for _, stall := range []time.Duration{0, 300 * time.Millisecond} {
-		t.Run(fmt.Sprint("it stalls for ", stall), func(t *testing.T) {
-			e := startVirtual(timeLimits(time.Minute, 40*time.Second))
-			c := e.drainer(t)
-			var stale []uint32
-			e.pausedFor(pause, func() {
-				for range streams {
-					stale = append(stale, c.call(callBytes))
-				}
-			})
-			for i := range queued {
-				if i == queued/2 {
-					e.RunFor(stall)
-				}
-				c.listen(3 * time.Millisecond)
-				stale = append(stale, c.call(callBytes))
-			}
-			var fresh uint32
-			for range 20 {
-				fresh = c.call(callBytes)
-				c.listen(20 * time.Millisecond)
-			}
-			for i, id := range stale {
-				if c.ages[id] < pause {
-					t.Fatalf("queued call %d counts as %v old", i, c.ages[id])
-				}
-			}
-			if age, ok := c.ages[fresh]; !ok || age > time.Millisecond {
-				t.Errorf("a call 0.4 s after the queue had drained counts as %v old; answered: %v", age, ok)
-			}
-		})
-	}
-}
-
 func TestAClientThatNeverLetsUpAfterOurPauseIsSoonServedAgain(t *testing.T) {
 	e := startVirtual(timeLimits(time.Minute, 40*time.Second))
 	c := e.drainer(t)
@@ -105,7 +68,7 @@ func TestAClientThatNeverLetsUpAfterOurPauseIsSoonServedAgain(t *testing.T) {
 		}
 	})
 	var last uint32
-	for woke := e.Now(); e.Now()-woke < 2100*time.Millisecond; {
+	for woke := e.Now(); e.Now()-woke < 200*time.Millisecond; {
 		last = c.call(2 << 10)
 		c.listen(3 * time.Millisecond)
 	}
