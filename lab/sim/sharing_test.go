@@ -35,10 +35,9 @@ func wantSharingKept(t *testing.T, seed uint64) {
 	wantNoViolation(t, r)
 }
 
-// knownSharingSeeds are those of the first 50 that break promise 2, each with the clauses that it breaks.
+// knownSharingSeeds are those of the first 50 that are known to break promise 2, each with the clauses that it breaks.
 var knownSharingSeeds = map[uint64][]check.Clause{
-	6: {"2.shorten-first"}, 20: {"2.model", "2.products", "2.queries"}, 31: {"2.model"}, 32: {"2.under-rated"},
-	36: {"2.model", "2.shorten-first"}, 39: {"2.shorten-first"},
+	32: {"2.under-rated"}, 39: {"2.shorten-first"},
 }
 
 func TestSharedMachinesKeepEveryPromiseThroughRandomFaults(t *testing.T) {

@@ -126,3 +126,10 @@ func TestASharedPoolGrowsForARolloutThatHasNoRoomInAnyZone(t *testing.T) {
 	r.change(canaryOf("d/2", 0, 0))
 	r.await("its rollout", time.Minute, func() bool { return r.model("d").Rollout.Phase == rollout.Done })
 }
+
+func TestAnArmGetsItsSecondCopyInACrampedPool(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, crampedFile.with("share: 4, memory_gb: 4", "share: 4, memory_gb: 7"))
+	r.change(shareOf("c/2", 50))
+	r.await("two copies of each arm", time.Minute, func() bool { return r.copiesOf("c/1") >= 2 && r.copiesOf("c/2") >= 2 })
+}

@@ -170,7 +170,7 @@ func (p *pool) claimNewMachines() {
 	}
 }
 
-// stuck reports whether the version's copies can't carry its planned load, and no later step will add any.
+// stuck reports whether the version's copies can't carry its planned load, or a rollout has left it only one, and no later step will add any.
 func (v *version) stuck() bool {
 	capacity := 0.0
 	for _, g := range v.groups {
@@ -179,7 +179,8 @@ func (v *version) stuck() bool {
 		}
 		capacity += g.listed.capacity
 	}
-	return v.spreads() && capacity+rounding < v.Planned*min(1, v.model.fullness)
+	lacksSecond := len(v.model.versions) > 1 && v.listed < SafeCopies && !v.superseded()
+	return v.spreads() && (lacksSecond || capacity+rounding < v.Planned*min(1, v.model.fullness))
 }
 
 // useSpareMemory meets the needs that come after safety. Each may free memory for another, so it goes on until none adds a copy.
