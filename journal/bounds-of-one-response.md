@@ -79,3 +79,10 @@ Its queue is on its own host, where a request's age leaves no trace. If we serve
 The first two rows were then played once on real processes, for 27 minutes, with every registrar killed twice. One gateway was stopped with an answer on its way, another woke for an instant now and then, and a Go client was stopped with open queries. Copies then came with a new date, as from a wrong clock. All 453 were duplicates. Neither gateway's answer had survived so long. No host's own clock was changed.
 
 In that run the woken client ended its next 449 queries `unavailable`, though one dispatcher ran. That has been [fixed](bugs/woken-client-ended-its-queries.md). In two earlier tries a client's process failed without a message, so they gave no verdict.
+
+## A later reading
+
+An independent reader judged the arguments on folders, moves and outages, and played none. Two are choices, and not bounds, so each is a fix left to try.
+
+- New identities could wait for the operator, as a move does. That costs only time, and would close the case of two replaced registrars of three.
+- If a handover needed over half of the dispatchers, exactly half could serve with no leader.

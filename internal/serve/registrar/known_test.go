@@ -46,6 +46,16 @@ func TestKnownIssueAReplacedMajorityServesOnBehindATotalPartition(t *testing.T) 
 	c.expectNoSecondWin(0)
 }
 
+func TestKnownIssueAReplacementOnAFreshSnapshotMakesNoSecondMajority(t *testing.T) {
+	known.Issue(t, "the snapshot looks like the folder itself after a restart")
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.replaceBehindAPartition(2, 1, c.disks[0].copy())
+	c.RunFor(2 * LookBack)
+	c.stockVerdict(0, 7, 0)
+	c.expectNoSecondWin(0)
+}
+
 func TestKnownIssueIDsAreServedWithin10sOfALongOutageOfMostRegistrars(t *testing.T) {
 	known.Issue(t, "no disk can prove that the registrars didn't run on unseen")
 	c := newDiskCluster(t, 1, 3, 1)
