@@ -106,3 +106,31 @@ The last commit judged is 1265bb82. **Ran** marks what was run. The rest was onl
 
 The workers' tests and `calm.Replay` were then mended as the table asks. The reader didn't see those mends.
 Nor did it see that the two tests of a fatal query now also play again if they fail after a stall in their set-up. One had failed in four cases at once while its cores were withheld.
+
+## 5. From 1265bb82 to 6c557e0b
+
+The last commit judged is 6c557e0b. **Ran** marks what was run. The rest was only read, as were all Kubernetes tests.
+
+| test or rig | verdict | what would mend it |
+| --- | --- | --- |
+| `CallsThatQueueBehindAPausedGatewayGetNoLatePrediction`, and its known issue | Both were deleted, though the bug wasn't fixed. **Ran** at 2c85b136: it failed five times of five, with 594 to 4,523 late predictions. Both are back, and the attempt was withdrawn. | |
+| `AProxyThatWakesEndsNewQueriesInTime`, now a test of order | The bug is fixed. **Ran** the old test: five passes of five. The new one is weaker, since it bounds no time. It allows 1,500 stale answers first. **Ran**: mostly under 100, 1,938 without the fix, and once 1,361 under stalls. It now plays again after a stall. | Demand two deadlines on a calm host. Count only stalls after the waking. |
+| `TwoSetsOfWeightsDoNotAnswerUnderOneName` | Mended. It had let one set keep the name under `per_row`, where the old test let none. **Ran** with the old bound: it passes. | |
+| `TheLoadOfASlowModelMakesNoNeighbourLate`, now a test of order | It lost its 150 ms bound, but hides no fault. **Ran**: the old test passes three times of three, and the new one fails without the fix. The deleted row's "1.5% afterwards" wasn't measured again. | Measure that. |
+| `AQueryEndsAsEveryMachineEndsItWhereverTheMachinesAre` | Looser by just the fix's cost: seven queries a cell may take more calls. Outcomes are judged as before. **Ran** with a hundred times that ration: it fails. | |
+| `AReloadThatAFixedRequestDoesNotShowTakesTheNameAway` | Looser: it waits for the next check. A narrower known issue keeps the bound on the first answer. | |
+| `ManyCellsDoNotAllDialEachOtherAsOneGetsItsMachinesBack` | As strict on dials. **Ran** with relays not kept open: it fails with 90 links. | |
+| `APoolWithFarTooLittleMemoryComesToRest` | Its seed changed, to one that still shows the bug. **Ran**: it fails, as expected. | |
+| Shared seeds 6, 20, 31 and 36 | Stricter: they lost their excuses. **Ran**: all pass. | |
+| Other known issues that became tests | Their workloads and bounds are the same, or stricter. **Ran** eight of them: they pass. A fatal query may still crash a supervised server twice, which the README no longer says. | |
+| Deleted rows that had no test | Each has a test now, or a narrower row. **Ran** those of the half-closed stream and the body that can't fit. The row on a new leader and a lost zone was only partly fixed, and the rest is listed again. | |
+| The benchmark tests' servers, which now name their version | Changed with the product. **Ran** the old set-up: all four cases are refused. The changelog has that break. | |
+| Calls to an undeclared model, `apply`'s exit status, a drain that waits, the chart's blind rendering, namesakes' folders | Reversed or changed on purpose, with the product. Each asserts the new rule. | |
+| Kubernetes: `pods` leaves out the apply Jobs' | Slightly weaker: the check after the uninstall's first step misses them. The check after its second step doesn't. The stand-in still judges every role's exit. | Use the whole list there. |
+| The checker: other models in a flood, and versions of over 32 bits | Stricter, and more exact. No clause was dropped. | |
+| `calm.Replay`, the workers' 10 s bounds, the draining servers, the order of two costs | Mended as the last table asked. | |
+| The two tests of a fatal query, and `UnreadUnaryAnswersCountUntilTheyAreDropped` | As strict on a calm host. The first two play a failure again after any stall, even a third crash. | |
+| `.ci/run`, and the controller's tests that left `-short` | As strict. All still run in CI. The new test of a surge at full scale doesn't. | |
+| New tests in real time | **Ran** with every core withheld for up to 3 or 4 s at a time: those of the workers, xDS, admin and the proxy passed 4 to 75 times each, with no failure. | |
+| New arguments in `bounds-of-one-response.md` | Two were choices, and not bounds, as it now says. A fresh snapshot of a volume still makes a second majority, and now has a row and a test. I couldn't break the others. | Try those two fixes. |
+| The product's diff, searched for constants and names | I saw no hard-coded result, and no code that recognises a scenario, seed or script. Constants in `stake.go`, `wary.go` and `provision.go` came with the cases that they fix. I can't rule out that they are fitted. | Try them on fresh seeds. |

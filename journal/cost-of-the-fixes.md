@@ -121,3 +121,12 @@ The runs below play only its step to three times the rating, for 11 s. All of th
 The first guess was that the dispatchers were too few, since they were 60 to 95% busy. More didn't help. Every refusal reserves its ID, and each registrar has one thread for all of them.
 A fifth of its time went on growing its table, mostly in first touches of memory. Clients hung up within 0.1 s of the step, and then claimed their IDs, which adds to that load.
 The longer memory made a registrar about half again as dear, but the release fails too. No fix was built.
+
+## Faults and reclaims with the handshakes spread
+
+The code is that of `b3dde4cb`, and the two scenarios took turns. Each run kept every promise. `faults` ends with a cut, after which load is refused.
+
+| `bench` | in time | $ a billion |
+| --- | --- | --- |
+| `faults` | 98.37, 98.38 and 98.41% | 521.85, 520.70 and 520.16 |
+| `reclaim --duration 150s` | 99.972, 99.979 and 99.989% | 533.47, 533.25 and 532.49 |
