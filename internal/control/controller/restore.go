@@ -21,7 +21,7 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 	}
 	s.Restoration.GivenRegistrars = c.opts.Initial.Registrars
 	s.Settings.SetMemberLists(s.Settings.MemberLists().Restored(s.Version.Number))
-	d := s.HearFolders(others)
+	d := s.HearOtherFolders(others)
 	r := cmp.Or(d.Change.Restoration, &s.Restoration)
 	for _, name := range r.Replaces {
 		folders := len(r.Replaces) - len(slices.DeleteFunc(slices.Clone(r.Replaces), func(x string) bool { return x == name }))

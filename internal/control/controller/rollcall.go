@@ -185,6 +185,9 @@ func (r *rollCall) conclude(silent []string) {
 	for _, hash := range sets.Sorted(r.informants) {
 		s.HearInformant(d, r.informants[hash])
 	}
+	if s.Restoration.Fallback != nil {
+		s.EditRestoration(d).Fallback = nil
+	}
 	end, _ := r.followTrail()
 	s.HearRegistrars(d, end)
 	if d.Empty() {

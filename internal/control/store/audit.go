@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/oldformat"
@@ -39,16 +40,24 @@ func Witness(log *consensus.State) *State {
 }
 
 // Source returns the snapshot that a restore from a survivor's log starts from. The restored leader takes back a raise that isn't known to
-// have been saved, unless an informant shows that it was. A lone controller's entries are all saved, and an earlier format's log doesn't say.
+// have been saved, unless an informant shows that it was. A lone controller's entries are all saved, and a log of format 1 doesn't say.
+// One of another earlier format gets a fallback instead.
 func Source(log *consensus.State) []byte {
 	const notesSavedRaisesFrom = 7
 	s, _ := StateOf(log) // the caller has audited it
-	if log.Members() == 1 || s.format < notesSavedRaisesFrom {
+	if log.Members() == 1 || log.Unverified {
 		return s.Snapshot()
 	}
-	s = Witness(log)
-	if tenants, notes := s.Limits.Enforce(s.Settings.Tenants); len(notes) > 0 {
-		s.Settings.Tenants = tenants
+	witnessed := Witness(log).Limits
+	if s.format >= notesSavedRaisesFrom {
+		s.Limits = witnessed
+		if tenants, notes := s.Limits.Enforce(s.Settings.Tenants); len(notes) > 0 {
+			s.Settings.Tenants = tenants
+		}
+	} else if !slices.Equal(Encode(witnessed), Encode(s.Limits)) {
+		s.Restoration.Fallback = &fallback{Limits: witnessed, Members: log.Members()}
+	} else if s.Epoch == 0 { // so every informant is heard anyway
+		return s.Snapshot()
 	}
 	if sure, _ := StateOf(log.Committed()); sure.Version.Number < s.Version.Number {
 		s.Restoration.SureUpTo, s.Restoration.UnsureUpTo = sure.Version.Number, s.Version.Number

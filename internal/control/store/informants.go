@@ -71,12 +71,20 @@ func LegacyOf(used *uplink.Used) (l legacy) {
 	return l
 }
 
+// versionsIn returns a folder's latest version, and then the lost one that it has halted for, if any.
+func versionsIn(log consensus.Identity) (known []uplink.Used) {
+	_ = json.Unmarshal(log.Notes, &known) // an empty folder has none
+	return known
+}
+
 // HearFolders returns a draft with what other logs know, for a state that has just been restored.
 func (s *State) HearFolders(logs []consensus.Identity) *Draft {
-	d := NewDraft(&s.Config)
+	return s.hearFolders(NewDraft(&s.Config), logs)
+}
+
+func (s *State) hearFolders(d *Draft, logs []consensus.Identity) *Draft {
 	for _, log := range logs {
-		var known []uplink.Used
-		_ = json.Unmarshal(log.Notes, &known) // an empty folder has none
+		known := versionsIn(log)
 		for i := range known {
 			s.HearInformant(d, &known[i])
 		}
@@ -118,6 +126,9 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 		return
 	}
 	left := LegacyOf(used)
+	if used.Version > s.Restoration.SureUpTo {
+		s.fallBack(d, *left.Limits)
+	}
 	s.keepLimits(d, *left.Limits)
 	s.keepRealModel(d, &left)
 	s.keepRegistrars(d, left.Registrars)
@@ -145,9 +156,13 @@ func (s *State) keepLimits(d *Draft, heard limits.Limits) {
 	}
 	maps.DeleteFunc(heard.Tenants, func(name string, _ limits.Access) bool { return setSince(s.Limits.Tenants[name].Stamp) })
 
-	was := *cmp.Or(d.Change.Limits, &s.Limits)
-	is := was
+	is := *cmp.Or(d.Change.Limits, &s.Limits)
 	is.Merge(heard)
+	s.setLimits(d, is)
+}
+
+func (s *State) setLimits(d *Draft, is limits.Limits) {
+	was := *cmp.Or(d.Change.Limits, &s.Limits)
 	if slices.Equal(Encode(is), Encode(was)) {
 		return
 	}

@@ -35,6 +35,8 @@ type restoration struct {
 	// The versions after SureUpTo, up to UnsureUpTo, ended a log that was restored, and may never have been saved.
 	SureUpTo   uint64 `json:"sure_up_to,omitempty"`
 	UnsureUpTo uint64 `json:"unsure_up_to,omitempty"`
+	// Fallback lasts until it is used, or the roll call ends.
+	Fallback *fallback `json:"fallback,omitempty"`
 	// Unnamed says that none of those had a name for the default model.
 	Unnamed bool `json:"unnamed,omitempty"`
 	// Lineup and Voters are of the latest lineup of registrars that the source or an informant had. GivenRegistrars are those in the
@@ -114,7 +116,7 @@ func (s *State) Renumber(version, id uint64) error {
 		Epoch: ch.Epoch, Version: version, Unheard: true, Source: s.Version.Number, Lineup: s.Settings.Members.Handover.Number,
 		Restores: append(slices.Clone(s.Restoration.Restores), id), Inherits: s.Restoration.Inherits,
 		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
-		SureUpTo: s.Restoration.SureUpTo, UnsureUpTo: s.Restoration.UnsureUpTo,
+		SureUpTo: s.Restoration.SureUpTo, UnsureUpTo: s.Restoration.UnsureUpTo, Fallback: s.Restoration.Fallback,
 		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "",
 	}
 	s.Debts = s.owed()
