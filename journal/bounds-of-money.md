@@ -28,9 +28,12 @@ It was wider, as a tester showed, until registrars [kept the keepsake in their f
 
 A revocation that 0.4.0 inferred from a format 4 folder is such a case. That release stored neither the tenant nor the token, so the folder is its only witness.
 
-## An unsaved raise in the restored log
+## An unsaved raise in an earlier release's log
 
-A survivor's last entry may have been acknowledged, so a restore from that log takes it. The other folders could show that it wasn't, where a majority of them is left. That wasn't built.
+Take two histories of 0.5.0 in which the leader writes a raise, and both other folders are then lost. In one the followers saved it, and in the other they never got it. That release syncs no commit index by itself, so the leader's log is the same in both, however long it then ran without a change.
+A restore must lose a confirmed change in the first, or take an unconfirmed one in the second, whose command had said that it may be saved. It does the latter. [Other folders decide](bugs/restore-trusted-an-earlier-releases-log.md) where they can.
+
+A log of format 1 counts whole even beside other folders, since its commit index has no checksum, and isn't read. That is a choice, and no bound.
 
 ## A change without a ticket
 
