@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"larkspur/lab/known"
 )
 
 func TestAnotherTypeStandsInForOneWhosePodsStayPending(t *testing.T) {
@@ -26,21 +24,7 @@ END`)
 }
 
 func TestPodsInZonesAreSharedByModels(t *testing.T) {
-	if kept, of := rollOutOnSharedPods(t, "shared"); kept == 0 {
-		t.Errorf("all %d Pods were replaced, so the version wasn't loaded in place", of)
-	}
-}
-
-func TestKnownIssueANewSharedPoolReleasesNoPodInARollout(t *testing.T) {
-	known.Issue(t, "two were released in one run, for a cause that isn't known")
-	if kept, of := rollOutOnSharedPods(t, "shared-kept"); kept < of {
-		t.Errorf("only %d of %d Pods are left", kept, of)
-	}
-}
-
-// rollOutOnSharedPods returns how many of a new pool's Pods outlast a rollout.
-func rollOutOnSharedPods(t *testing.T, namespace string) (kept, of int) {
-	u := newUser(t, namespace)
+	u := newUser(t, "shared")
 	u.run(`cat > values.yaml <<END
 settings:
   demand_qps: 400
@@ -63,11 +47,8 @@ END`)
 		if pod.Spec.NodeName == "node-zone-a" {
 			t.Errorf("%s is in a zone that its type lacks", pod.Name)
 		}
-		if u.run("kubectl get pod --ignore-not-found --output name "+pod.Name) != "" {
-			kept++
-		}
+		u.run("kubectl get pod " + pod.Name) // the version was loaded in place
 	}
-	return kept, len(before)
 }
 
 func TestAServerOfYourOwnLoadsVersionsInItsPod(t *testing.T) {

@@ -46,7 +46,7 @@ type fakeFleet struct {
 
 type standIn struct {
 	*fakeFleet
-	name        string
+	name, zone  string
 	node        *virtual.Node
 	uplink      *uplink.Link
 	snapshot    *config.Snapshot
@@ -79,7 +79,7 @@ func (d *standIn) boot() {
 		panic(err)
 	}
 	d.uplink = uplink.New(d.node, uplink.Options{
-		Controllers: peers, Self: config.Dispatcher{Name: d.name, Addr: d.name},
+		Controllers: peers, Self: config.Dispatcher{Name: d.name, Addr: d.name, Zone: d.zone},
 		OnSnapshot: func(v *config.Snapshot) { d.snapshot = v }, Summarize: d.summarize, OnOrders: d.obey,
 	})
 }

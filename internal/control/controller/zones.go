@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"larkspur/internal/control/observe"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
+	"larkspur/internal/control/presence"
 	"larkspur/internal/control/store"
 )
 
@@ -39,10 +41,17 @@ func (l *leader) silentZones(d *store.Draft) map[string]bool {
 	silent := map[string]bool{}
 	for _, member := range d.Membership().Dispatchers {
 		if soFar, seen := silent[member.Zone]; soFar || !seen {
-			silent[member.Zone] = !l.presence.StillReports(member.Name, l.env.Now())
+			silent[member.Zone] = !l.presence.StillReports(member.Name, l.env.Now()) && !l.justJoined(member.Name)
 		}
 	}
 	return silent
+}
+
+// justJoined reports whether a dispatcher's first summary is still to come. It sends none until a saved version lists it.
+func (l *leader) justJoined(dispatcher string) bool {
+	return slices.ContainsFunc(l.links, func(k *link) bool {
+		return k.join.Name == dispatcher && k.version == 0 && l.env.Now() < k.joined+presence.DeadAfter
+	})
 }
 
 // AvoidedZones lists the zones that the leader takes for lost, by the machines of all models together.
