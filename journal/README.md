@@ -213,6 +213,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [audit](audit.md) | A second, independent checker plays faults on real processes | stands |
 | [changed-tests](changed-tests.md) | An independent reader judges the tests that were changed, and the claims that a bug has no fix | history |
 | [contradictions](contradictions.md) | The verdict on each of 34 contradictions in the manual of 0.5.0 | stands |
+| [weakened-promises](weakened-promises.md) | The verdict on each of 91 promises that it had weakened | stands |
 | [promises-since-6f59a2f6](promises-since-6f59a2f6.md) | What the code after 0.5.0 promised and weakened, by an independent reader | history |
 | [audit-rerun](audit-rerun.md) | The audit, run again | history |
 | [audit-subsets](audit-subsets.md) | The audit, with subsets and tenants | history |
