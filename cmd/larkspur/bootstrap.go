@@ -56,12 +56,12 @@ func (c *bootstrapCmd) Run() error {
 	file := xds.NewBootstrap(c.Zone, credentials, c.Servers...)
 	if c.CA != "" {
 		if len(c.Servers) > 1 {
-			fmt.Fprintln(os.Stderr, "Once the first of these servers has answered, gRPC's libraries never ask another. Prefer one name that leads to all the dispatchers.")
+			fmt.Fprintln(os.Stderr, "If the server that a caller is using crashes, gRPC's libraries ask no other of this list. Prefer one name that leads to all the dispatchers.")
 		}
 		key, err := c.discoveryKey()
 		switch {
 		case err == nil:
-			file.Node.Metadata = map[string]string{xds.KeyField: key}
+			file.Node.Metadata[xds.KeyField] = key
 		case c.Zone != "":
 			fmt.Fprintf(os.Stderr, "This file has no discovery key, so its callers are steered only after their first call, and not through a balancer that hides their address. Give --credentials a folder that has client.token: %v\n", err)
 		}

@@ -128,8 +128,13 @@ func (c *discoveryCall) poll(now time.Time) time.Duration {
 	if !c.session.Steered() && c.conn.hostHasToken() {
 		c.session.Vouch()
 	}
+	c.write(c.session.Poll(now))
+	return c.session.TakeWork()
+}
+
+func (c *discoveryCall) write(responses [][]byte) {
 	var out []byte
-	for _, response := range c.session.Poll(now) {
+	for _, response := range responses {
 		var prefix [prefixBytes]byte
 		c.frame(prefix[:], len(response))
 		out = append(append(out, prefix[:]...), response...)
@@ -138,7 +143,6 @@ func (c *discoveryCall) poll(now time.Time) time.Duration {
 		c.writing = true
 		c.exchange.Write(out, c)
 	}
-	return c.session.TakeWork()
 }
 
 // Left implements httploop.Waiter.
@@ -150,7 +154,10 @@ func (c *discoveryCall) Deaf() {
 	c.finish(unavailable.because("the answers on this stream were not read").status())
 }
 
-func (c *discoveryCall) drain() { c.finish(unavailable.because("this server is stopping").status()) }
+func (c *discoveryCall) drain() {
+	c.write(c.session.Farewell())
+	c.finish(unavailable.because("this server is stopping").status())
+}
 
 func (c *discoveryCall) Done() {
 	delete(c.conn.front.streams, c)

@@ -2,8 +2,10 @@ package gateway_test
 
 import (
 	"encoding/json"
+	"net"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -180,4 +182,29 @@ func TestDiscoveryWithoutATokenIsBounded(t *testing.T) {
 			t.Fatalf("stream %d got %v", i, err)
 		}
 	}
+}
+
+func TestAStoppingServerSendsACallerWithAListToTheNext(t *testing.T) {
+	d := start(t, tiny.Options{}).Dispatchers
+	steeredBy(t, d[0].GRPC, d[1].GRPC)
+	d[0].Post(func() { d[0].Gateway.Stop(func() {}) })
+	tiny.Eventually(t, "it asks the second", d[1].Gateway.Steers)
+}
+
+func TestACallerWhoseListHasNoServerLeftKeepsItsGateways(t *testing.T) {
+	d := start(t, tiny.Options{}).Dispatchers
+	gone := orPanic(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = gone.Close() })
+	var tries atomic.Int32
+	go func() {
+		for c, err := gone.Accept(); err == nil; c, err = gone.Accept() {
+			tries.Add(1)
+			_ = c.Close()
+		}
+	}()
+	call, stopped := steeredBy(t, d[0].GRPC, gone.Addr().String()), make(chan struct{})
+	d[0].Post(func() { d[0].Gateway.Stop(func() { close(stopped) }) })
+	<-stopped
+	tiny.Eventually(t, "the second server has failed it", func() bool { return tries.Load() > 1 })
+	tiny.Eventually(t, "a call is answered", func() bool { return call(longDeadline) == nil })
 }

@@ -12,7 +12,7 @@ type Bootstrap struct {
 	} `json:"node"`
 }
 
-// BootstrapServer is one xDS server. A library tries the next only while it has yet to learn of any gateway (gRFC A71).
+// BootstrapServer is one xDS server. fallback.go says when a library tries the next.
 type BootstrapServer struct {
 	URI         string               `json:"server_uri"`
 	Credentials []ChannelCredentials `json:"channel_creds"`
@@ -38,6 +38,10 @@ func NewBootstrap(zone string, credentials ChannelCredentials, servers ...string
 	var b Bootstrap
 	b.Node.ID = "larkspur-caller"
 	b.Node.Locality.Zone = zone
+	b.Node.Metadata = map[string]string{}
+	if len(servers) > 1 {
+		b.Node.Metadata[listsField] = "true"
+	}
 	for _, uri := range servers {
 		b.Servers = append(b.Servers, BootstrapServer{URI: uri, Credentials: []ChannelCredentials{credentials}, Features: []string{"xds_v3"}})
 	}

@@ -32,7 +32,7 @@ func (s *Session) introduce(node *core.Node) {
 	if key != "" && subtle.ConstantTimeCompare([]byte(key), []byte(s.caller.Key)) == 1 {
 		s.caller.Trusted = true
 	}
-	s.zone = node.GetLocality().GetZone()
+	s.zone, s.listsServers = node.GetLocality().GetZone(), listsServers(node)
 }
 
 // Steered reports whether the caller is told of other gateways.

@@ -71,17 +71,24 @@ func targetsOf(clusters []string) (targets []string) {
 }
 
 // newClusters returns a target's three. Ejects says whether the caller's own ejection is on.
-func newClusters(target string, ejects bool) []*anypb.Any {
+// If lastEndpoints names any, the list ends with one more cluster, which has those.
+func newClusters(target string, ejects bool, lastEndpoints string) []*anypb.Any {
 	own, spares := newCluster(subsetPrefix+target), newCluster(sparesPrefix+target)
 	if ejects {
 		own.OutlierDetection = ejection
 	}
+	names, all := []string{own.GetName(), spares.GetName()}, []*anypb.Any{pack(own), pack(spares)}
+	if lastEndpoints != "" {
+		last := newCluster(lastPrefix + target)
+		last.EdsClusterConfig.ServiceName = lastEndpoints
+		names, all = append(names, last.GetName()), append(all, pack(last))
+	}
 	inOrder := &cluster.Cluster_CustomClusterType{
 		Name:        "envoy.clusters.aggregate",
-		TypedConfig: pack(&aggregate.ClusterConfig{Clusters: []string{own.GetName(), spares.GetName()}}),
+		TypedConfig: pack(&aggregate.ClusterConfig{Clusters: names}),
 	}
 	list := &cluster.Cluster{Name: listPrefix + target, ClusterDiscoveryType: &cluster.Cluster_ClusterType{ClusterType: inOrder}}
-	return []*anypb.Any{pack(own), pack(spares), pack(list)}
+	return append(all, pack(list))
 }
 
 func newCluster(name string) *cluster.Cluster {

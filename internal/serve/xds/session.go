@@ -64,6 +64,8 @@ type Session struct {
 	zone    string
 	named   bool // the first request has come, which alone names the zone
 
+	listsServers, parting bool // see fallback.go
+
 	listeners, clusters, endpoints subscription
 
 	groups        []group            // that it has joined
@@ -150,7 +152,7 @@ func (s *Session) Receive(message []byte) error {
 }
 
 func (s *subscription) set(names []string, targets int) error {
-	if targets > MaxTargets || len(names) > 3*MaxTargets {
+	if targets > MaxTargets || len(names) > 4*MaxTargets {
 		return status.Errorf(codes.ResourceExhausted, "a stream may ask for %d xDS targets; one that names no model reaches them all", MaxTargets)
 	}
 	slices.Sort(names)
@@ -292,7 +294,7 @@ func (s *Session) listenersResponse() []byte {
 func (s *Session) clustersResponse(ejects bool) []byte {
 	var resources []*anypb.Any
 	for _, target := range targetsOf(s.clusters.names) {
-		resources = append(resources, newClusters(target, ejects)...)
+		resources = append(resources, newClusters(target, ejects, s.lastEndpoints(target))...)
 	}
 	return s.response(clusterType, resources)
 }
