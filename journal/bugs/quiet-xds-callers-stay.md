@@ -4,5 +4,5 @@
 - **How it showed:** Callers that made one call at a time kept timing out on it for the whole fault.
 - **Cause:** An ejection needed two failures in one round of 350 ms.
 - **Fix:** One is enough, if the round has no success there. A gateway says that it is erring after a single failure on a quiet connection, so heartbeats undo an ejection for a refusal.
-- **Cost:** A quiet caller leaves a sound gateway for up to 10 s after a call that it has timed out or cancelled itself, and may then cross zones.
+- **Cost:** At first, quiet callers [left sound gateways after cancelling calls](quiet-xds-callers-leave-their-zone.md).
 - **Test:** `TestACallerThatMakesOneCallAtATimeLeavesItsFrozenXDSServer`.

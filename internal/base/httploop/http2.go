@@ -221,6 +221,9 @@ func (h *http2Conn) frame(frame http2.Frame) error {
 		if x != nil {
 			h.remove(x)
 		}
+		if f.ErrCode == http2.ErrCodeCancel {
+			h.handler.Cancelled()
+		}
 		return err
 	case *http2.PriorityFrame:
 		if f.StreamDep == f.StreamID {

@@ -56,6 +56,7 @@ type echoed struct {
 	body     []byte
 }
 
+func (e *echo) Cancelled()              {}
 func (e *echo) RoundTrip(time.Duration) {}
 func (e *echo) Closed()                 { e.conns.Add(-1) }
 

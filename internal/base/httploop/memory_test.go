@@ -16,6 +16,7 @@ import (
 // keeper keeps every exchange open.
 type keeper struct{ open []*httploop.Exchange }
 
+func (*keeper) Cancelled()              {}
 func (*keeper) RoundTrip(time.Duration) {}
 func (*keeper) Closed()                 {}
 func (k *keeper) Request(x *httploop.Exchange) httploop.Receiver {

@@ -42,6 +42,8 @@ type Handler interface {
 	RoundTrip(time.Duration)
 	// Request is called once a request's headers have come. It may answer at once.
 	Request(*Exchange) Receiver
+	// Cancelled says that the client has given up an HTTP/2 request, whose answer may be on its way.
+	Cancelled()
 	// Closed is called once, whoever closed the connection.
 	Closed()
 }

@@ -202,11 +202,16 @@ type GatewayState struct {
 	Ready bool // stock clients should be sent to it
 	// Erring says that it has lately ended several calls in a row of one gRPC caller with refusals or errors.
 	Erring bool
+	// Cancelling has a bit for each group of hosts whose quiet gRPC callers have lately cancelled calls. It is sent only if it has any.
+	Cancelling uint64
 }
 
 // Send writes the status.
 func (s *Status) Send(c node.Conn) {
-	b := c.Reserve(KindStatus, 20, 0)
+	b := c.Reserve(KindStatus, 20+8*int(flag(s.Gateway.Cancelling != 0)), 0)
+	if s.Gateway.Cancelling != 0 {
+		le.PutUint64(b[20:], s.Gateway.Cancelling)
+	}
 	putTime(b, s.Echo)
 	le.PutUint64(b[8:], math.Float64bits(s.Weight))
 	b[16], b[17] = flag(s.Leaving), flag(s.NoRegistrars)
@@ -215,10 +220,14 @@ func (s *Status) Send(c node.Conn) {
 
 // Parse reads a status.
 func (s *Status) Parse(b []byte) error {
-	if len(b) != 20 || max(b[17], b[18], b[19]) > 1 {
+	var cancelling uint64
+	if len(b) == 28 {
+		cancelling = le.Uint64(b[20:])
+	}
+	if (len(b) != 20 && cancelling == 0) || max(b[17], b[18], b[19]) > 1 {
 		return ErrMalformed
 	}
-	*s = Status{getTime(b), math.Float64frombits(le.Uint64(b[8:])), b[16] != 0, b[17] != 0, GatewayState{b[18] != 0, b[19] != 0}}
+	*s = Status{getTime(b), math.Float64frombits(le.Uint64(b[8:])), b[16] != 0, b[17] != 0, GatewayState{b[18] != 0, b[19] != 0, cancelling}}
 	if !(s.Weight >= 0) || math.IsInf(s.Weight, 0) {
 		return ErrMalformed
 	}

@@ -38,6 +38,8 @@ func FuzzParse(f *testing.F) {
 	f.Add(c.body)
 	(&wire.Status{Echo: 1, Weight: 2}).Send(&c)
 	f.Add(c.body)
+	(&wire.Status{Gateway: wire.GatewayState{Cancelling: 3}}).Send(&c)
+	f.Add(c.body)
 	(&wire.Reservation{Key: 1, Attempt: 2, By: 3}).Send(&c)
 	f.Add(c.body)
 	(&wire.Verdict{Attempt: 1, Holder: wire.AnotherAttempt}).Send(&c)

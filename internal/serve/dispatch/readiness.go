@@ -101,6 +101,9 @@ func (d *Dispatcher) opening(openedAt time.Duration, capacity float64) bool {
 func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.readiness.leaving, NoRegistrars: d.snapshot == nil || !d.reserver.Reachable()}
 	s.Gateway = d.readiness.gateway
+	if !c.gateway {
+		s.Gateway.Cancelling = 0 // it tells of other tenants
+	}
 	if s.Weight > route.LastResort {
 		s.Weight /= 1 + refusalRelief*d.readiness.refused
 	}

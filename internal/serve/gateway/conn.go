@@ -71,6 +71,7 @@ type conn struct {
 	nextTiming  time.Time       // of its round trip, by HTTP/1.1
 	loadReport  *httploop.Field // the latest that it was sent; see steering.go
 	failedInRow int             // gRPC calls; see steering.go
+	cancels     cancels
 }
 
 // accept gives each new connection to the next front, until the listener is closed.

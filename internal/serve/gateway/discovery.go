@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -29,9 +28,7 @@ func newDiscoveryCall(call grpcCall) (*discoveryCall, error) {
 	}
 	l, fd := call.conn.listener, call.conn.served.FD()
 	caller := xds.Caller{Trusted: l.tls == nil || call.denied == nil, Key: l.creds.DiscoveryKey()}
-	if local, ok := call.conn.socket.LocalAddr().(*net.TCPAddr); ok {
-		caller.Reached = local.AddrPort().Addr().Unmap()
-	}
+	caller.Reached, caller.Host = ipOf(call.conn.socket.LocalAddr()), call.conn.hostBits()
 	session, err := front.g.steering.server.Open(caller)
 	if err != nil {
 		if front.g.steering.sendOn(fd) {

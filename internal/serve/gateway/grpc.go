@@ -244,6 +244,9 @@ func (c *grpcCall) finishWith(code codes.Code, text string) {
 		fields = append(fields, grpcHeaders...)
 	}
 	c.conn.noteStatus(code)
+	if code == codes.OK && !c.exchange.Answered() {
+		c.conn.noteSuccess()
+	}
 	c.exchange.Finish(c.conn.appendLoadReport(appendStatus(fields, code, text)))
 }
 

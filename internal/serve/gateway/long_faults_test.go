@@ -100,6 +100,7 @@ type stagedConn struct {
 }
 
 func (*stagedConn) RoundTrip(time.Duration) {}
+func (*stagedConn) Cancelled()              {}
 func (*stagedConn) Closed()                 {}
 func (c *stagedConn) Request(x *httploop.Exchange) httploop.Receiver {
 	q, _ := route.Pack(x.Field(":path")[1:], 1, []uint64{1}, nil, time.Second)

@@ -23,6 +23,7 @@ import (
 type partition struct {
 	sync.RWMutex
 	delay time.Duration               // of each write
+	from  net.Addr                    // of its connections to the address, if set
 	far   atomic.Pointer[net.TCPConn] // its latest connection to the address
 }
 
@@ -53,7 +54,7 @@ func (p *partition) before(t *testing.T, addr string) string {
 	}
 	go func() {
 		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
-			if far, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr); err == nil {
+			if far, err := (&net.Dialer{LocalAddr: p.from}).DialContext(t.Context(), "tcp", addr); err == nil {
 				p.far.Store(far.(*net.TCPConn))
 				go relay(near, far)
 				go relay(far, near)

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"net"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
+	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -39,4 +42,33 @@ func TestACallerThatMakesOneCallAtATimeLeavesItsFrozenXDSServer(t *testing.T) {
 		}
 		return true
 	})
+}
+
+func TestAQuietCallerThatCancelsACallKeepsItsGateway(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	d := start(t, tiny.Options{}).Dispatchers
+	expectCancelsEjectNothing(t, d, steeredService(t, d[0].GRPC))
+}
+
+func TestKnownIssueACallerBehindABalancerKeepsItsGatewayAfterACancel(t *testing.T) {
+	known.Issue(t, "only its address ties a caller's calls to its discovery")
+	d := start(t, tiny.Options{}).Dispatchers
+	balancer := partition{from: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	expectCancelsEjectNothing(t, d, steeredService(t, balancer.before(t, d[0].GRPC)))
+}
+
+func expectCancelsEjectNothing(t *testing.T, d []tiny.Dispatcher, service pb.GRPCInferenceServiceClient) {
+	pick := func() string { // by a call that it then cancels
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		picked, _ := peer.FromContext(orPanic(service.ModelStreamInfer(ctx)).Context())
+		return picked.Addr.String()
+	}
+	for range 3 {
+		for _, each := range d {
+			calm.Within(t, 5*time.Second, "it uses "+each.Name+" before the slow heartbeat is due", func() bool { return pick() == each.GRPC })
+		}
+		time.Sleep(time.Second) // its library judges them
+	}
 }

@@ -32,6 +32,8 @@ type steering struct {
 	othersReady atomic.Bool
 	// erred says that a caller has had enough failures in a row to eject this gateway, since the last look.
 	erred atomic.Bool
+	// cancelled has the hosts that may do so for calls that they have cancelled.
+	cancelled atomic.Uint64
 	// awaitsView says that this is a dispatcher's gateway, which can't serve xDS yet. sentOn is when each group of hosts last asked it to.
 	awaitsView atomic.Bool
 	sentOn     [senderGroups]atomic.Pointer[time.Time]
@@ -61,12 +63,18 @@ func (g *Gateway) steer(p *pool) {
 	s, d, router := &g.steering, p.dispatcher, p.router
 	s.awaitsView.Store(true)
 	var erringUntil time.Duration
+	var cancelling [cancellingLooks]uint64 // at this look, and at each of the next
 	node.Every(g.env, lookEvery, func() {
+		hosts := s.cancelled.Swap(0)
+		for i := range cancellingLooks - 1 {
+			cancelling[i] = cancelling[i+1] | hosts
+		}
+		cancelling[cancellingLooks-1] = hosts
 		if s.erred.Swap(false) {
 			erringUntil = g.env.Now() + erringFor
 		}
 		if d.SetState != nil {
-			d.SetState(wire.GatewayState{Ready: g.Ready(), Erring: g.env.Now() < erringUntil})
+			d.SetState(wire.GatewayState{Ready: g.Ready(), Erring: g.env.Now() < erringUntil, Cancelling: cancelling[0]})
 		}
 		if snapshot := d.ConfigSnapshot(); snapshot != nil {
 			s.update(g.env.Self().Name, snapshot, router.Heard(), p.reserver != nil && p.reserver.Reachable())
@@ -86,13 +94,16 @@ func (s *steering) update(self string, snapshot *config.Snapshot, heard map[stri
 	view := &xds.View{Self: self, Snapshot: snapshot}
 	now := time.Now()
 	places := map[netip.AddrPort]int{} // in view.Gateways
-	othersReady := false
+	othersReady, cancelling := false, map[string]uint64{}
 	for _, d := range snapshot.Membership.Dispatchers {
 		addr, ok := s.addresses.Resolve(d.GRPC, now)
 		if !ok {
 			continue
 		}
 		w := describeGateway(d, addr, heard)
+		if hosts := heard[d.Name].Gateway.Cancelling; hosts != 0 {
+			cancelling[d.Name] = hosts
+		}
 		if d.Name == self && len(heard) == 1 && !hasRegistrars { // it is likelier to be cut off than to be the last one left
 			w.Health = xds.NotReady
 		}
@@ -106,6 +117,7 @@ func (s *steering) update(self string, snapshot *config.Snapshot, heard map[stri
 		}
 	}
 	s.othersReady.Store(othersReady)
+	s.server.SetCancelling(cancelling)
 	if len(view.Gateways) > 0 {
 		s.server.Update(view, now)
 		s.awaitsView.Store(false)

@@ -21,6 +21,7 @@ type Caller struct {
 	Trusted bool       // it is on loopback, or has shown a token
 	Key     string     // by which it can become so
 	Reached netip.Addr // this host's end of its connection
+	Host    uint64     // from HostBits
 }
 
 // Trusted reports whether the caller is, or has shown the key.

@@ -25,6 +25,7 @@ type Server struct {
 	changes         atomic.Uint64 // counts those of view and of groups
 	news            atomic.Uint64 // counts those of them that can't wait: of the gateways, or their health
 	sessions, seats atomic.Int64
+	cancelling      atomic.Pointer[map[string]uint64]
 
 	mu      sync.Mutex
 	updated time.Time

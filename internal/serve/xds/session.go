@@ -36,7 +36,7 @@ const (
 // MayEject reports whether a caller is likely to eject a gateway for that many failures in a row, the last of which came so long
 // after the answer before it. One is enough for a caller that is too quiet to have a success in the same round.
 func MayEject(failures int, sinceLastAnswer time.Duration) bool {
-	return failures > 1 || sinceLastAnswer > judgeAfter/3
+	return failures > 1 || sinceLastAnswer > LoneAfter
 }
 
 const (
@@ -79,7 +79,8 @@ type Session struct {
 	renewed    time.Time // when the last was that no pause caused
 	early      int       // renewals since
 
-	erring       bool // some gateway of its subsets is
+	used         []string // the gateways of its subsets
+	erring       bool     // one of them is
 	beaten       time.Time
 	polled       time.Time
 	allowed      time.Time // when answers was last reset
@@ -219,7 +220,7 @@ func (s *Session) renew() {
 }
 
 func (s *Session) beatGap() time.Duration {
-	if s.erring {
+	if s.erring || s.hasCancelled() {
 		return beatEvery
 	}
 	return retryEvery
@@ -265,17 +266,18 @@ func (s *Session) reshare(now time.Time) bool {
 		view = s.server.bare.Load()
 	}
 	s.work += time.Duration(len(s.groups)) * resourceWork
-	shares, used := map[string][]share{}, map[string]bool{}
+	shares := map[string][]share{}
+	s.used = s.used[:0]
 	for _, g := range s.groups {
 		seat := s.server.seatOf(g, s)
 		own := subset(view.candidates(g), seat, view.Self)
 		for _, w := range own {
-			used[w.name] = true
+			s.used = append(s.used, w.name)
 		}
 		shares[subsetPrefix+g.target] = s.caller.shown(own)
 		shares[sparesPrefix+g.target] = s.caller.shown(view.endWithSelf(subset(view.spares(g.zone), seat, view.Self)))
 	}
-	s.erring = slices.ContainsFunc(view.Gateways, func(w Gateway) bool { return w.Erring && used[w.Name] })
+	s.erring = slices.ContainsFunc(view.Gateways, func(w Gateway) bool { return w.Erring && slices.Contains(s.used, w.Name) })
 	changed := !maps.EqualFunc(shares, s.shares, slices.Equal)
 	s.shares, s.changes, s.news, s.shared = shares, changes, news, now
 	return changed || s.endpoints.owed
