@@ -8,13 +8,25 @@ import (
 // KindFingerprints goes from a dispatcher to each of the others, as KindCrashes does: the Fingerprints of its machines, as JSON.
 const KindFingerprints = KindDebuts + 1
 
+// A machine that is sure of a version's name brings no Fingerprint. Its dispatcher asks for one if another machine isn't sure.
+const (
+	KindAskSurvey = KindFingerprints + 1 // a Survey as JSON, with only its Key
+	KindSurvey    = KindAskSurvey + 1    // the answer, which may never come
+)
+
+// Survey is one machine's Fingerprint of a version.
+type Survey struct {
+	Key         uint64      `json:"key"` // Model.Key
+	Fingerprint Fingerprint `json:"fingerprint,omitzero"`
+}
+
 // Fingerprints holds each version's, by its key.
 type Fingerprints map[uint64][]Fingerprint
 
 // MaxFingerprintValues bounds a Fingerprint.
 const MaxFingerprintValues = 64
 
-// Fingerprint is what a server that names no version answers to some fixed requests. Nothing else tells its weights from another's.
+// Fingerprint is what a server answers to some fixed requests. If it names no version, nothing else tells its weights from another's.
 type Fingerprint struct {
 	// Asked is a hash of the requests. Only answers to the same ones can be compared.
 	Asked uint64 `json:"asked"`
@@ -26,6 +38,8 @@ type Fingerprint struct {
 	Discrete bool `json:"discrete,omitempty"`
 	// Type is the machine's.
 	Type string `json:"type,omitempty"`
+	// Sure says that the server names the version, or was made to load it.
+	Sure bool `json:"sure,omitempty"`
 }
 
 // These are the gaps that rounding may leave between two machines' values, as shares of their size. Machines of one type may pick other

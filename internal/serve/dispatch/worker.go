@@ -36,6 +36,7 @@ type worker struct {
 	// fingerprint is as it declared, and doubtsItself is by its latest result. See disputes.go.
 	fingerprint  *wire.Fingerprint
 	doubtsItself bool
+	disproved    bool // by a machine that is sure of the version's name
 
 	largestBatch   int       // as it declared, or 0
 	serving        bool      // it may get batches of the versions that it holds
@@ -112,6 +113,8 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 		return w.readHoldings(body)
 	case wire.KindConfig:
 		return w.hearConfig(body)
+	case wire.KindSurvey:
+		return w.hearSurvey(now, body)
 	case wire.KindLeave:
 		w.leavesWell = string(body) != wire.LeavingUnwell
 		w.leave(now, w.leavesWell && len(body) > 0)

@@ -35,6 +35,7 @@ type backend struct {
 	quickestTrial time.Duration
 
 	env    node.Env
+	known  *lineage
 	broken func(cause error)
 	// ended, if it is set, hears how each job has ended, before broken hears of it.
 	ended func(j *worker.Job, took time.Duration, err error)

@@ -206,7 +206,7 @@ func (l *loader) watchNext() {
 	}
 	if oldest != nil && oldest.watchedAt <= l.env.Now()-pollEvery {
 		oldest.watchedAt = node.Never
-		oldest.backend.watch(&oldest.lineage, func() { oldest.watchedAt = l.env.Now() })
+		oldest.backend.watch(func() { oldest.watchedAt = l.env.Now() })
 	}
 }
 

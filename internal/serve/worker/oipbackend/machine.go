@@ -93,7 +93,7 @@ func (m *Machine) look() {
 	case m.worker == nil:
 		m.join()
 	default:
-		m.backend.watch(&m.lineage, func() { m.poll.Set(m.env.Now() + pollEvery) })
+		m.backend.watch(func() { m.poll.Set(m.env.Now() + pollEvery) })
 	}
 }
 

@@ -224,6 +224,29 @@ func TestTwoSetsOfWeightsDoNotAnswerUnderOneName(t *testing.T) {
 	}
 }
 
+func TestOtherWeightsDoNotKeepTheNameOfAServerThatNamesItsVersion(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []string{"", "?per_row=*"} {
+		f := newFront(t)
+		f.cluster.AddServerAs(serve(t, scaled(1)).url+settings, "")
+		f.cluster.AddServerAs(serve(t, unnamed(2)).url+settings, scaled(1).version)
+		var disproved, kept atomic.Bool
+		tiny.Eventually(t, "the other weights name no version, and then the right ones answer", func() bool {
+			together(10, func(int) {
+				switch version, weight := f.namedWeight(); {
+				case weight == 2 && version == wire.UnknownVersion:
+					disproved.Store(true)
+				case weight == 1 && version != scaled(1).version:
+					t.Errorf("%q: the server that names its version answers as %q", settings, version)
+				case weight == 1 && disproved.Load():
+					kept.Store(true)
+				}
+			})
+			return kept.Load()
+		})
+	}
+}
+
 func TestAReloadThatAFixedRequestDoesNotShowTakesTheNameAway(t *testing.T) {
 	t.Parallel()
 	var calls atomic.Int64

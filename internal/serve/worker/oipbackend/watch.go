@@ -17,7 +17,7 @@ func (b *backend) begin(env node.Env, known *lineage) {
 	if whyWhole := b.model.WhyWhole(); whyWhole != nil {
 		log.Warn("queries go whole: they are neither merged nor split", "cause", whyWhole)
 	}
-	b.env, b.scoredAt = env, env.Now()
+	b.env, b.known, b.scoredAt = env, known, env.Now()
 	b.calls, b.abandon = context.WithCancel(context.Background())
 	known.latest = cmp.Or(b.model.weights, known.latest)
 }
@@ -39,7 +39,8 @@ func (b *backend) noteDoubt(changed bool) {
 
 // watch asks the server whether it is ready and unchanged. If a batch has failed, or none has been scored lately, it also
 // runs a trial batch. It then calls done, and ends the backend if anything was wrong.
-func (b *backend) watch(known *lineage, done func()) {
+func (b *backend) watch(done func()) {
+	known := b.known
 	trial, failed, began, busy := b.suspect, b.suspect > 0, b.env.Now(), b.busyFor()
 	routine := b.disturbs == nil || !b.disturbs()
 	if routine && began-b.scoredAt >= idleAfter && busy == 0 {
