@@ -25,4 +25,5 @@
 **Tests.** `TestTwoSetsOfWeightsDoNotAnswerUnderOneName`, `TestAVersionIsNamedOnlyWhileItsMachinesInEveryCellAgree`, `TestFingerprintsTellOtherWeightsFromRounding`, `TestAReloadThatAFixedRequestDoesNotShowTakesTheNameAway`, `TestAnExampleShowsAReloadAndNoRandomness`.
 
 **Left.** New weights that agree with the old on every request that is repeated answer each call just as a model would that always had them. `TestKnownIssueAReloadThatNoEarlierRequestShowsTakesTheNameAway`.
-A reload before a request's first repeat passes for randomness. Nothing tells apart two machines that agree on the fixed requests. Cells that are cut off from each other can't compare. A server that names its version is compared with none, which would cost every cluster these calls and connections.
+Nothing tells apart two machines that agree on the fixed requests. Cells that are cut off from each other can't compare.
+Two more cases were fixed later: [peers that name their version](unnamed-weights-beside-named-peers.md), and [a reload before the first repeat](a-reload-passed-for-randomness.md).

@@ -35,32 +35,46 @@ func copyOf(tensors []oip.Tensor) []oip.Tensor {
 	return tensors
 }
 
-// Confirm asks again, and returns the weights with the outputs that come alike, or nil if none does.
-func (w *Weights) Confirm(infer Infer) *Weights {
-	again, err := infer(request(w.request))
-	if err != nil {
-		return nil
-	}
-	steady := slices.DeleteFunc(slices.Clone(w.answer), func(t oip.Tensor) bool { return lacks(again.Outputs, t) })
-	if len(steady) == 0 {
-		return nil
-	}
-	return &Weights{request: w.request, answer: steady}
+// Repetition is what has become of an answer's outputs.
+type Repetition struct {
+	// Steady has those that came as before, and the new values of the Changed ones. It is nil if there are none.
+	Steady *Weights
+	// Changed names those that have a new value again and again, and Random those that differed otherwise.
+	Changed, Random []string
 }
 
-// Replaced reports whether the model now has another answer, and gives it again and again. A model that is random now and then doesn't.
-func (w *Weights) Replaced(infer Infer) (bool, error) {
+// Repeat asks again. It spends no more calls on the outputs that are known to be random.
+func (w *Weights) Repeat(infer Infer, random []string) (r Repetition, _ error) {
 	const repeats = 4
-	response, err := infer(request(w.request))
+	again, err := infer(request(w.request))
 	if err != nil {
-		return false, err
+		return r, err
 	}
-	novel := Weights{request: w.request, answer: slices.DeleteFunc(response.Outputs, func(t oip.Tensor) bool {
-		return tensor.Find(w.answer, t.Name) == nil || !lacks(w.answer, t)
-	})}
-	replaced := len(novel.answer) > 0
-	for i := 0; i < repeats && replaced; i++ {
-		replaced, err = novel.Hold(infer)
+	var same, novel []oip.Tensor
+	for _, t := range w.answer {
+		if !lacks(again.Outputs, t) {
+			same = append(same, t)
+			continue
+		}
+		r.Random = append(r.Random, t.Name)
+		if now := tensor.Find(again.Outputs, t.Name); now != nil && !slices.Contains(random, t.Name) {
+			novel = append(novel, *now)
+		}
 	}
-	return replaced, err
+	novel = copyOf(novel)
+	for i := 0; i < repeats && len(novel) > 0; i++ {
+		again, err = infer(request(w.request))
+		if err != nil {
+			return Repetition{}, err
+		}
+		novel = slices.DeleteFunc(novel, func(t oip.Tensor) bool { return lacks(again.Outputs, t) })
+	}
+	for _, t := range novel {
+		r.Changed = append(r.Changed, t.Name)
+	}
+	r.Random = slices.DeleteFunc(r.Random, func(name string) bool { return slices.Contains(r.Changed, name) })
+	if steady := slices.Concat(same, novel); len(steady) > 0 {
+		r.Steady = &Weights{request: w.request, answer: steady}
+	}
+	return r, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larkspur/internal/serve/oip"
@@ -22,6 +23,12 @@ type examples struct {
 	kept    []example // whose answers have come twice, in the order of their turns
 	next    example   // whose answer has come once
 	takenAt time.Time
+
+	// An output that has changed by its example's first repeat shows a reload, or else was random that first time. So the name is in
+	// doubt until each such output has shown itself to be random.
+	suspect, random []string
+	suspectedAt     time.Time
+	inDoubt         atomic.Bool
 }
 
 type example struct {
@@ -58,18 +65,21 @@ func (e *examples) showReload(infer codec.Infer) (reloaded bool) {
 	var current example
 	var valid []example
 	e.mu.Lock()
-	next := e.next
+	next, random := e.next, e.random
 	e.next = example{}
 	if len(e.kept) > 0 {
 		current, e.kept = e.kept[0], e.kept[1:]
 	}
 	e.mu.Unlock()
 	if next.Weights != nil {
-		next.Weights = next.Confirm(infer)
+		r, _ := next.Repeat(infer, random) // one that fails is dropped
+		e.noteFirstRepeat(next.at, r)
+		next.Weights = r.Steady
 	}
 	if current.Weights != nil {
-		if replaced, err := current.Replaced(infer); err == nil { // otherwise its rows may no longer be valid
-			reloaded, valid = replaced, append(valid, current)
+		if r, err := current.Repeat(infer, nil); err == nil { // otherwise its rows may no longer be valid
+			reloaded, valid = len(r.Changed) > 0, append(valid, current)
+			e.noteRandom(r.Random)
 		}
 	}
 	if next.Weights != nil {
@@ -77,6 +87,29 @@ func (e *examples) showReload(infer codec.Infer) (reloaded bool) {
 	}
 	e.keep(valid)
 	return reloaded
+}
+
+// noteFirstRepeat takes the first repeat of a call that began then.
+func (e *examples) noteFirstRepeat(began time.Time, r codec.Repetition) {
+	e.mu.Lock()
+	isLater := began.After(e.suspectedAt)
+	for _, name := range r.Changed {
+		if !slices.Contains(e.suspect, name) {
+			e.suspect, e.suspectedAt = append(e.suspect, name), time.Now()
+		} else if isLater { // its first answers differ from the rest, as behind a cache. A second reload shows in the earlier example.
+			r.Random = append(r.Random, name)
+		}
+	}
+	e.mu.Unlock()
+	e.noteRandom(r.Random)
+}
+
+func (e *examples) noteRandom(outputs []string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.random = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.random, outputs))))
+	e.suspect = slices.DeleteFunc(e.suspect, func(name string) bool { return slices.Contains(e.random, name) })
+	e.inDoubt.Store(len(e.suspect) > 0)
 }
 
 // keep adds examples, and drops the oldest of too many.

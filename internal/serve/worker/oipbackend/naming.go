@@ -59,7 +59,7 @@ func (m *Model) checkName(ctx context.Context) wire.Naming {
 // naming returns what is known without a call.
 func (m *Model) naming() wire.Naming {
 	switch {
-	case m.unnamed && m.namesake.replaced.Load(), m.mayBeContested && m.namesake.contested.Load():
+	case m.unnamed && (m.namesake.replaced.Load() || m.namesake.examples.inDoubt.Load()), m.mayBeContested && m.namesake.contested.Load():
 		return wire.Doubted
 	case m.unnamed && (m.names.Basis == Assumption || m.names.Version == ""):
 		return wire.Assumed

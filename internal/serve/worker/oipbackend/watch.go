@@ -25,8 +25,9 @@ func (b *backend) begin(env node.Env, known *lineage) {
 // noteDoubt takes the version's name away if the weights have changed, and logs that once.
 func (b *backend) noteDoubt(changed bool) {
 	b.model.namesake.replaced.CompareAndSwap(false, changed)
-	if !b.doubted && b.model.naming() == wire.Doubted {
-		b.doubted = true
+	logged := b.doubted
+	b.doubted = b.model.naming() == wire.Doubted
+	if b.doubted && !logged {
 		why := "its answer to a fixed request has changed"
 		if b.model.names.Basis == Unproven {
 			why = "its server is on another host, and was ready before the start command printed its URL"
