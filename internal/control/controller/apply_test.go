@@ -445,3 +445,19 @@ func BenchmarkApply(b *testing.B) {
 		}
 	}
 }
+
+func TestAFileThatARestoreGaveUpUndoesNoLaterCut(t *testing.T) {
+	withEach(t, []informant{aDispatcher, noInformant}, func(t *testing.T, who informant) {
+		r, sale := foundedFrom(t, plainFile), plainFile.with("100\n", "200\n")
+		backup := r.leader().Snapshot()
+		r.apply(sale)
+		r.RunFor(time.Second)
+		keepsake := r.leader().state.Keepsake()
+		r.restoreWith(who, backup)
+		r.RunFor(10 * time.Second)
+		r.apply(plainFile.with("100\n", "50\n"))
+		r.leader().leader.vetKeepsake("r0", keepsake) // a late witness
+		r.RunFor(10 * time.Second)
+		r.refuses(sale, edits.ErrConflict, "that budget may have been cut")
+	})
+}

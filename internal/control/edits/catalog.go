@@ -49,6 +49,7 @@ func (ed Editor) replaceCatalog(d *store.Draft, m *store.Model, tag string, c ca
 	m.Features = c.Features
 	m.SetBytes(c.Bytes)
 	if m.Traffic == nil { // the default model's catalog speaks for the cluster
+		d.KeepFirstVersion(&c)
 		c.Types = s.Catalog.Types
 		s.Catalog = c
 	}

@@ -88,6 +88,8 @@ type Version struct {
 	Profiled bool `json:"profiled,omitempty"`
 	// Unconfirmed says that an earlier release may have saved it under another name than the one that its machines load.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// ByName marks a first version that its machines' own catalog may not describe, so that they must be told its name.
+	ByName bool `json:"by_name,omitempty"`
 	// Retired says that it leaves the list once its rented machines have gone.
 	Retired bool `json:"retired,omitempty"`
 }

@@ -17,7 +17,19 @@ import (
 func (s *Settings) loadsByName(m *Model, v *ModelVersion, t *catalog.Type) bool {
 	picksVersion := t != nil && strings.Contains(strings.Join(t.Start, " ")+t.ModelURL, catalog.VersionPlace)
 	isDescribed := s.Catalog.Version == v.Version && s.Catalog.First().Model == m.Name
-	return s.RealModel && !v.Unconfirmed && (picksVersion || isDescribed)
+	return v.ByName || (s.RealModel && !v.Unconfirmed && (picksVersion || isDescribed))
+}
+
+// KeepFirstVersion has a real first version loaded by name, if the catalog describes it and the next one doesn't.
+func (d *Draft) KeepFirstVersion(next *catalog.Catalog) {
+	s := d.Settings()
+	m, first := s.Model(""), s.Catalog.First()
+	if !s.RealModel || s.SharesMachines || first == next.First() || m.Name != first.Model {
+		return
+	}
+	if v := m.Version(first.Version); v != nil && v.Tag == "" && !v.Unconfirmed {
+		d.EditModel(m.Name).Version(first.Version).ByName = true
+	}
 }
 
 // DoubtFirstVersion marks a first version that an earlier format may have misnamed. The founding's catalog says what it loads. Any later

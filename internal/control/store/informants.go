@@ -151,6 +151,7 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 func (s *State) keepLimits(d *Draft, heard limits.Limits) {
 	// What an operator has set since the restore is the later word, even if the restore's clock was behind.
 	setSince := func(word limits.Stamp) bool { return word.Version > s.Restored && s.InEra(word.Epoch, word.Version) }
+	words := []catalog.Money{heard.Budget.Amount, cmp.Or(d.Change.Limits, &s.Limits).Budget.Amount}
 	if setSince(s.Limits.Budget.Stamp) {
 		heard.Budget = s.Limits.Budget
 	}
@@ -158,6 +159,9 @@ func (s *State) keepLimits(d *Draft, heard limits.Limits) {
 
 	is := *cmp.Or(d.Change.Limits, &s.Limits)
 	is.Merge(heard)
+	if higher := slices.Max(words); higher > is.Budget.Amount && !is.MayHaveHad(higher) { // another history has cut it
+		is.NoteFormer(higher)
+	}
 	s.setLimits(d, is)
 }
 

@@ -268,6 +268,9 @@ func (s *State) noteLimits(ch *Change) {
 	here, budget := limits.Stamp{Epoch: s.Epoch, Version: s.Version.Number}, ch.Settings.Budget
 	// Neither the first version nor one of format 1 names what it sets.
 	if slices.Contains(ch.Set, BudgetSetting) || (budget != s.Settings.Budget && budget != s.Limits.Budget.Amount) {
+		if word := s.Limits.Budget.Amount; word > s.Settings.Budget && word != budget && ch.Format > oldformat.Latest { // a restore gave that raise up
+			s.Limits.NoteFormer(word)
+		}
 		s.Limits.Budget = limits.Budget{Amount: budget, Stamp: here}
 	}
 	if was := s.Settings.Budget; was != budget && was > 0 && ch.Format > oldformat.Latest {
