@@ -461,3 +461,15 @@ func TestAFileThatARestoreGaveUpUndoesNoLaterCut(t *testing.T) {
 		r.refuses(sale, edits.ErrConflict, "that budget may have been cut")
 	})
 }
+
+func TestOverwritingAModelLeavesOneWhoseNameBeginsLikeIt(t *testing.T) {
+	file := plainFile + "models:\n  - {name: search}\n  - {name: ads, demand_qps: 50}\n  - {name: ads.eu, demand_qps: 50}\n"
+	r := foundedFrom(t, file)
+	for _, name := range []string{"ads", "ads.eu"} {
+		r.change(edits.Edit{Model: name, DemandQPS: new(60.0)})
+	}
+	for _, name := range []string{"models.ads", "models.ads.eu"} {
+		changed := fieldNames(r.change(r.applying(file, name)).Report.Changed)
+		r.expect(changed == name+".demand_qps", "--overwrite %s changed %s", name, changed)
+	}
+}

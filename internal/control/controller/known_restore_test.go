@@ -44,3 +44,13 @@ func TestKnownIssueARestoreWithNoInformantShowsItsCutBeforeTheListing(t *testing
 	r.restoreWith(noInformant, backup)
 	r.RunFor(10 * time.Second)
 }
+
+func TestKnownIssueAVersionCanBeKeptAfterARestoreFromBeforeTheFirstRollout(t *testing.T) {
+	known.Issue(t, "such a backup lists no versions, so the machines of a later one are only strays")
+	r := foundedFrom(t, plainFile.with("boot: 4s", "boot: 20s", "boot: 3s", "boot: 20s"))
+	backup := r.leader().Snapshot()
+	r.rollOut("ranker/8")
+	r.restoreWith(aDispatcher, backup)
+	r.await("the machines of version 8", 30*time.Second, func() bool { return len(r.leader().state.Strays()) > 0 })
+	r.change(canaryOf("ranker/8", 0, 0))
+}

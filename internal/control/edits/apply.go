@@ -101,7 +101,7 @@ func askedAims(last manifest.Fields, file *manifest.Cluster, overwrite []string)
 	inFile := file.ModelsByName()
 	return func(m *store.Model) map[string]int {
 		aims, abandoned := m.Aims(), m.Abandoned()
-		if m.Rollout.Cause == "" || abandoned == nil || manifest.Covers(overwrite, versionField(m.Name)) {
+		if m.Rollout.Cause == "" || abandoned == nil || manifest.Covers(overwrite, versionField(m.Name)...) {
 			return aims
 		}
 		fileAgrees := inFile[m.Name] != nil && maps.Equal(inFile[m.Name].Weights, aims)
@@ -112,7 +112,7 @@ func askedAims(last manifest.Fields, file *manifest.Cluster, overwrite []string)
 	}
 }
 
-func versionField(model string) string { return "models." + model + ".version" }
+func versionField(model string) []string { return []string{"models", model, "version"} }
 
 // refuseUnknownPast refuses every change of a cluster's first file, and says so of the merge's own conflicts, which come first.
 func refuseUnknownPast(r *manifest.Report, conflicts int, overwrite []string) {
@@ -120,7 +120,7 @@ func refuseUnknownPast(r *manifest.Report, conflicts int, overwrite []string) {
 		r.Refused[i].Why = "no file has been applied yet, so a command may have set it"
 	}
 	for _, added := range slices.Clone(r.Changed) {
-		r.Refuse(added.Field, "no file has been applied yet, so a command may have taken it out", overwrite)
+		r.Refuse(added.Path, "no file has been applied yet, so a command may have taken it out", overwrite)
 	}
 }
 
@@ -134,7 +134,7 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 		r.Refused = append(r.Refused, manifest.Difference{Field: "revision", Last: latest, Live: latest, File: fmt.Sprint(file.Revision), Why: "this file is older"})
 	}
 	highest := s.Limits.Revision // which includes the files that a restore gave up
-	refuse := func(field, what string, takenBackIn uint64) {
+	refuse := func(field []string, what string, takenBackIn uint64) {
 		if takenBackIn > s.Applied.Version {
 			r.Refuse(field, what+" since", e.Overwrite)
 		} else if file.Revision <= highest {
@@ -146,11 +146,11 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 	overtaken := s.Restored > 0 && file.Revision < highest
 	mayBeOld := upgraded || overtaken || s.Limits.MayHaveHad(file.Budget)
 	if file.Budget > s.Limits.Budget.Amount && mayBeOld {
-		refuse("budget_usd_per_hour", "that budget may have been cut", s.Limits.Budget.Version)
+		refuse([]string{"budget_usd_per_hour"}, "that budget may have been cut", s.Limits.Budget.Version)
 	}
 	for _, t := range file.Tenants {
 		if word := s.Limits.Tenants[t.Name]; word.Revoked {
-			refuse("tenants."+t.Name, "it has been revoked", word.Version)
+			refuse([]string{"tenants", t.Name}, "it has been revoked", word.Version)
 		}
 	}
 	inFile := file.ModelsByName()

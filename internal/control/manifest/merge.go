@@ -15,6 +15,8 @@ type Difference struct {
 	File  string `json:"file"`
 	// Why is set if the field is refused.
 	Why string `json:"why,omitempty"`
+	// Path has the parts of Field, which may have dots of their own.
+	Path []string `json:"-"`
 }
 
 // Report sorts the differences by what an apply does with them.
@@ -36,7 +38,7 @@ type Report struct {
 func Merge(last Fields, live, file *Cluster, overwrite []string) (*Cluster, Report) {
 	last, live, file = spellOut(last, *live, *file)
 	m := merger{overwrite: overwrite}
-	taken := m.merge("", last, live.Fields(), file.Fields())
+	taken := m.merge(nil, last, live.Fields(), file.Fields())
 	take(reflect.ValueOf(live).Elem(), reflect.ValueOf(file).Elem(), taken)
 	return live, m.Report
 }
@@ -53,19 +55,19 @@ type selection struct {
 }
 
 // merge returns the part of a field that is to be taken from the file, or nil.
-func (m *merger) merge(field string, last, live, file any) *selection {
+func (m *merger) merge(path []string, last, live, file any) *selection {
 	liveFields, inLive := live.(Fields)
 	fileFields, inFile := file.(Fields)
 	if inLive && inFile {
 		lastFields, _ := last.(Fields)
-		return m.mergeEach(field, lastFields, liveFields, fileFields)
+		return m.mergeEach(path, lastFields, liveFields, fileFields)
 	}
 	if equal(live, file) {
 		return nil
 	}
-	d := Difference{Field: field, Last: show(last), Live: show(live), File: show(file)}
+	d := Difference{Field: strings.Join(path, "."), Path: path, Last: show(last), Live: show(live), File: show(file)}
 	switch {
-	case Covers(m.overwrite, field):
+	case Covers(m.overwrite, path...):
 	case equal(last, file):
 		m.Kept = append(m.Kept, d)
 		return nil
@@ -78,9 +80,9 @@ func (m *merger) merge(field string, last, live, file any) *selection {
 	return &selection{all: true}
 }
 
-func (m *merger) mergeEach(field string, last, live, file Fields) (taken *selection) {
+func (m *merger) mergeEach(path []string, last, live, file Fields) (taken *selection) {
 	for _, key := range keysIn(live, file) {
-		part := m.merge(strings.TrimPrefix(field+"."+key, "."), last[key], live[key], file[key])
+		part := m.merge(append(slices.Clip(path), key), last[key], live[key], file[key])
 		if part == nil {
 			continue
 		}
@@ -93,8 +95,13 @@ func (m *merger) mergeEach(field string, last, live, file Fields) (taken *select
 }
 
 // Covers reports whether a field is one of those named, or inside one.
-func Covers(names []string, field string) bool {
-	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(field+".", name+".") })
+func Covers(names []string, path ...string) bool {
+	for i := range path {
+		if slices.Contains(names, strings.Join(path[:i+1], ".")) {
+			return true
+		}
+	}
+	return false
 }
 
 // take copies a part of one value into another. It replaces the slices and pointers on the way, since others share them.

@@ -87,7 +87,7 @@ func TestMergeAgreesWithASimpleModel(t *testing.T) {
 		got := map[string]string{}
 		for verdict, differences := range map[string][]Difference{"changed": report.Changed, "kept": report.Kept, "refused": report.Refused} {
 			for _, d := range differences {
-				got[allFields[slices.IndexFunc(allFields, func(field string) bool { return Covers([]string{field}, d.Field) })]] = verdict
+				got[allFields[slices.IndexFunc(allFields, func(field string) bool { return Covers([]string{field}, d.Path...) })]] = verdict
 			}
 		}
 		if !maps.Equal(got, verdicts) || !reflect.DeepEqual(target.Fields(), want.cluster().Fields()) {

@@ -10,9 +10,9 @@ import (
 const changedSince = "someone has changed it since"
 
 // Refuse turns the change of a field, or of one around it, into a refusal, unless overwrite names the field. It does nothing if the field doesn't change.
-func (r *Report) Refuse(field, why string, overwrite []string) {
-	i := slices.IndexFunc(r.Changed, func(d Difference) bool { return Covers([]string{d.Field}, field) })
-	if i < 0 || Covers(overwrite, field) {
+func (r *Report) Refuse(path []string, why string, overwrite []string) {
+	i := slices.IndexFunc(r.Changed, func(d Difference) bool { return Covers([]string{d.Field}, path...) })
+	if i < 0 || Covers(overwrite, path...) {
 		return
 	}
 	r.Changed[i].Why = why
