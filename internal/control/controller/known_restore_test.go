@@ -50,6 +50,7 @@ func TestKnownIssueAVersionCanBeKeptAfterARestoreFromBeforeTheFirstRollout(t *te
 	r := foundedFrom(t, plainFile.with("boot: 4s", "boot: 20s", "boot: 3s", "boot: 20s"))
 	backup := r.leader().Snapshot()
 	r.rollOut("ranker/8")
+	r.RunFor(time.Minute)
 	r.restoreWith(aDispatcher, backup)
 	r.await("the machines of version 8", 30*time.Second, func() bool { return len(r.leader().state.Strays()) > 0 })
 	r.change(canaryOf("ranker/8", 0, 0))
