@@ -59,3 +59,8 @@ func TestABriefSlowdownOfMachinesWithLongCreditsSoonPasses(t *testing.T) {
 	s.Events[0].Slow.Share, s.Events[0].Slow.For = 1, 3*time.Second
 	inTimeFrom(t, playFrom(t, s, 0), 12) // it ends at 8 s, and a test follows within 3 s
 }
+
+func TestATypesOnlyMachineLeavesTheRatingWhileItRests(t *testing.T) {
+	long.Test(t)
+	keepsEveryPromise(t, "testdata/types/sole-rest.yaml", 1)
+}

@@ -49,14 +49,20 @@ type gauges struct {
 
 func newGauges(now time.Duration) *gauges { return &gauges{next: now + observe.Every} }
 
-// unparked takes the parked machines out of a pool.
+// unparked takes the parked machines out of a pool. If that would leave none, each type keeps one, since a pool with no machine in
+// its rating is taken for gone.
 func (g *gauges) unparked(p plan.Pool) plan.Pool {
+	inUse, fewest := plan.Pool{}, plan.Pool{}
 	for name, n := range p {
-		if share, parks := g.inUse[name]; parks {
-			p[name] = max(1, int(math.Round(share*float64(n))))
+		fewest[name] = 1
+		if left := int(math.Round(cmp.Or(g.inUse[name], 1) * float64(n))); left > 0 {
+			inUse[name] = left
 		}
 	}
-	return p
+	if len(inUse) == 0 {
+		return fewest
+	}
+	return inUse
 }
 
 // modelState is what a leader keeps for one model from round to round.
