@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"larkspur/internal/base/health"
@@ -65,7 +66,7 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return running{}, fmt.Errorf("--dir: %w", err)
 		}
-		options.MaxKeys, options.Disk = keys, folder
+		options.MaxKeys, options.Disk, options.Host = keys, folder, thisHost()
 		options.OnReplaced = func() {
 			replaced = errors.New("this registrar's address now leads to another process, which has taken its place")
 			loop.Stop()
@@ -83,6 +84,13 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		folder.Close()
 	}
 	return errors.Join(err, replaced)
+}
+
+// thisHost is as registrar.Options.Host. A Pod keeps its own name on any node, so the chart gives it the node's.
+func thisHost() string {
+	name, _ := os.Hostname() // any part may be missing
+	id, _ := os.ReadFile("/etc/machine-id")
+	return strings.Join([]string{name, strings.TrimSpace(string(id)), os.Getenv("NODE_NAME")}, "/")
 }
 
 // folderOwner tells this registrar from the others that may share the default folder, by flags that a restart keeps.

@@ -22,6 +22,10 @@ type Handover struct {
 	Next []string `json:"next,omitempty"`
 	// Left has the registrars that were replaced last. A restore doesn't return to those merely because old flags name them.
 	Left []string `json:"left,omitempty"`
+	// Awaited has the dispatchers that may still use the registrars which a restore has left out. No vote counts until it is empty.
+	Awaited []string `json:"awaited,omitempty"`
+	// Vouched has the runs of registrars whose earlier processes serve nobody, by the operator's word.
+	Vouched []uint64 `json:"vouched,omitempty"`
 }
 
 // Step is one step of a handover.

@@ -105,8 +105,9 @@ func (d *Driver) Step() (next Lists, note string) {
 		l.Dismissed = nil
 		return l, "the registrars that the restore left out grant no more IDs"
 	}
-	if next, note := d.withoutOldVoters(l, func(c *contact) bool { return !c.stopped }); note != "" {
-		return next, note
+	if len(l.Handover.Awaited) > 0 && len(d.absentFromRestore()) == 0 {
+		l.Handover.Awaited = nil
+		return l.atStep(l.Handover.Step), "no dispatcher uses the registrars that the restore left out"
 	}
 	switch {
 	case l.NextControllers != nil:

@@ -23,7 +23,7 @@ type Edit struct {
 	// Withdraw turns back the change that is under way. It goes alone.
 	Withdraw bool `json:"withdraw,omitempty"`
 	// Forget is the operator's word that every dispatcher which has left the membership has stopped, and so has every registrar
-	// that is silent, in a handover or after a restore. It goes alone too.
+	// that is silent, in a handover or after a restore, or that has been replaced. It goes alone too.
 	Forget bool `json:"forget,omitempty"`
 }
 
@@ -132,7 +132,8 @@ func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 		return d.withdraw(l)
 	case e.Forget:
 		l.PastMemberships, l.Dismissed = d.withoutLeavers(l.PastMemberships), nil
-		if next, note := d.withoutOldVoters(l, (*contact).answers); note != "" {
+		l = d.awaitingNobody(l)
+		if next, note := d.withoutOldVoters(l); note != "" {
 			next.Dismissed = without(next.Dismissed, d.registrarsNot(l.Registrars, (*contact).answers))
 			return next, note, nil
 		}

@@ -74,6 +74,26 @@ func TestAMoveWaitsWhileTheOldRegistrarsMayHaveAMajorityUnheard(t *testing.T) {
 	}
 }
 
+func TestReplacedRegistrarsWaitForAnAbsentDispatcherOrTheOperatorsWord(t *testing.T) {
+	c := newClusterWith(t, 1, 3, 2, newFolders(3))
+	forget := func() { c.must(c.edit(members.Edit{Forget: true})) }
+	for key, settle := range []func(){forget, func() { c.start("d1") }} { // the word doesn't hold for the next replacements
+		c.start("d1")
+		c.RunFor(registrar.Recent)
+		c.nodes["d1"].Pause()
+		maps.Copy(c.folders, newFolders(2))
+		c.start("r0", "r1")
+		c.RunFor(2 * registrar.Recent)
+		c.expect("d0", 7, unknown)
+		if why := c.waitsFor(); !strings.HasPrefix(why, "d1 ") || !strings.Contains(why, "members forget") {
+			t.Fatalf("they wait for %q", why)
+		}
+		settle()
+		c.RunFor(2 * registrar.LookBack)
+		c.expect("d0", uint64(key), won)
+	}
+}
+
 func TestAMoveTakesNoRefusedConnectionForProofThatARegistrarHasStopped(t *testing.T) {
 	c := moveBesideABlankRegistrar(t, func(c *cluster) { c.kill("r1") })
 	c.RunFor(2 * registrar.Recent)

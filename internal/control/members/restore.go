@@ -14,16 +14,19 @@ import (
 // A restore keeps the latest registrars that it hears of. It asks each that it knows of for a later list (Trail), so it doesn't
 // return to replaced ones. If its flags name others, the IDs are handed over to those as in any move.
 //
-// The voters change without a handover only once the old ones can't have a majority: because their hosts say that they have stopped,
-// or the operator does. Silence shows nothing, since they may serve a dispatcher behind a partition. The leader then tells the new
-// lineup to each that isn't in it (State.Dismissed), and they pass that on to any dispatcher which is cut off from the controllers.
+// The voters change without a handover only once the old ones can't have a majority: because the operator says so, or their hosts
+// refuse connections. Silence shows nothing, since they may serve a dispatcher behind a partition. A firewall can refuse too, so in that
+// case the new ones don't vote until every dispatcher has been heard (config.Handover.Awaited).
+//
+// The leader then tells the new lineup to each that isn't in it (State.Dismissed), and they pass that on to any dispatcher which is cut off
+// from the controllers.
 
 // Restored returns the lists after a restore that makes that version. No change goes on. The controllers are those that the
 // restored one is started with.
 func (l Lists) Restored(version uint64) Lists {
 	number := max(version, l.Handover.Number+1)
 	l = l.WithRegistrars(l.lineup().Voters())
-	l.Handover = config.Handover{Founded: l.Handover.Founded, Number: number, Restored: number}
+	l.Handover = config.Handover{Founded: l.Handover.Founded, Number: number, Restored: number, Awaited: l.Handover.Awaited}
 	l.Controllers, l.NextControllers, l.Succession, l.SilentStopped = nil, nil, Succession{}, false
 	return l
 }
@@ -90,16 +93,19 @@ func (l Lists) MovingTo(given []string, end TrailEnd) (_ Lists, note string) {
 		return l, note
 	case !moves:
 		return l, ""
-	case oldStopped, end.Renamed:
+	case oldStopped:
+		l.Handover.Awaited = union(l.Handover.Awaited, end.Absent)
+		fallthrough
+	case end.Renamed:
 		return l.brokenOffWith(given), "the registrars are now " + strings.Join(given, ", ")
 	}
 	l.Handover.Next, l.Dismissed, l.ByRestore = given, without(l.Dismissed, given), true
 	return l.atStep(config.Connecting), l.underWay().String()
 }
 
-// withoutOldVoters ends a restore's handover if too few of the old voters may run. Otherwise its note is empty.
-func (d *Driver) withoutOldVoters(l Lists, mayRun func(*contact) bool) (_ Lists, note string) {
-	if !l.ByRestore || d.shortOfMajority(l.Registrars, mayRun) == "" {
+// withoutOldVoters ends a restore's handover if too few of the old voters answer. Otherwise its note is empty.
+func (d *Driver) withoutOldVoters(l Lists) (_ Lists, note string) {
+	if !l.ByRestore || d.shortOfMajority(l.Registrars, (*contact).answers) == "" {
 		return l, ""
 	}
 	l = l.brokenOffWith(l.Handover.Next)
@@ -144,6 +150,8 @@ type TrailEnd struct {
 	Stopped, Running []string
 	// Renamed says that the flags name one of them by another address. It can't hand anything over to itself.
 	Renamed bool
+	// Absent has the membership's dispatchers that the restore hasn't heard. Follow leaves that to its caller.
+	Absent []string
 }
 
 // Follow returns false until each registrar on the trail has answered, or failed to. known is the number of the latest lineup that

@@ -217,6 +217,37 @@ func TestARestoreUsesNoOtherRegistrarsWhileTheOldOnesAreOnlySilent(t *testing.T)
 	c.expect("d1", 8, won)
 }
 
+// To the leader this is just like a firewall that refuses it, while d0 and the old registrars serve on.
+func TestARestoreTakesNoRefusedConnectionForProofWhileADispatcherIsAbsent(t *testing.T) {
+	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
+	for name, settle := range map[string]func(*cluster){
+		"it comes":            func(c *cluster) { c.start("d0") },
+		"the operator's word": func(c *cluster) { c.must(c.edit(members.Edit{Forget: true})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			firstRegistrars = names("r", 3)
+			c := newCluster(t, 1, 6, 2)
+			c.kill("r0", "r1", "r2", "d0")
+			firstRegistrars = []string{"r3", "r4", "r5"}
+			for range 2 { // by the second restore, d0 has left the membership
+				c.kill(firstControllers...)
+				c.restore("c0", 3)
+				c.start("c0", "c1", "c2", "d1")
+				c.RunFor(registrar.Recent)
+				c.expect("d1", 6, unknown)
+			}
+			sent := c.Now()
+			settle(c)
+			c.RunFor(2 * registrar.LookBack)
+			again := c.reserveSentAt("d1", 7, sent)
+			c.expect("d1", 8, won)
+			if again.verdict == won {
+				t.Error("a copy won an ID that the old registrars may have granted")
+			}
+		})
+	}
+}
+
 func TestARestoreTakesTheRegistrarsOfADispatcherThatIsLate(t *testing.T) {
 	c := newCluster(t, 1, 6, 1)
 	putBack := c.copyDisks(firstControllers...)

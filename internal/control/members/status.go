@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/serve/registrar"
 )
 
 // Status describes the controllers, and any change that is under way.
@@ -13,7 +14,9 @@ func (d *Driver) Status() (controllers []telemetry.ControllerMember, change *tel
 		s := d.member.Standing(p.Addr)
 		controllers = append(controllers, telemetry.ControllerMember{Name: s.Name, Addr: p.Addr, Admin: s.Admin, Zone: s.Zone, State: stateOf(p, s)})
 	}
-	if l := d.cluster.Lists(); l.Changing() {
+	if l, absent := d.cluster.Lists(), d.absent(); len(absent) > 0 {
+		change = &telemetry.MembersChange{Doing: "replacing registrars", WaitsFor: registrar.AdviceOn(absent)}
+	} else if l.Changing() {
 		change = &telemetry.MembersChange{Doing: l.underWay().String(), WaitsFor: d.waitsFor}
 	} else if l.Succession.Untold {
 		change = &telemetry.MembersChange{Doing: "making the new controllers known", WaitsFor: d.waitsFor}

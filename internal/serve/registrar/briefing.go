@@ -61,6 +61,9 @@ func (n *session) hearWord() bool {
 	if role == node.Dispatcher {
 		s.briefing.hearDispatcher(h.Dispatcher, h.Membership)
 		s.quota.divide(h.Shares)
+		if !s.hasTenure() && h.You == s.briefing.addr {
+			s.tenure.users[h.Dispatcher] = true
+		}
 	}
 	return true
 }
@@ -116,6 +119,9 @@ func (s *Server) recover() {
 // those, or before it has copied them.
 func (s *Server) wasHandedNothing(lineup config.Lineup) bool {
 	b := &s.briefing
+	if len(b.lineup.Awaited) > 0 {
+		return true
+	}
 	if b.addr == "" {
 		return !s.opts.Fresh && lineup.BreaksWith(b.lineup)
 	}
@@ -123,7 +129,9 @@ func (s *Server) wasHandedNothing(lineup config.Lineup) bool {
 }
 
 // counts reports whether the registrar's grants count.
-func (s *Server) counts() bool { return s.briefing.briefed && !s.retired }
+func (s *Server) counts() bool {
+	return s.briefing.briefed && !s.retired && len(s.briefing.lineup.Awaited) == 0
+}
 
 // hearDispatcher counts the word of a dispatcher whose lineup has been learned.
 func (b *briefing) hearDispatcher(name string, m membership) {
@@ -165,6 +173,8 @@ type Account struct {
 	Accepted bool `json:"accepted,omitempty"`
 	// Unproven says that an earlier process at its address may still be in a majority. See identity.go.
 	Unproven bool `json:"unproven,omitempty"`
+	// Awaits has the dispatchers for whose sake alone it is unproven. See users.go.
+	Awaits []string `json:"awaits,omitempty"`
 	// Remembers is how far back its memory reaches. Stranded says that no copies can make that whole.
 	Remembers time.Duration `json:"remembers,omitempty"`
 	Stranded  bool          `json:"stranded,omitempty"`
@@ -210,6 +220,7 @@ func (n *session) account(q Inquiry) Account {
 		Run: s.run, Room: s.quota.rate, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, leadsOwn),
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 		Voting: s.Voting() && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
+		Awaits: s.tenure.awaits,
 	}
 }
 

@@ -17,6 +17,7 @@ type fakeDisk struct {
 	files    [][]byte // oldest first
 	isFull   bool
 	isCopy   bool
+	host     string // that it is mounted on
 	failed   time.Duration
 	delay    time.Duration // before it gives its first file
 

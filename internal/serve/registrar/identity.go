@@ -16,7 +16,8 @@ import (
 //
 // A run that has its address's identity is a restart, and any majority that accepts it will do. Any other votes only once it is
 // accepted by so many that the rest are no majority. Peers remember each address's identity, and when they last heard it, so an old
-// disk doesn't pass. Nor does a copy of its files, however new.
+// disk doesn't pass. Nor does a copy of its files, however new. A new snapshot of its volume does, so on another host it may be
+// a replacement too. See users.go for that case, and for a majority of replacements.
 
 const (
 	// A disk is taken for a copy if a peer heard its writer more than copiedAfter later than its last block. A loss of power takes less.
@@ -35,6 +36,7 @@ type identity struct {
 type record struct {
 	identity
 	Restored uint64            `json:"restored,omitempty"` // as in the lineup
+	Host     string            `json:"host,omitempty"`     // on which the identity was last held
 	Peers    map[string]uint64 `json:"peers,omitempty"`    // by address
 }
 
@@ -46,6 +48,10 @@ type tenure struct {
 	replaces bool     // as Server.isReplacement
 	// insists says that it answers to no address but the kept one. A stale name may lead here, and must cost no one else their place.
 	insists bool
+	users   earlierUsers
+	// awaits has the absent users, while they alone keep it from its identity. heldUp says that they have for longer than a start takes.
+	awaits []string
+	heldUp bool
 }
 
 // enter takes the first lineup of a cluster, and the address by which the registrar was dialled. It returns its own address.
@@ -55,13 +61,14 @@ func (s *Server) enter(lineup config.Lineup, dialled string) string {
 		r = record{}
 	}
 	s.tenure = tenure{saved: r, kept: r.identity, insists: slices.Contains(lineup.Addrs, r.Addr) && slices.Contains(lineup.Addrs, dialled)}
+	s.tenure.users = earlierUsers{}
 	if s.opts.Disk != nil && s.opts.Disk.IsCopy() {
 		s.tenure.kept.ID, s.tenure.replaces = 0, true
 	}
 	s.archive.overtaken, s.lastRunHeard = r.Restored != lineup.Restored, longAgo
 	for _, p := range s.peers.all { // what it knows of them is from another cluster
 		p.identity, p.formerHeard, p.last.yours, p.last.sinceRival = r.Peers[p.addr], longAgo, 0, p.heard-longAgo
-		p.last.accepts = false
+		p.last.accepts, p.users = false, ""
 	}
 	if s.tenure.insists {
 		return r.Addr
@@ -98,18 +105,28 @@ func (s *Server) reviewTenure() {
 		if s.isReplacement() {
 			t.replaces, t.kept.ID, a.overtaken = true, 0, true
 		}
-		if id := s.agreedIdentity(); id != 0 {
+		var id uint64
+		id, t.awaits = s.agreedIdentity()
+		t.heldUp = t.heldUp || (len(t.awaits) > 0 && s.env.Now()-s.recovery.started > introducedWithin)
+		if id != 0 {
 			t.held = identity{id, b.addr}
 			a.overtaken = a.overtaken || (id != t.kept.ID && a.until <= s.started)
+			if t.heldUp && !s.recovery.tookOver() { // the old processes may have granted keys until now
+				s.startAgain()
+			}
+			t.heldUp = false
 		}
 	}
-	r := record{cmp.Or(t.held, t.kept), b.lineup.Restored, map[string]uint64{}}
+	r := record{cmp.Or(t.held, t.kept), b.lineup.Restored, t.saved.Host, map[string]uint64{}}
+	if t.held.ID != 0 {
+		r.Host = s.opts.Host
+	}
 	for _, p := range s.peers.all {
 		if p.identity != 0 && p.addr != b.addr {
 			r.Peers[p.addr] = p.identity
 		}
 	}
-	if r.identity != t.saved.identity || r.Restored != t.saved.Restored || !maps.Equal(r.Peers, t.saved.Peers) {
+	if r.identity != t.saved.identity || r.Restored != t.saved.Restored || r.Host != t.saved.Host || !maps.Equal(r.Peers, t.saved.Peers) {
 		text, _ := json.Marshal(r) // it has only numbers and strings
 		s.opts.Disk.KeepIdentity(text)
 		t.saved = r
@@ -137,20 +154,26 @@ func (s *Server) isReplacement() bool {
 	return (claim == 0 && s.lastRunHeard > longAgo/2) || s.peers.count(s.briefing.lineup.Voters(), disputes) > 0
 }
 
-// agreedIdentity returns the one that the others let this run have, or 0.
-func (s *Server) agreedIdentity() uint64 {
+// agreedIdentity returns the one that the others let this run have. Or else it returns 0, and the absent users if they are the only reason.
+func (s *Server) agreedIdentity() (id uint64, awaits []string) {
 	ps, voters := &s.peers, s.briefing.lineup.Voters()
 	// A peer that is new itself doesn't speak for the process that it has replaced.
 	settled := ps.count(voters, func(p *peer) bool { return p.last.accepts && p.last.identity != 0 })
 	isMissing := func(p *peer) bool {
 		return slices.Contains(voters, p.addr) && p.addr != ps.self && p.accepted != s.run && (p.accepted == 0 || !p.last.accepts)
 	}
-	agreed := ps.acceptMe(voters)
+	agreed, restAreFew := ps.acceptMe(voters), len(voters)-settled < majorityOf(len(voters))
 	if s.tenure.replaces {
-		agreed = len(voters)-settled < majorityOf(len(voters)) || !slices.ContainsFunc(ps.all, isMissing)
+		agreed = restAreFew || !slices.ContainsFunc(ps.all, isMissing)
 	}
-	if s.recovery.firstRun || s.recovery.tookOver() || (agreed && slices.Contains(voters, s.briefing.addr)) {
-		return cmp.Or(s.claim(), s.run)
+	switch {
+	case s.recovery.firstRun, s.recovery.tookOver():
+	case !agreed, !slices.Contains(voters, s.briefing.addr):
+		return 0, nil
+	case !restAreFew && (s.tenure.replaces || s.tenure.saved.Host != s.opts.Host):
+		if absent := s.absentUsers(); len(absent) > 0 {
+			return 0, absent
+		}
 	}
-	return 0
+	return cmp.Or(s.claim(), s.run), nil
 }

@@ -16,7 +16,7 @@ func (c *cluster) replaceBehindAPartition(cutOff, replaced int, disks ...*fakeDi
 	for i, addr := range c.addrs[:replaced] {
 		n := c.Start(node.Peer{Role: node.Registrar, Name: "new-" + addr})
 		disks, rest = append(disks, new(fakeDisk)), append(rest, n)
-		must(New(resolver{n, c}, Options{Listen: "new-" + addr, Disk: disks[i], MaxKeys: c.maxKeys}))
+		must(New(resolver{n, c}, Options{Listen: "new-" + addr, Disk: disks[i], Host: disks[i].host, MaxKeys: c.maxKeys}))
 	}
 	for _, addr := range c.addrs[:replaced] {
 		c.point(addr, "new-"+addr, "")

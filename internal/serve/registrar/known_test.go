@@ -37,17 +37,17 @@ func TestKnownIssueAStoppedGatewaysAnswerOutlastsTheRegistrarsDisks(t *testing.T
 }
 
 func TestKnownIssueAReplacedMajorityServesOnBehindATotalPartition(t *testing.T) {
-	known.Issue(t, "to the new ones it looks like a majority that has died with its disks")
+	known.Issue(t, "no registrar is left that knows of the old ones' dispatchers")
 	c := newDiskCluster(t, 1, 3, 1)
 	c.RunFor(time.Second)
-	c.replaceBehindAPartition(2, 2)
+	c.replaceBehindAPartition(3, 3)
 	c.RunFor(2 * LookBack)
 	c.stockVerdict(0, 7, 0)
 	c.expectNoSecondWin(0)
 }
 
 func TestKnownIssueAReplacementOnAFreshSnapshotMakesNoSecondMajority(t *testing.T) {
-	known.Issue(t, "the snapshot looks like the folder itself after a restart")
+	known.Issue(t, "on a clone of its host, the snapshot looks like the folder itself after a restart")
 	c := newDiskCluster(t, 1, 3, 1)
 	c.RunFor(time.Second)
 	c.replaceBehindAPartition(2, 1, c.disks[0].copy())

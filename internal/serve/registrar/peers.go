@@ -1,7 +1,6 @@
 package registrar
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -58,6 +57,7 @@ type peer struct {
 	probed             uint64        // the run that the latest new connection led to
 	accepted           uint64        // the run, or 0
 	identity           uint64        // the latest that a run there has held
+	users              nameList      // that run's
 	unseated           time.Duration // when a run last stopped being accepted
 }
 
@@ -70,9 +70,12 @@ type presence struct {
 	// identity is the one that it holds, if any, and yours is the one that it knows at the caller's address.
 	identity, yours uint64
 	disowns         bool // the address by which it was called
+	// users are its own, and yourUsers those of the last run that it knows to have held the caller's identity.
+	users, yourUsers nameList
+	replaced         string // posts
 }
 
-// presenceHeader is followed by the posts that the registrar knows to be replaced (8 bytes each).
+// presenceHeader is followed by the two lists of users, and then the posts that the registrar knows to be replaced (8 bytes each).
 const presenceHeader = 43
 
 // follow makes the peers those of the server's lineup. Its own address is one of them.
@@ -186,8 +189,9 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 	}
 	s, now, rival, accepts := ps.server, ps.server.env.Now(), longAgo, false
 	var yours uint64
+	var yourUsers nameList
 	if p := ps.at(addr); p != nil && run != s.run {
-		rival, accepts, yours = p.formerHeard, p.accepted == run, p.identity
+		rival, accepts, yours, yourUsers = p.formerHeard, p.accepted == run, p.identity, p.users
 		if p.last.run != run && !ps.isReplaced(addr, run) {
 			rival = p.rivalHeard()
 			p.contest(now)
@@ -196,6 +200,7 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b[:0], s.briefing.lineup.Founded), own), uint64(now-rival))
 	b = append(b, flag(accepts), flag(s.recovery.caughtUp() && s.briefing.briefed))
 	b = append(le.AppendUint64(le.AppendUint64(b, s.tenure.held.ID), yours), flag(s.disowns(n.you)))
+	b = yourUsers.appendTo(s.userList().appendTo(b))
 	for _, p := range ps.replaced {
 		b = le.AppendUint64(b, uint64(p))
 	}
@@ -270,10 +275,15 @@ func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 		p.meet(found.run)
 	}
 	p.last, p.heard, p.asked, p.down = found, asked, node.Never, false
-	p.identity = cmp.Or(found.identity, p.identity)
+	if found.identity != 0 {
+		p.identity, p.users = found.identity, found.users
+	}
+	if !s.hasTenure() {
+		s.tenure.users.expect(found.yourUsers)
+	}
 	p.timer.Set(s.env.Now() + callEvery)
 	s.hearOfLastRun(asked - found.sinceRival)
-	p.hearOfReplaced(b[presenceHeader:])
+	p.hearOfReplaced([]byte(found.replaced))
 	s.hearOfRival(asked - found.sinceRival)
 	if p.addr == p.self && found.run != s.run {
 		s.hearOfRival(asked)
@@ -284,10 +294,18 @@ func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 
 // read returns an answer, and whether it is from a run that may be accepted.
 func (p *peer) read(kind byte, b []byte) (found presence, ok bool) {
-	if kind != kindPresent || len(b) < presenceHeader || (len(b)-presenceHeader)%8 != 0 {
+	if kind != kindPresent || len(b) < presenceHeader {
 		return found, false
 	}
-	found = presence{le.Uint64(b), le.Uint64(b[8:]), readTime(b[16:]), b[24] != 0, b[25] != 0, le.Uint64(b[26:]), le.Uint64(b[34:]), b[42] != 0}
+	users, rest, _ := cutNameList(b[presenceHeader:])
+	yourUsers, replaced, ok := cutNameList(rest)
+	if !ok || len(replaced)%8 != 0 {
+		return found, false
+	}
+	found = presence{
+		le.Uint64(b), le.Uint64(b[8:]), readTime(b[16:]), b[24] != 0, b[25] != 0, le.Uint64(b[26:]), le.Uint64(b[34:]), b[42] != 0,
+		users, yourUsers, string(replaced),
+	}
 	claims := found.run != 0 && !found.disowns && found.cluster == p.server.briefing.lineup.Founded
 	return found, claims && !p.isReplaced(p.addr, found.run) && !p.isStray(found.run)
 }

@@ -67,7 +67,7 @@ func (c *cluster) start(i int, fresh bool) *Server {
 	c.registrars[i] = c.Start(node.Peer{Role: node.Registrar, Name: c.addrs[i]})
 	o := Options{Listen: c.addrs[i], Fresh: fresh, MaxKeys: c.maxKeys}
 	if c.disks[i] != nil {
-		o.Disk = c.disks[i]
+		o.Disk, o.Host = c.disks[i], c.disks[i].host
 	}
 	s, err := New(resolver{c.registrars[i], c}, o)
 	if err != nil {

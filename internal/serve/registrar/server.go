@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -35,6 +36,8 @@ type Options struct {
 	Zone   string // where it runs, if that is known
 	// Disk may be nil only in a lab. The registrar then loses its keys as it stops, and takes every start for a restart.
 	Disk Disk
+	// Host tells this host from others, and outlasts its restarts.
+	Host string
 	// Fresh has the registrar vote at once. It is for a process that makes a whole cluster, and so knows that there is nothing
 	// to have forgotten.
 	Fresh bool
@@ -130,7 +133,13 @@ func (s *Server) Addr() string { return s.addr }
 // It turns true a few heartbeats late: were the next registrar stopped before the reservers knew, they would see no majority.
 func (s *Server) Voting() bool { return s.voting && s.apartFor < apartAfter }
 
-const lacksTenure = "lacks the folder of the one that had its address, and waits for the other registrars to accept it"
+// whyNoTenure is for a registrar that awaitsAllPeers.
+func (s *Server) whyNoTenure() string {
+	if absent := s.tenure.awaits; len(absent) > 0 {
+		return "may have replaced one that still runs, and waits for 'larkspur members forget' or for that one's dispatchers " + strings.Join(absent, ", ")
+	}
+	return "lacks the folder of the one that had its address, and waits for the other registrars to accept it"
+}
 
 // Obstacle says why the registrar isn't Voting.
 func (s *Server) Obstacle() string {
@@ -139,8 +148,10 @@ func (s *Server) Obstacle() string {
 		return ""
 	case s.voting:
 		return "it " + isApart
+	case len(s.briefing.lineup.Awaited) > 0:
+		return "a restore waits for " + AdviceOn(s.briefing.lineup.Awaited)
 	case s.awaitsAllPeers():
-		return "it " + lacksTenure
+		return "it " + s.whyNoTenure()
 	}
 	return "it has yet to hear from the leading controller or most dispatchers, or to copy the other registrars' IDs"
 }
@@ -160,7 +171,7 @@ func (s *Server) review() {
 	s.reviewReach(now)
 	s.archive.silence += heartbeatEvery
 	if s.awaitsAllPeers() {
-		s.warn(now, "this registrar "+lacksTenure)
+		s.warn(now, "this registrar "+s.whyNoTenure())
 	}
 	if s.votingAt == node.Never && s.counts() && s.hasTenure() && s.hasAllWithinReach() && s.peers.acceptMe(s.briefing.lineup.Voters()) {
 		s.votingAt = now + silentAfter

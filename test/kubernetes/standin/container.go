@@ -108,6 +108,8 @@ func (c *container) valueOf(v core.EnvVar) string {
 		return string(must(Get[core.Secret](p.kubelet.api, Secrets, p.Namespace, from.SecretKeyRef.Name)).Data[from.SecretKeyRef.Key])
 	case from.FieldRef.FieldPath == "metadata.name":
 		return p.Name
+	case from.FieldRef.FieldPath == "spec.nodeName":
+		return p.Spec.NodeName
 	case from.FieldRef.FieldPath == "status.podIP":
 		return p.ip
 	case strings.HasPrefix(from.FieldRef.FieldPath, "metadata.annotations"):
