@@ -56,9 +56,9 @@ type Attempt struct {
 	ID                         uint64
 	Due, Sent, Ended, Deadline time.Duration
 	Connected                  time.Duration // when a stock client had an open connection for it
+	Written                    time.Duration // when its last byte reached the socket, if it was on a stream
 	Class                      int
 	Generated                  bool   // it was sent without an ID
-	PastWindow                 bool   // its stream had a window's worth unanswered, so its client's library may have kept it back
 	Misnamed                   bool   // a prediction that names no version of the model, or not the one asked for
 	Via                        string // the interface, or the record's client
 	Gateway                    string // the dispatcher that a stock client called

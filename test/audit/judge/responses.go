@@ -104,7 +104,9 @@ func (e *Evidence) oneAttempt(r *Report, c *Attempt) {
 	}
 	e.modelsWord(r, c)
 	// An undated request's deadline counts from its arrival, which a partition or a full window delays, and a pause doesn't.
-	if held := e.waited(c, (*Fault).pausesGateway); c.Outcome == Predicted && !c.PastWindow && held > 2*c.Deadline {
+	arrived := *c
+	arrived.Connected = max(c.Connected, c.Written)
+	if held := e.waited(&arrived, (*Fault).pausesGateway); c.Outcome == Predicted && held > 2*c.Deadline {
 		r.Add(Violation, "1.held-up", "predicted after %v at a frozen gateway: %v", held, c)
 	}
 	if c.Purpose == Probe {

@@ -75,6 +75,12 @@ func (e *Evidence) holdUp(o Outcome) {
 	c.Gateway, c.Outcome, c.Ended = "d0", o, 8*time.Second
 }
 
+// keepBack has a request for a paused gateway stay in its client's library until that time.
+func (e *Evidence) keepBack(written time.Duration) {
+	e.holdUp(Predicted)
+	e.Faults[0].Kind, e.Attempts[500].Written = "pause", written
+}
+
 func (e *Evidence) reject(o Outcome, text string) {
 	e.Reason, e.Attempts[9].Purpose, e.Attempts[9].Outcome, e.Attempts[9].Text = "no such shopper", Rejected, o, text
 }
@@ -404,10 +410,11 @@ var plants = []struct {
 	{"", func(e *Evidence) { e.whileOpen(6 * time.Second) }},
 	{"1.one-response", func(e *Evidence) { e.holdUp(Predicted); e.Attempts[501].ID = e.Attempts[500].ID }},
 	{"1.one-response", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Attempts[501].ID = e.Attempts[500].ID }},
-	{"", func(e *Evidence) { e.holdUp(Predicted); e.Faults[0].Kind, e.Attempts[500].PastWindow = "pause", true }},
+	{"", func(e *Evidence) { e.keepBack(8 * time.Second) }},
+	{"1.held-up", func(e *Evidence) { e.keepBack(5900 * time.Millisecond) }},
 	{"1.one-response", func(e *Evidence) { // a full window excuses a late prediction, and never a second one
-		e.holdUp(Predicted)
-		e.Faults[0].Kind, e.Attempts[500].PastWindow, e.Attempts[501].ID = "pause", true, e.Attempts[500].ID
+		e.keepBack(8 * time.Second)
+		e.Attempts[501].ID = e.Attempts[500].ID
 	}},
 	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted); e.Faults[0].Kind = "pause" }},
 	{"", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Faults[0].Kind = "pause" }},

@@ -31,15 +31,17 @@ type gateway struct {
 	conn  *grpc.ClientConn
 	rpc   pb.GRPCInferenceServiceClient
 
-	heard atomic.Int64 // when it last answered a probe
+	heard   atomic.Int64            // when it last answered a probe
+	backlog atomic.Pointer[backlog] // of the latest stream
 
 	mu     sync.Mutex
 	stream *stream
 }
 
-func (n *Node) dialGRPC() *grpc.ClientConn {
+func (n *Node) dialGRPC(more ...grpc.DialOption) *grpc.ClientConn {
 	retry := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: 20 * time.Second}
-	return must(grpc.NewClient("passthrough:///"+n.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(retry), grpc.WithNoProxy(), grpc.WithStatsHandler(attempts{})))
+	more = append(more, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(retry), grpc.WithNoProxy(), grpc.WithStatsHandler(attempts{}))
+	return must(grpc.NewClient("passthrough:///"+n.grpc, more...))
 }
 
 // connectedKey holds, in an attempt's context, the function to call whenever it is put on an open connection.
@@ -72,7 +74,8 @@ func (l *load) addGateway(n *Node) {
 
 // connect opens a stock client's connections to a dispatcher or a proxy, and probes it until the case ends.
 func (n *Node) connect(token string) *gateway {
-	g := &gateway{Node: n, token: token, conn: n.dialGRPC(), web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512}}}
+	g := &gateway{Node: n, token: token, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512}}}
+	g.conn = n.dialGRPC(grpc.WithContextDialer(g.dialTapped))
 	g.rpc = pb.NewGRPCInferenceServiceClient(g.conn)
 	g.conn.Connect()
 	g.probe()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -95,16 +96,13 @@ func (g *gateway) unary(ctx context.Context, q *query) reply {
 	return fromFailure(status.Convert(err).Message(), status.Code(err))
 }
 
-// surelyInWindow is the bytes that a stream has room for once the gateway has read it all. It renews 256 KiB when a quarter is used.
-const surelyInWindow = 192 << 10
-
 // stream is one ModelStreamInfer call. Attempts of one ID on it are alike, so any may take any reply.
 type stream struct {
-	call       pb.GRPCInferenceService_ModelStreamInferClient
-	sending    sync.Mutex
-	unanswered atomic.Int64 // bytes
-	mu         sync.Mutex
-	waiting    map[string][]chan reply // nil once the stream has ended
+	call    pb.GRPCInferenceService_ModelStreamInferClient
+	sending sync.Mutex
+	backlog *backlog
+	mu      sync.Mutex
+	waiting map[string][]chan reply // nil once the stream has ended
 }
 
 func (g *gateway) openStream() (*stream, error) {
@@ -113,9 +111,10 @@ func (g *gateway) openStream() (*stream, error) {
 	if g.stream != nil {
 		return g.stream, nil
 	}
+	g.backlog.Store(new(backlog))
 	call, err := g.rpc.ModelStreamInfer(g.signed(g.cluster.ctx))
 	if err == nil {
-		g.stream = &stream{call: call, waiting: map[string][]chan reply{}}
+		g.stream = &stream{call: call, backlog: g.backlog.Load(), waiting: map[string][]chan reply{}}
 		go g.receive(g.stream)
 	}
 	return g.stream, err
@@ -137,15 +136,14 @@ func (g *gateway) streamed(ctx context.Context, q *query) reply {
 	s.mu.Unlock()
 	const prefixBytes = 5
 	request := q.proto()
-	size := int64(prefixBytes + proto.Size(request))
-	pastWindow := s.unanswered.Add(size) > surelyInWindow
-	defer s.unanswered.Add(-size)
+	var written atomic.Int64
 	s.sending.Lock()
+	s.backlog.add(prefixBytes+proto.Size(request), func() { written.Store(int64(g.cluster.now())) })
 	_ = s.call.Send(request) // Recv tells why
 	s.sending.Unlock()
 	select {
 	case r := <-answer:
-		r.pastWindow = pastWindow
+		r.written = time.Duration(written.Load())
 		return r
 	case <-ctx.Done():
 		return broken(ctx, nil)

@@ -214,7 +214,7 @@ func (l *load) observe(q *query, x judge.Attempt, exchange func(context.Context)
 	var connected atomic.Int64
 	r := exchange(context.WithValue(ctx, connectedKey{}, func() { connected.Store(int64(c.now())) }))
 	x.Connected, x.Generated = time.Duration(connected.Load()), q.unnamed
-	x.PastWindow = r.pastWindow
+	x.Written = r.written
 	x.Ended, x.Outcome, x.Dispatcher, x.Version, x.Local, x.Text = c.now(), r.outcome, r.dispatcher, r.version, r.local, r.text
 	if r.outcome == judge.Predicted {
 		x.Wrong, x.Misnamed, x.Text = !q.right(r), !q.wellNamed(r, l.wasRolledOut), r.model

@@ -60,7 +60,7 @@ type reply struct {
 	dispatcher, text string
 	version          uint64
 	local            bool
-	pastWindow       bool // see judge.Attempt
+	written          time.Duration // see judge.Attempt
 }
 
 func embed(id, salt uint64) (tower [8]int) {
