@@ -42,6 +42,8 @@ Two ways would close a replaced majority, and each gives up a promise in a far c
 - **A lease that the cut-off side loses.** It must come from the third registrar or the controllers. A cluster with one registrar dead and no leader would then stop, against promise 3.
 - **New identities wait for the operator.** Two containers without volumes that restart together would then stay out of service. And if all three are replaced, no registrar is left that knows of the old ones.
 
+**Built.** New identities [wait for the old ones' dispatchers](bugs/replaced-majority-served-beside-the-old.md), and for the operator only if one of those is missing. So does [a snapshot on another host](bugs/snapshot-of-a-running-registrar.md), and so do [a restore's registrars](bugs/restore-took-a-firewall-for-a-stop.md). What is left needs a dispatcher that nothing on the new side knows to be missing, or a clone of a whole host.
+
 ## 5. A false word that nodes have stopped, or two clusters
 
 Silence can't be told from death, so recovering from a dead majority needs someone's word. If it is false, this is case 4 with the operator in place of the name server. Where the two sides do share a registrar, it passes the later lineup on, or stays with its own cluster.
@@ -82,7 +84,7 @@ In that run the woken client ended its next 449 queries `unavailable`, though on
 
 ## A later reading
 
-An independent reader judged the arguments on folders, moves and outages, and played none. Two are choices, and not bounds, so each is a fix left to try.
+An independent reader judged the arguments on folders, moves and outages, and played none. Two were choices, and not bounds, so each has been tried.
 
-- New identities could wait for the operator, as a move does. That costs only time, and would close the case of two replaced registrars of three.
-- If a handover needed over half of the dispatchers, exactly half could serve with no leader.
+- New identities could wait for the operator, as a move does. They now do while a dispatcher is missing, which closes the case of two replaced registrars of three.
+- If a handover needed over half of the dispatchers, exactly half could serve with no leader. **Tried, and dropped.** Two changed comparisons made the known issue's test pass. But with one of two dispatchers cut off, no change of members then ended in 230 s, and three tests failed. By reasoning it is also unsafe after an upgrade: release 0.5.0 ended its handovers with exactly half, so the other half could revive the old registrars.

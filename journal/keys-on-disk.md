@@ -30,7 +30,7 @@ This replaces the title, but not the rule, of [A registrar keeps nothing on disk
 | What to write | The key, its holder and its age, and what is given back or copied | Bare keys, at 12 bytes for 18: an attempt would be a duplicate of itself, and so would the retry of an `unavailable` |
 | The 6 s after a majority's restart | Kept | Skipping them for a log that a clean stop has sealed. Two registrars can run again behind a partition, and return with the sealed disks. Nobody else sees a difference |
 | The default folder | One under `/var/tmp`, by user, name and cluster | A required flag breaks every released command line. A service's user often has no home |
-| A majority of new identities | They vote once all accept each other | Waiting for the operator closes one more case, in which a running majority is replaced. But a cluster whose folders were wiped would stay down |
+| A majority of new identities | They vote once all accept each other, and [the old ones' dispatchers have come](bugs/replaced-majority-served-beside-the-old.md) | Always waiting for the operator also covers dispatchers that no peer knows of. But a cluster whose folders were wiped would stay down |
 | A stale name | A registrar disowns any address but its folder's | Deleting `isStray` too. A registrar with an empty folder still needs it |
 
 ## Costs
