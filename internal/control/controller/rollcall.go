@@ -189,6 +189,7 @@ func (r *rollCall) conclude(silent []string) {
 		s.EditRestoration(d).Fallback = nil
 	}
 	end, _ := r.followTrail()
+	end.Absent = silent
 	s.HearRegistrars(d, end)
 	if d.Empty() {
 		c.lead()
