@@ -55,7 +55,7 @@ These are from [the bounds of one response](bounds-of-one-response.md) and [what
 | Shared schedules 15 and 22 marked as known | **Yes: a regression, though disclosed.** [Both kept promise 2 before, and do with two shelved patches](catching-up.md). All nine marked seeds are excused from every clause of promise 2, so they can get worse unseen | Fix or take back the change, and unmark both. Give each other seed its one clause and a floor |
 | Six benches on real processes at 1 s | **It can. Not as strict.** Deadlines grew 5 to 17 times, and promise 1's limit with them. The simulator has no real loops, TLS or collector. A median misses the tail, and the overload has no such check. Leaving no query out is a gain | Keep both runs. Add the old one, at its own deadline, on an idle host before each release. Let a witnessed stall void a run, not excuse queries |
 | A frozen gateway, in Go and Python | **Not the fault that they are for:** a call that goes to the frozen one still fails. But after the first second, survivors may take 2 s where they had 100 ms, and no time is checked | Time the later calls, and require 99% within the short deadline |
-| 7d67e60e, the audit's `PastWindow` | **It can hide a late prediction, but no second response.** The old clause was wrong for requests that were still in the client. The new one counts bytes that are unanswered, not unread, and from 192 KiB of a window of 256. So it also excuses some that had arrived | Note when each request's last byte reaches the socket, and judge by that |
+| 7d67e60e, the audit's `PastWindow` | **It can hide a late prediction, but no second response.** The old clause was wrong for requests that were still in the client. The new one counts bytes that are unanswered, not unread, and from 192 KiB of a window of 256. So it also excuses some that had arrived | Note when each request's last byte reaches the socket, and judge by that. The audit now does, by `Attempt.Written` |
 | eeb70ff3, 0.25 to 0.35 | **No.** **Ran** it: one summary's ratio has a deviation of 0.10, and the sample that is judged is off by 0.26. Over 40 summaries it is 1.755 and 1.766, for a true 1.765. The test was wrong, and widening it was the wrong remedy | Add up 10 s of summaries, and allow 0.06 |
 | The known issue of an early surge at full scale, deleted with its scenario | No: [its cause was found and fixed](short-answers.md#many-full-cells). But nothing plays that scenario now | Bring it back as an ordinary test at full scale |
 | `TestANewConnectionsRequestIsAsOld…`; the silent HTTP/2 client; a socket's 24 hours; `askSlowly` without IDs | No sign of one. They follow the design. But the first now checks a mark, not a refusal, and the second no longer that a dead peer is dropped | Check both ends in virtual time |
