@@ -74,7 +74,7 @@ func (c *loadgenCmd) generator(loop *netloop.Loop, o load.Options) (*load.Genera
 	runtime.GOMAXPROCS(1)
 	warmHeap(stockGarbageBytes*5/4, stockGarbageBytes*5/4)
 	go collectOnOtherCores(loop.Done(), stockGarbageBytes)
-	so := stock.Options{Gateways: c.Gateway, Credentials: loop.Credentials(), Writes: c.writes}
+	so := stock.Options{Gateways: c.Gateway, Credentials: loop.Credentials(), Writes: c.counters.Writes()}
 	if c.faults != nil {
 		so.Reach = c.faults.Admit
 	}

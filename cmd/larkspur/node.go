@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -44,16 +43,16 @@ type nodeFlags struct {
 	Name string `help:"This node's name, unique in its role. Default: the one in its certificate, or else the host's name and the process ID; for a dispatcher with a fixed port, the host's name and its address."`
 	// AlwaysTLS makes callers on loopback show a token too. It is off because TLS costs about 18% more CPU. Turn it on
 	// behind a local proxy or tunnel, whose callers would otherwise count as local. See journal/event-loop.md.
-	AlwaysTLS    bool          `env:"LARKSPUR_ALWAYS_TLS" help:"Encrypt traffic between nodes on loopback too."`
-	LogLevel     slog.Level    `env:"LARKSPUR_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
-	StopTimeout  time.Duration `default:"3m" help:"The longest that a graceful stop may take. The default covers twice the longest deadline."`
-	CPUProfile   string        `env:"LARKSPUR_CPU_PROFILE" placeholder:"DIR" help:"Write a CPU profile into this folder on exit."`
-	ControlPipe  bool          `hidden:"" help:"Obey JSON lines on standard input, and exit when it closes."`
-	WriteCounter string        `hidden:"" placeholder:"FILE" help:"Count socket writes in this file, which a bench's agent reads."`
+	AlwaysTLS   bool          `env:"LARKSPUR_ALWAYS_TLS" help:"Encrypt traffic between nodes on loopback too."`
+	LogLevel    slog.Level    `env:"LARKSPUR_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+	StopTimeout time.Duration `default:"3m" help:"The longest that a graceful stop may take. The default covers twice the longest deadline."`
+	CPUProfile  string        `env:"LARKSPUR_CPU_PROFILE" placeholder:"DIR" help:"Write a CPU profile into this folder on exit."`
+	ControlPipe bool          `hidden:"" help:"Obey JSON lines on standard input, and exit when it closes."`
+	Counters    string        `hidden:"" placeholder:"FILE" help:"Count the event loops' work in this file, which a bench's agent reads."`
 
 	usualName string           // a role's own default for Name
 	need      memory.Need      // set by a role whose bounds follow its memory limit
-	writes    *atomic.Uint64   // in WriteCounter
+	counters  *host.Counters   // nil without Counters
 	faults    *inject.Injector // nil without ControlPipe
 }
 
@@ -85,8 +84,8 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 	}
 	hostname, _ := os.Hostname() // the process ID alone will do
 	f.Name = cmp.Or(f.Name, f.usualName, fmt.Sprintf("%s-%d", hostname, os.Getpid()))
-	if f.WriteCounter != "" {
-		f.writes, err = host.OpenWriteCounter(f.WriteCounter)
+	if f.Counters != "" {
+		f.counters, err = host.OpenCounters(f.Counters)
 		if err != nil {
 			return err
 		}
@@ -94,7 +93,8 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 	log := slog.New(slog.NewTextHandler(roleLog, &slog.HandlerOptions{Level: f.LogLevel})).With("role", role, "node", f.Name)
 	creds.LogReloads(log)
 	loop, err := netloop.New(netloop.Options{
-		Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace, Writes: f.writes,
+		Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace,
+		NewMeter: f.counters.Meters(role),
 	})
 	if err != nil {
 		return err

@@ -149,7 +149,7 @@ func (c *workerCmd) startRented(ctx context.Context, loop *netloop.Loop) (runnin
 }
 
 func (c *workerCmd) startPack(_ context.Context, loop *netloop.Loop) (running, error) {
-	p := machine.NewPack(netloop.Options{Credentials: loop.Credentials(), AlwaysTLS: c.AlwaysTLS, Log: loop.Log(), Writes: c.writes})
+	p := machine.NewPack(netloop.Options{Credentials: loop.Credentials(), AlwaysTLS: c.AlwaysTLS, Log: loop.Log(), NewMeter: c.counters.Meters(node.Worker)})
 	return running{Stop: func(done func()) { loop.Go(p.Stop, done) }, Control: func(line []byte) {
 		if o, err := machine.ReadOrder(line); err != nil {
 			loop.Log().Error("ignoring an order", "error", err)

@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/lab/check"
+	"larkspur/lab/cost"
 	"larkspur/lab/host"
 	"larkspur/lab/play"
 	result "larkspur/lab/report"
@@ -38,7 +39,7 @@ type readings struct {
 // charges are what one host used between its samples, which cover span.
 type charges struct {
 	cpu                map[node.Role]time.Duration
-	writes             map[node.Role]uint64
+	main, fronts       map[node.Role]host.Loops
 	span, busy, stolen time.Duration
 }
 
@@ -90,15 +91,23 @@ func (m *meter) add(r *readings, sum map[node.Role]host.Usage, remote *host.Remo
 		return
 	}
 	if r.hosts[remote] == nil {
-		r.hosts[remote] = &charges{cpu: map[node.Role]time.Duration{}, writes: map[node.Role]uint64{}}
+		r.hosts[remote] = &charges{cpu: map[node.Role]time.Duration{}, main: map[node.Role]host.Loops{}, fronts: map[node.Role]host.Loops{}}
 	}
 	c := r.hosts[remote]
 	c.span, c.stolen = c.span+reply.At-last.At, c.stolen+reply.Stolen-last.Stolen
 	c.busy += reply.Busy - last.Busy
 	for role, usage := range reply.Usage {
 		c.cpu[role] += usage.CPU - last.Usage[role].CPU
-		c.writes[role] += usage.Writes - last.Usage[role].Writes
+		c.main[role] = plusChange(c.main[role], last.Usage[role].Main, usage.Main)
+		c.fronts[role] = plusChange(c.fronts[role], last.Usage[role].Fronts, usage.Fronts)
 	}
+}
+
+// plusChange returns sum + (after − before).
+func plusChange(sum, before, after host.Loops) host.Loops {
+	sum.Add(&after, 1)
+	sum.Add(&before, -1)
+	return sum
 }
 
 // forget drops a host's last sample, because its counters have started again.
@@ -110,6 +119,8 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 	for role, first := range r.samples[0] {
 		u := result.Usage{Processes: first.Processes}
 		u.Cores = r.cores(func(c *charges) time.Duration { return c.cpu[role] })
+		main, fronts := r.rates(role)
+		u.SetWork(main.Work, fronts.Work, fronts.InTurns)
 		for _, sample := range r.samples {
 			if usage, ok := sample[role]; ok {
 				u.MemoryMB, u.OwnMB = max(u.MemoryMB, megabytes(usage.Largest)), max(u.OwnMB, megabytes(usage.LargestOwn))
@@ -138,12 +149,26 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 // writes returns each role's socket writes in a run, from their rate between its first sample and its last.
 func (m *meter) writes(o *play.Outcome) map[node.Role]float64 {
 	sum := map[node.Role]float64{}
-	for _, c := range m.runs[o.Zero].hosts {
-		for role, n := range c.writes {
-			sum[role] += float64(n) * o.Run.End().Seconds() / c.span.Seconds()
-		}
+	r := m.runs[o.Zero]
+	for role := range r.samples[0] {
+		main, fronts := r.rates(role)
+		sum[role] = (main.Work[cost.Write] + fronts.Work[cost.Write]) * o.Run.End().Seconds()
 	}
 	return sum
+}
+
+// rates returns what a role's loops did each second, over all hosts.
+func (r *readings) rates(role node.Role) (main, fronts host.Loops) {
+	for _, c := range r.hosts {
+		main.Add(new(c.main[role]), 1/c.span.Seconds())
+		fronts.Add(new(c.fronts[role]), 1/c.span.Seconds())
+		if role == node.Dispatcher { // only the workers count these, as they arrive
+			for _, item := range []cost.Item{cost.Batch, cost.Part} {
+				main.Work[item] += c.main[node.Worker].Work[item] / c.span.Seconds()
+			}
+		}
+	}
+	return main, fronts
 }
 
 // cores returns the seconds a second, over all hosts, of one of their charges.

@@ -60,7 +60,7 @@ type Agent struct {
 	bench   *employer // nil without one
 	// lastExit is when the last of the halted processes is to be killed.
 	lastExit time.Duration
-	writes   map[node.Role]writeCounter
+	counters map[node.Role]roleCounters
 	*shift
 }
 
@@ -87,7 +87,7 @@ type child struct {
 
 // NewAgent starts an agent.
 func NewAgent(env node.Env, opts Options) *Agent {
-	a := &Agent{env: env, opts: opts, session: env.Rand().Uint64(), shift: newShift(""), writes: map[node.Role]writeCounter{}}
+	a := &Agent{env: env, opts: opts, session: env.Rand().Uint64(), shift: newShift(""), counters: map[node.Role]roleCounters{}}
 	if opts.Carry != nil {
 		a.carrier = newCarrier(a, *opts.Carry)
 	} else {
@@ -142,9 +142,9 @@ func (a *Agent) spawn(n node.Peer, spec proc.Spec) *child {
 	spec.Args = append(spec.Args, "--control-pipe", "--name="+n.Name)
 	var counterErr error
 	if a.bench != nil && n.Role != witness.Role {
-		var counter writeCounter
-		counter, counterErr = a.writeCounterOf(n.Role)
-		spec.Args = append(spec.Args, "--write-counter="+counter.path)
+		var counter roleCounters
+		counter, counterErr = a.countersOf(n.Role)
+		spec.Args = append(spec.Args, "--counters="+counter.path)
 	}
 	spec.Prepare = func() error {
 		if previous != nil {
@@ -231,8 +231,8 @@ func (a *Agent) measure(done func(map[node.Role]Usage)) {
 	for role, cpu := range a.spent {
 		usage[role] = Usage{CPU: cpu}
 	}
-	for role, c := range a.writes {
-		usage[role] = Usage{CPU: a.spent[role], Writes: c.count.Load()}
+	for role, c := range a.counters {
+		usage[role] = Usage{CPU: a.spent[role], Main: c.main.read(), Fronts: c.fronts.read()}
 	}
 	children := slices.Collect(maps.Keys(a.running))
 	a.env.Go(func() {
@@ -248,5 +248,8 @@ func (a *Agent) measure(done func(map[node.Role]Usage)) {
 
 // Add adds other processes' usage.
 func (u *Usage) Add(o Usage) {
-	*u = Usage{u.Processes + o.Processes, u.CPU + o.CPU, u.Writes + o.Writes, u.Resident + o.Resident, max(u.Largest, o.Largest), max(u.LargestOwn, o.LargestOwn)}
+	u.Processes, u.CPU, u.Resident = u.Processes+o.Processes, u.CPU+o.CPU, u.Resident+o.Resident
+	u.Largest, u.LargestOwn = max(u.Largest, o.Largest), max(u.LargestOwn, o.LargestOwn)
+	u.Main.Add(&o.Main, 1)
+	u.Fronts.Add(&o.Fronts, 1)
 }

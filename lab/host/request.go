@@ -106,7 +106,8 @@ type Reply struct {
 type Usage struct {
 	Processes  int           `json:"processes"`
 	CPU        time.Duration `json:"cpu"`         // since the run began, ended processes included
-	Writes     uint64        `json:"writes"`      // to sockets, since the agent started
+	Main       Loops         `json:"main"`        // the processes' first event loops, since the agent started
+	Fronts     Loops         `json:"fronts"`      // the same for their gateways' loops
 	Resident   int64         `json:"resident"`    // bytes, of them all
 	Largest    int64         `json:"largest"`     // bytes, of one
 	LargestOwn int64         `json:"largest_own"` // the same, without shared pages

@@ -15,6 +15,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/plan"
 	"larkspur/lab/check"
+	"larkspur/lab/cost"
 	"larkspur/lab/misses"
 	"larkspur/lab/record"
 )
@@ -151,6 +152,19 @@ type Usage struct {
 	OwnMB     float64 `json:"own_mb"`    // the same, without the binary's pages, which they all share
 	// TotalMB is the resident memory of them all, at even steps through the run.
 	TotalMB []float64 `json:"total_mb"`
+	// Work is what their first event loops did each second, and FrontWork what their gateways' loops did.
+	Work      cost.Work `json:"work,omitzero"`
+	FrontWork cost.Work `json:"front_work,omitzero"`
+	// FrontCores is the seconds a second that the gateways' loops spent in turns.
+	FrontCores float64 `json:"front_cores,omitempty"`
+}
+
+// SetWork takes what the role's loops did in an average second.
+func (u *Usage) SetWork(main, fronts cost.Work, frontsInTurns time.Duration) {
+	for i := range cost.Items {
+		u.Work[i], u.FrontWork[i] = math.Round(main[i]), math.Round(fronts[i])
+	}
+	u.FrontCores = math.Round(ms(frontsInTurns)) / 1000
 }
 
 // Group is a class, a zone, a size quartile or a busy client.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/cost"
 	"larkspur/lab/play"
 	"larkspur/lab/virtual"
 )
@@ -40,10 +41,10 @@ const (
 func (s *stage) start(lane *virtual.Lane, peer node.Peer) *virtual.Node {
 	n := lane.Start(peer)
 	if h := s.opts.Hosts; h.Cores > 0 && lane != s.world.Main() {
-		at := func(cost time.Duration) time.Duration { return time.Duration(float64(cost) / (h.Speed * usableShare)) }
-		costs := virtual.Costs{Turn: at(turnCost), Read: at(readCost), Write: at(writeCost), Frame: at(frameCost)}
+		at := func(d time.Duration) float64 { return float64(d) / (h.Speed * usableShare) }
+		costs := &virtual.Costs{Main: cost.Prices{cost.Turn: at(turnCost), cost.Read: at(readCost), cost.Write: at(writeCost), cost.Frame: at(frameCost)}}
 		if peer.Role == node.Worker {
-			costs.Turn, costs.Yield = at(workerTurnCost), workerYield
+			costs.Main[cost.Turn], costs.Yield = at(workerTurnCost), workerYield
 		}
 		n.SetCosts(costs)
 	}

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/node/alarm"
 	"larkspur/internal/base/node/frame"
 	"larkspur/internal/base/payload"
+	"larkspur/lab/cost"
 )
 
 // DialTimeout is how long a dial to a frozen or cut-off node hangs.
@@ -77,11 +78,18 @@ func (c *conn) join() {
 }
 
 func (c *conn) isCut() bool {
-	a, b := c.node, c.other.node
+	a, b := c.node.main, c.other.node.main
 	return a.cuts.Blocks(a.self, b.self) || b.cuts.Blocks(b.self, a.self)
 }
 
-func (c *conn) send(kind packetKind, data []byte) { c.node.lane.send(c.otherLane, c.other, kind, data) }
+// send puts a packet on the wire, once the true time has caught up with the node's clock.
+func (c *conn) send(kind packetKind, data []byte) {
+	if t := c.node.thread(); t.cpu != nil && t.awake && t.cpu.holdsCore {
+		t.later(action{at: c.node.Now() - c.node.origin, from: c, kind: kind, data: data})
+	} else {
+		c.node.lane.send(c.otherLane, c.other, kind, data)
+	}
+}
 
 func (c *conn) Peer() node.Peer { return c.peer }
 
@@ -100,7 +108,7 @@ func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
 	if c.out == nil {
 		c.out = n.lane.buffer()
 	}
-	n.spend(n.costs.Frame)
+	n.chargeFrame()
 	c.out, body = frame.Append(c.out, kind, size)
 	switch {
 	case c.dirty || c.state == dialing:
@@ -122,17 +130,21 @@ func (c *conn) markDirty() {
 	}
 }
 
-// Flush serves node.Flush. The frames still leave at the end of the turn, which is the same instant. But real sockets
-// would take one write for them, and another for any that follow.
+// Flush serves node.Flush. If work takes no time, the frames still leave at the end of the turn, which is the same instant. But
+// real sockets would take one write for them, and another for any that follow.
 func (c *conn) Flush() {
-	if c.dirty && c.state == open {
+	switch {
+	case !c.dirty || c.state != open:
+	case c.node.cpu != nil:
+		c.flush()
+	default:
 		c.countWrite()
 	}
 }
 
 func (c *conn) countWrite() {
 	if len(c.out) > c.counted {
-		c.node.writes++
+		c.chargeWrite(c.out[c.counted:])
 		c.counted = len(c.out)
 	}
 }
@@ -186,15 +198,15 @@ func (c *conn) receive(p *packet) {
 		n := c.node
 		if c.lastRead != n.lane.turns {
 			c.lastRead = n.lane.turns
-			n.spend(n.costs.Read)
+			n.Charge(cost.Read, 1)
 		}
 		for rest := p.data; len(rest) > 0 && c.state == open; {
-			n.spend(n.costs.Frame)
+			kind, body, after := frame.Cut(rest)
+			c.chargeArrival(kind, body)
 			c.waited = 0
 			if p.dozed {
 				c.waited = n.busyUntil - p.at
 			}
-			kind, body, after := frame.Cut(rest)
 			if c.crosses {
 				n.lane.countCrossing(kind, body)
 			}

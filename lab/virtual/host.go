@@ -1,101 +1,126 @@
 package virtual
 
 import (
+	"slices"
 	"time"
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
+	"larkspur/lab/cost"
 )
 
-// Costs say how long a node keeps a core for each thing that it does.
-type Costs struct {
-	Turn  time.Duration // waking up and polling
-	Read  time.Duration // of one connection, in one turn
-	Write time.Duration // the same
-	Frame time.Duration // in or out
-	// Yield lets nodes pass this one in the queue for a core, if they come up to this much later.
-	Yield time.Duration
+// When work takes time, a turn goes like this. The loop's thread waits for an idle core. Then all the turn's callbacks run at
+// once, while the loop's clock moves ahead by the price of what they do. Whatever others can see of the turn, its packets and its
+// posts, is put off until the true time has reached the moment at which it was done. After the last of that, the core is idle again.
+// No turn is ever preempted.
+
+// cores are a set that some threads of one lane share.
+type cores struct {
+	count, idle int
+	waiting     alarm.Queue // by when each thread came, plus its yield
 }
 
-// host is the cores that a lane's nodes share. A node waits its turn for one, and keeps it until it has written.
-type host struct {
-	idle    int
-	waiting alarm.Queue // by when each node came, plus its Yield
+// SetCores makes the lane a host with so many cores, which the nodes that start from now on share. Without that or SetOwnCores, work
+// takes no time.
+func (l *Lane) SetCores(count int) { l.cores = &cores{count: count, idle: count} }
+
+// SetOwnCores gives a process cores that no other uses. Call it before its first turn, and before NewLoop.
+func (n *Node) SetOwnCores(count int) { n.runOn(&cores{count: count, idle: count}) }
+
+// usualCores is what Cores reports if work takes no time.
+const usualCores = 2
+
+// Cores is how many cores the process may use, as GOMAXPROCS would say.
+func (n *Node) Cores() int {
+	if c := n.main.cpu; c != nil {
+		return c.cores.count
+	}
+	return usualCores
 }
 
-// SetCores makes the lane a host with so many cores. Without that, work takes no time. Call it before adding nodes.
-func (l *Lane) SetCores(cores int) { l.host = &host{idle: cores} }
-
-// SetCosts says what the work of a node on a host costs.
-func (n *Node) SetCosts(c Costs) { n.costs = c }
-
-// CPU is how long the node has kept a core.
-func (n *Node) CPU() time.Duration { return n.cpu }
-
-// spend moves the node's clock past some work.
-func (n *Node) spend(cost time.Duration) {
-	n.busyUntil += cost
-	n.cpu += cost
-}
-
-// enqueue gives a node its turn as soon as a core is idle.
-func (h *host) enqueue(n *Node) {
-	h.waiting.Set(&n.queued, n.lane.now+n.costs.Yield)
-	h.fill()
-}
-
-func (h *host) fill() {
-	for h.idle > 0 && h.waiting.Next() != node.Never {
-		h.waiting.FireNext()
+// enqueue gives a thread its turn as soon as a core is idle.
+func (c *cores) enqueue(n *Node) {
+	if c.idle > 0 {
+		n.takeCore()
+	} else {
+		c.waiting.Set(&n.cpu.queued, n.lane.now+n.cpu.yield)
 	}
 }
 
-// takeCore begins the turn that the node has waited for.
+// takeCore runs the turn that the node has waited for.
 func (n *Node) takeCore() {
-	if n.runnable() {
-		n.lane.host.idle--
-		n.handle()
-		n.awaitWrite()
-	}
-}
-
-// awaitWrite books the end of the node's next write, or of its turn if it has none left.
-func (n *Node) awaitWrite() {
-	if n.written < len(n.dirty) && len(n.dirty[n.written].out) > 0 {
-		n.spend(n.costs.Write)
-	}
-	n.lane.alarms.Set(&n.writing, n.busyUntil)
-}
-
-// write makes one write. After the last, it gives up the core.
-func (n *Node) write() {
-	if n.written < len(n.dirty) {
-		n.dirty[n.written].flush()
-		n.written++
-	}
-	if n.written < len(n.dirty) {
-		n.awaitWrite()
+	if !n.runnable() {
 		return
 	}
-	n.written = 0
-	n.endTurn()
-	if n.called {
-		n.wake()
+	c, began := n.cpu, n.lane.now
+	c.cores.idle--
+	c.holdsCore = true
+	// Like netloop, it may have slept twice: for its pace, and then until it had something to do.
+	sleeps := 0
+	if n.notBefore > n.busyUntil {
+		sleeps++
 	}
-	n.lane.host.idle++
-	n.lane.host.fill()
+	if began > max(n.notBefore, n.busyUntil) {
+		sleeps++
+	}
+	began += n.use(cost.Wake, sleeps)
+	n.handle(began)
+	n.notBefore = began
+	if gap := c.load.Gap(n.busyUntil, max(n.pace, n.rolePace)); !n.hurried {
+		n.notBefore += gap
+	}
+	n.hurried = false
+	n.awaitAction()
 }
 
-// Doze implements node.Dozer. Off a host a wake-up is free, so it does nothing.
-func (c *conn) Doze(on bool) { c.dozing = on && c.node.lane.host != nil }
+// action is something that a turn has done, and that takes effect at a true time: a packet that leaves, or else a Post.
+type action struct {
+	at   time.Duration
+	from *conn
+	kind packetKind
+	data []byte
+	to   *Node
+	fn   func()
+}
 
-// Waited implements node.Dozer.
-func (c *conn) Waited() time.Duration { return c.waited }
+func (n *Node) later(a action) { n.cpu.actions = append(n.cpu.actions, a) }
 
-// Paced is a node whose role may space its turns further apart, as it does on real sockets to save CPU.
-type Paced struct{ *Node }
+// awaitAction books the turn's next action, or its end if it has none left.
+func (n *Node) awaitAction() {
+	c, at := n.cpu, n.busyUntil
+	if c.done < len(c.actions) {
+		at = c.actions[c.done].at
+	}
+	n.lane.alarms.Set(&c.acting, at)
+}
 
-var _ node.Pacer = Paced{}
+// act carries out the actions that are due. At the end of the turn it gives up the core.
+func (n *Node) act() {
+	c, l := n.cpu, n.lane
+	for ; c.done < len(c.actions) && c.actions[c.done].at <= l.now; c.done++ {
+		if a := &c.actions[c.done]; a.from != nil {
+			l.send(a.from.otherLane, a.from.other, a.kind, a.data)
+		} else {
+			a.to.post(a.fn)
+		}
+	}
+	if c.done < len(c.actions) || l.now < n.busyUntil {
+		n.awaitAction()
+		return
+	}
+	clear(c.actions)
+	c.actions, c.done, c.holdsCore = c.actions[:0], 0, false
+	n.endTurn()
+	c.cores.idle++
+	for c.cores.idle > 0 && c.cores.waiting.Next() != node.Never {
+		c.cores.waiting.FireNext()
+	}
+}
 
-// Pace implements node.Pacer.
-func (p Paced) Pace(least time.Duration) { p.rolePace = least }
+// dropUnsent loses the data that a killed thread had not yet written. If it kills itself, it has lived until then.
+func (n *Node) dropUnsent() {
+	if r, c := n.lane.running, n.cpu; c != nil && (r == nil || r.thread() != n) {
+		left := slices.DeleteFunc(c.actions[c.done:], func(a action) bool { return a.from == nil || a.kind == packetData })
+		c.actions = c.actions[:c.done+len(left)]
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
+	"larkspur/lab/cost"
 )
 
 // maxSpare bounds how many spare buffers a lane keeps, as one that receives more than it sends would collect them for
@@ -24,7 +25,9 @@ type Lane struct {
 	ready   []*Node     // nodes that take a turn at this instant
 	turns   uint64
 	crossed uint64 // bytes that its nodes have read from other zones
-	host    *host  // nil if work takes no time
+	cores   *cores // that its nodes share; nil unless SetCores was called
+	running *Node  // whose callback this is, or nil
+	frames  cost.Frames
 
 	windows uint64 // the number of the current one, from 1
 

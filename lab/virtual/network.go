@@ -99,15 +99,15 @@ func (l *Lane) arrive(p packet) {
 // Cut silently stops all traffic between the node and the rule's peers. As with TCP, nothing is lost: frames, closes
 // and dials arrive in order after Heal.
 func (n *Node) Cut(rule cut.Rule) {
-	n.cuts = append(n.cuts, rule)
+	n.main.cuts = append(n.main.cuts, rule)
 	n.lane.world.cuts++
 }
 
 // Heal lifts the rule with this ID. It works on a dead node too.
 func (n *Node) Heal(id int) {
-	w, left := n.lane.world, n.cuts.Without(id)
-	w.cuts -= len(n.cuts) - len(left)
-	n.cuts = left
+	w, left := n.lane.world, n.main.cuts.Without(id)
+	w.cuts -= len(n.main.cuts) - len(left)
+	n.main.cuts = left
 	for _, l := range w.lanes {
 		for _, c := range l.stalled {
 			l.send(l.index, c, packetHeal, nil) // one that another rule still cuts stalls again
@@ -135,6 +135,7 @@ func (n *Node) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 	l, ok := n.lane.world.listeners[addr]
 	if !ok {
 		l.node = &Node{lane: n.lane, dead: true}
+		l.node.main = l.node
 	}
 	c := newConn(n, l.node, dialing)
 	if n.dead {

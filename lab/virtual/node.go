@@ -7,17 +7,20 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
+	"larkspur/lab/cost"
 	"larkspur/lab/cut"
 )
 
 // WorkTime is how long the work given to Env.Go appears to take.
 const WorkTime = time.Millisecond
 
-// Node is one process. It implements node.Env. A restart is a new Node with the same Peer.
+// Node is one event loop, and usually a whole process (see NewLoop). It implements node.Env. A restart is a new Node with the same
+// Peer.
 type Node struct {
 	Dials int // that it has made
 
 	lane   *Lane
+	main   *Node // the process's first loop, which may be this one
 	origin time.Duration
 	timers alarm.Queue // on the node's clock
 	wakeUp alarm.Alarm // in the lane's queue
@@ -25,20 +28,25 @@ type Node struct {
 	posted []func()
 	hooks  node.Hooks
 	dirty  []*conn // to write at the end of this turn
-	writes uint64
 
 	pace, rolePace, notBefore time.Duration
 	nextFreeze                time.Duration
 	awake                     bool // it is in the lane's ready list, or taking its turn
 	paused, dead              bool
 
-	// On a host, a turn lasts: the node's clock runs ahead to busyUntil, and the writes follow one by one.
-	costs          Costs
-	busyUntil, cpu time.Duration
-	queued         alarm.Alarm // in the host's queue
-	writing        alarm.Alarm // in the lane's queue
-	written        int         // of the dirty connections
-	called         bool        // a packet has come that should wake it
+	busyUntil time.Duration // in true time. A turn that costs CPU moves the node's clock ahead to here
+	called    bool          // a packet has come that should wake it
+	hurried   bool          // the next turn doesn't wait for the pace
+	work      cost.Work
+	cpu       *cpu // nil if work takes no time
+
+	host, nextHost *Node // whose guest it is, and will be after this turn; see MoveTo
+	guests         []*Node
+
+	// Only the main loop has these.
+	loops  []*Node // the others
+	kernel *Node
+	onKill []func()
 
 	self    node.Peer
 	zone    string
@@ -47,6 +55,7 @@ type Node struct {
 	conns   []*conn
 	cuts    cut.Set
 	freezes Freezes
+	thaw    time.Duration // when the latest freeze ends
 }
 
 var _ node.Env = (*Node)(nil)
@@ -62,15 +71,23 @@ func (l *Lane) Start(self node.Peer) *Node {
 		rand:       rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
 		log:        w.Log.With("node", self.Name),
 	}
-	n.wakeUp.Fire, n.queued.Fire, n.writing.Fire = n.wake, n.takeCore, n.write
+	n.main, n.wakeUp.Fire = n, n.wake
+	if l.cores != nil {
+		n.runOn(l.cores)
+	}
 	return n
 }
 
 // Self implements node.Env.
 func (n *Node) Self() node.Peer { return n.self }
 
-// Now implements node.Env.
-func (n *Node) Now() time.Duration { return n.origin + max(n.lane.now, n.busyUntil) }
+// Now implements node.Env. A process has one clock, so in the turn of any of its loops they all show that loop's time.
+func (n *Node) Now() time.Duration {
+	if r := n.lane.running; r != nil && r.main == n.main {
+		return n.origin + r.busyUntil
+	}
+	return n.origin + max(n.lane.now, n.busyUntil)
+}
 
 // WallClock implements node.Env. It shows the true time.
 func (n *Node) WallClock() time.Duration { return n.Now() - n.origin }
@@ -82,7 +99,7 @@ func (n *Node) Origin() time.Duration { return n.origin }
 func (n *Node) TrueTime() time.Duration { return n.lane.now }
 
 // Writes counts the socket writes that the node would have made on netloop.
-func (n *Node) Writes() uint64 { return n.writes }
+func (n *Node) Writes() uint64 { return uint64(n.work[cost.Write]) }
 
 // Rand implements node.Env.
 func (n *Node) Rand() *rand.Rand { return n.rand }
@@ -127,8 +144,16 @@ func (n *Node) Go(work, done func()) {
 	}
 }
 
-// Post implements node.Env, but only from the world's goroutine.
+// Post implements node.Env, but only from the world's goroutine or from another loop of the same process.
 func (n *Node) Post(fn func()) {
+	if from := n.lane.running; from != nil && from != n && from.main == n.main && from.cpu != nil {
+		from.postTo(n, fn)
+	} else {
+		n.post(fn)
+	}
+}
+
+func (n *Node) post(fn func()) {
 	n.posted = append(n.posted, fn)
 	n.wake()
 }
@@ -136,9 +161,39 @@ func (n *Node) Post(fn func()) {
 // Kill ends the process. What it hasn't written is lost, its peers get Closed, and dials to it are refused.
 // A node may kill itself from a callback, and gets no further call.
 func (n *Node) Kill() {
-	if n.dead {
+	if n.main.dead {
 		return
 	}
+	for loop := range n.eachLoop {
+		loop.dropUnsent()
+	}
+	n.end()
+}
+
+// Exit is Kill, after writing what the node has reserved.
+func (n *Node) Exit() {
+	if n.main.dead {
+		return
+	}
+	for loop := range n.eachLoop {
+		for _, c := range loop.conns {
+			c.flush()
+		}
+	}
+	n.end()
+}
+
+// end ends all the process's loops.
+func (n *Node) end() {
+	for loop := range n.eachLoop {
+		loop.die()
+	}
+	for _, fn := range n.main.onKill {
+		fn()
+	}
+}
+
+func (n *Node) die() {
 	n.dead = true
 	n.timers.Clear()
 	n.lane.alarms.Set(&n.wakeUp, node.Never)
@@ -147,111 +202,34 @@ func (n *Node) Kill() {
 	}
 }
 
-// Exit is Kill, after writing what the node has reserved.
-func (n *Node) Exit() {
-	for _, c := range n.conns {
-		c.flush()
-	}
-	n.Kill()
-}
-
 // Alive reports whether the node has neither exited nor been killed.
 func (n *Node) Alive() bool { return !n.dead }
 
 // Pause freezes the process. Its frames and timers wait, and its clock runs on.
-func (n *Node) Pause() { n.paused = true }
+func (n *Node) Pause() {
+	for loop := range n.eachLoop {
+		loop.paused = true
+	}
+}
 
 // Wake ends a Pause of that length, as if the host had been suspended: its clock has stood still.
 func (n *Node) Wake(after time.Duration) {
-	n.origin -= after
+	for loop := range n.eachLoop {
+		loop.origin -= after
+	}
+	if k := n.main.kernel; k != nil {
+		k.origin -= after
+		k.wake()
+	}
 	n.Resume()
 }
 
 // Resume ends a Pause.
 func (n *Node) Resume() {
-	n.paused = false
-	n.wake()
-}
-
-// wake gives the node a turn as soon as its pace allows.
-func (n *Node) wake() {
-	l := n.lane
-	switch {
-	case n.awake || n.paused || n.dead:
-	case l.now >= n.notBefore:
-		n.awake = true
-		l.ready = append(l.ready, n)
-	case l.alarms.When(&n.wakeUp) > n.notBefore:
-		l.alarms.Set(&n.wakeUp, n.notBefore)
+	for loop := range n.eachLoop {
+		loop.paused = false
 	}
-}
-
-func (n *Node) turn() {
-	switch {
-	case !n.runnable():
-	case n.lane.host != nil:
-		n.lane.host.enqueue(n)
-	default:
-		n.handle()
-		for _, c := range n.dirty {
-			c.flush()
-		}
-		n.endTurn()
-	}
-}
-
-// runnable reports whether the node can take the turn that is due. If not, that turn is off.
-func (n *Node) runnable() bool {
-	n.awake = !n.paused && !n.dead && !n.frozen()
-	return n.awake
-}
-
-// handle is all of a turn but its writes.
-func (n *Node) handle() {
-	l := n.lane
-	l.turns++
-	n.notBefore, n.busyUntil, n.called = l.now+max(n.pace, n.rolePace), l.now, false
-	n.spend(n.costs.Turn)
-	for i := range n.inbox {
-		p := &n.inbox[i]
-		p.to.receive(p)
-	}
-	n.inbox = n.inbox[:0]
-	if len(n.posted) > 0 {
-		posted := n.posted
-		n.posted = nil
-		for _, fn := range posted {
-			n.call(fn)
-		}
-	}
-	n.timers.FireDue(n.Now())
-	for hook := range n.hooks.All {
-		n.call(hook)
-	}
-}
-
-func (n *Node) endTurn() {
-	n.dirty = n.dirty[:0]
-	n.awake = false
-	n.sleep()
-}
-
-func (n *Node) call(fn func()) {
-	if !n.dead {
-		fn()
-	}
-}
-
-// sleep books the next turn that no frame will cause.
-func (n *Node) sleep() {
-	l, next := n.lane, n.timers.Next()
-	switch {
-	case len(n.posted) > 0 && !n.dead:
-		next = n.notBefore
-	case next != node.Never:
-		next = max(next-n.origin, n.notBefore)
-	}
-	if l.alarms.When(&n.wakeUp) != next {
-		l.alarms.Set(&n.wakeUp, next)
+	for loop := range n.eachLoop {
+		loop.wake()
 	}
 }

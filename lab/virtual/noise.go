@@ -63,16 +63,15 @@ func (n *Node) SetFreezes(f Freezes) {
 // frozen reports whether the turn that is due must wait, and if so books it. A freeze that finds the node idle thus
 // costs the simulator no event.
 func (n *Node) frozen() bool {
-	l := n.lane
-	if l.now < n.nextFreeze {
+	l, process := n.lane, n.main
+	if l.now >= process.nextFreeze {
+		process.thaw = max(process.thaw, process.freezes.Thaw(l.now))
+		process.nextFreeze = process.freezes.Next()
+	}
+	if process.thaw <= l.now || n == process.kernel {
 		return false
 	}
-	thaw := n.freezes.Thaw(l.now)
-	n.nextFreeze = n.freezes.Next()
-	if thaw == l.now {
-		return false
-	}
-	n.notBefore = thaw
-	l.alarms.Set(&n.wakeUp, thaw)
+	n.notBefore = process.thaw
+	l.alarms.Set(&n.wakeUp, process.thaw)
 	return true
 }

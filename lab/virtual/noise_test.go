@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/cost"
 	"larkspur/lab/virtual"
 )
 
@@ -52,7 +53,7 @@ func TestNodesOnAHostWaitForACore(t *testing.T) {
 		// The first takes a core at once. Of the two that wait, the one that yields goes last.
 		for _, i := range []int{1, 2, 0} {
 			n := w.Start(node.Peer{})
-			n.SetCosts(virtual.Costs{Turn: 2 * ms, Yield: time.Duration(i/2) * ms})
+			n.SetCosts(&virtual.Costs{Main: cost.Prices{cost.Turn: float64(2 * ms)}, Yield: time.Duration(i/2) * ms})
 			n.Post(func() { got[i] = n.Now() - n.Origin() })
 		}
 		w.RunFor(time.Second)

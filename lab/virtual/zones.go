@@ -6,7 +6,9 @@ import "larkspur/internal/base/node/frame"
 // without a zone is local to all.
 func (n *Node) SetZone(zone string) { n.zone = zone }
 
-func crosses(a, b *Node) bool { return a.zone != b.zone && a.zone != "" && b.zone != "" }
+func crosses(a, b *Node) bool {
+	return a.main.zone != b.main.zone && a.main.zone != "" && b.main.zone != ""
+}
 
 // Crossed counts the bytes of the frames that nodes have read from other zones, with what LeftOut adds to them.
 func (w *World) Crossed() (bytes uint64) {

@@ -150,7 +150,7 @@ func (c *conn) AppendShared(r payload.Ref) {
 func (c *conn) noteFrame(hold time.Duration) {
 	l := c.loop
 	l.stats.FramesOut++
-	l.load.events++
+	l.load.Events++
 	if hold <= 0 {
 		c.markDirty()
 	} else if !c.dirty {

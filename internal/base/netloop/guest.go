@@ -80,10 +80,8 @@ func (l *Loop) turnAsGuest(host *Loop) {
 		return
 	}
 	l.turn(polled, p.events[:p.ready])
-	host.load.events += l.load.events
-	host.load.bytes += l.load.bytes
-	host.hurried = host.hurried || l.hurried
-	l.load.events, l.load.bytes, l.hurried = 0, 0, false
+	host.load.Take(&l.load)
+	host.hurried, l.hurried = host.hurried || l.hurried, false
 	if now, next := l.Now(), l.nextTurn(); next <= now || l.choresWait() {
 		p.interrupt()
 	} else {

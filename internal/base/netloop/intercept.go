@@ -68,7 +68,8 @@ func (s Socket) Meter(count func(peer node.Peer, bytes int)) { s.c.meter = count
 
 // count notes bytes that the socket has given or taken.
 func (c *conn) count(bytes int) {
-	c.loop.load.bytes += bytes
+	c.loop.load.Bytes += bytes
+	c.loop.stats.Bytes += uint64(bytes)
 	if c.meter != nil {
 		c.meter(c.link.peer, bytes)
 	}

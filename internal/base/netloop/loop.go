@@ -18,6 +18,7 @@ import (
 	"larkspur/internal/base/node/alarm"
 	"larkspur/internal/base/node/frame"
 	"larkspur/internal/base/node/handshake"
+	"larkspur/internal/base/node/turns"
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/reach"
 )
@@ -49,7 +50,7 @@ type Options struct {
 	AlwaysTLS bool
 	Log       *slog.Logger
 	// Pace is the least time from the start of one turn to the next, while the loop is busy. It then handles many frames for
-	// each wake-up and system call. A quiet loop doesn't wait. See load.
+	// each wake-up and system call. A quiet loop doesn't wait. See turns.Load.
 	Pace time.Duration
 	// MaxPending is how many unwritten bytes a connection may hold. Past it, one whose socket takes nothing for stuckAfter is
 	// closed, and so is one that holds burstFactor times as many.
@@ -58,8 +59,8 @@ type Options struct {
 	// unless handshakes have many of the places. See strangers.
 	MaxConns         int
 	HandshakeTimeout time.Duration
-	// Writes, if set, gets the loop's socket writes added to it after each turn. Many loops may share it.
-	Writes *atomic.Uint64
+	// NewMeter, if set, returns the loop's Meter.
+	NewMeter func() Meter
 	// Resolver looks host names up. The default is the system's.
 	Resolver reach.Resolver
 }
@@ -70,6 +71,7 @@ type Stats struct {
 	Sleeps   uint64 // times that the loop gave up its core, and so had to be woken
 	Reads    uint64
 	Writes   uint64
+	Bytes    uint64 // read and written
 	Syscalls uint64 // reads, writes and all others that the loop itself makes
 	// FramesIn and FramesOut include the loops' own frames, of kindLink.
 	FramesIn  uint64
@@ -81,9 +83,8 @@ type Stats struct {
 // Now, Post and Stop are safe from any goroutine.
 type Loop struct {
 	inTurns atomic.Int64 // the sum of all turns, in nanoseconds; during one, less the time at which it began
-	used    usage        // when Busy was last called
-	// beside has the loops that Busy covers too. See ServedBy.
-	beside []*watched
+	gauge   turns.Gauge
+	meter   Meter // nil in a serving process
 
 	opts Options
 	// start is the time that Now counts from.
@@ -102,7 +103,6 @@ type Loop struct {
 	braids map[string]*braid // by their tokens, at the listener's end
 	dozers []*conn           // those that have ever dozed
 	stats  Stats
-	shared uint64    // the writes that have been added to Options.Writes
 	space  workspace // for the reads and writes that aren't chores
 	crew   crew
 	walker frame.Walker
@@ -114,7 +114,7 @@ type Loop struct {
 
 	polled     time.Duration // before the last turn's wait: a socket that the wait didn't report had no bytes then
 	pace       time.Duration // as the role has set it
-	load       load
+	load       turns.Load
 	hurried    bool        // the next turn doesn't wait for the pace
 	spare      int         // what is left of this turn's spareBytes
 	delivering payload.Ref // the buffer of the frame that a handler has, if it has one of its own
@@ -159,6 +159,10 @@ func New(opts Options) (*Loop, error) {
 		arrivals:  map[*link]struct{}{},
 		turnstile: newTurnstile(),
 	}
+	if opts.NewMeter != nil {
+		l.meter = opts.NewMeter()
+	}
+	l.gauge.Watch(l)
 	l.space.warm()
 	l.names.init(&opts)
 	var err error
@@ -270,7 +274,11 @@ func (l *Loop) turn(polled time.Duration, events []unix.EpollEvent) (began time.
 	l.serveGuests(events)
 	l.finishTurn(began, len(events) == 0)
 	l.polled = polled
-	l.inTurns.Add(int64(l.Now() - l.crew.takeSpared()))
+	ended := l.Now()
+	inTurns := l.inTurns.Add(int64(ended - l.crew.takeSpared()))
+	if l.meter != nil {
+		l.meter.Turn(ended, time.Duration(inTurns), &l.stats)
+	}
 	return began
 }
 
@@ -291,7 +299,7 @@ func (l *Loop) finishTurn(began time.Duration, idle bool) {
 	for _, fn := range l.running {
 		fn()
 	}
-	l.load.events += len(l.running)
+	l.load.Events += len(l.running)
 	clear(l.running)
 	// A node that was frozen after it polled must poll again before its timers judge the peers silent.
 	// Skipping only every other turn keeps an overloaded node's timers alive.
@@ -309,10 +317,6 @@ func (l *Loop) finishTurn(began time.Duration, idle bool) {
 	clear(l.dirty)
 	l.dirty = l.dirty[:0]
 	l.finishWrites(idle)
-	if l.opts.Writes != nil && l.stats.Writes > l.shared {
-		l.opts.Writes.Add(l.stats.Writes - l.shared)
-		l.shared = l.stats.Writes
-	}
 }
 
 // Close closes every listener and connection, and waits for the work given to Go. No handler is called.

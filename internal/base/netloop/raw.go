@@ -98,7 +98,7 @@ func (t *rawTap) reads(c *conn) bool {
 		}
 		return false
 	}
-	t.loop.load.events++
+	t.loop.load.Events++
 	if !c.flooded && t.loop.polled > t.adopted {
 		t.empty = t.loop.polled
 	}
@@ -135,7 +135,7 @@ func (r Raw) WriteRef(ref payload.Ref, part []byte) {
 // Flush writes what the socket will take, and returns how many bytes are left. TLS makes them a little more.
 func (r Raw) Flush() (pending int) {
 	if r.c.dirty {
-		r.c.loop.load.events++ // once for all its writes, or one large answer would look like a load
+		r.c.loop.load.Events++ // once for all its writes, or one large answer would look like a load
 		r.c.flushNow()
 	}
 	return r.c.Pending()

@@ -1,0 +1,192 @@
+package virtual
+
+import (
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/node/alarm"
+	"larkspur/internal/base/node/frame"
+	"larkspur/internal/base/node/turns"
+	"larkspur/lab/cost"
+)
+
+// Costs say what a process's work costs.
+type Costs struct {
+	// Main prices the work of its first loop, and Fronts that of the loops from NewLoop.
+	Main, Fronts cost.Prices
+	// Yield lets other threads pass this process's in the queue for a core, if they come up to this much later.
+	Yield time.Duration
+}
+
+// cpu is the state of a loop whose work takes time.
+type cpu struct {
+	prices   *cost.Prices
+	cores    *cores
+	load     turns.Load
+	used     time.Duration // in all
+	inTurns  time.Duration // used, less the wake-ups
+	lastTurn time.Duration // the latest turn's part of inTurns
+	calls    int           // that it has read, and not yet handed to the main loop
+	yield    time.Duration
+
+	holdsCore bool
+	actions   []action    // of this turn, with those of its guests
+	done      int         // of the actions
+	queued    alarm.Alarm // in the cores' queue
+	acting    alarm.Alarm // in the lane's queue
+
+	// Only the main loop's are used.
+	slowdown    float64
+	frontPrices *cost.Prices
+	gauge       turns.Gauge
+}
+
+func (n *Node) runOn(c *cores) {
+	free := new(cost.Prices)
+	n.cpu = &cpu{cores: c, prices: free, frontPrices: free, slowdown: 1}
+	n.cpu.queued.Fire, n.cpu.acting.Fire = n.takeCore, n.act
+	n.cpu.gauge.Watch(n)
+}
+
+// SetCosts prices the work of a process that has cores, from Lane.SetCores or SetOwnCores. Call it before NewLoop.
+func (n *Node) SetCosts(c *Costs) {
+	n.cpu.prices, n.cpu.frontPrices, n.cpu.yield = &c.Main, &c.Fronts, c.Yield
+}
+
+// Slow makes the process's work take factor times as long from now on, as on a slower processor. 1 restores it.
+func (n *Node) Slow(factor float64) {
+	if c := n.main.cpu; c != nil {
+		c.slowdown = factor
+	}
+}
+
+// Charge counts work that the loop is doing, and moves its clock on by the price. Turns and node.Conns are charged without it.
+func (n *Node) Charge(item cost.Item, count int) {
+	if n.cpu == nil {
+		n.work[item] += float64(count)
+		return
+	}
+	if item == cost.Call {
+		n.cpu.calls += count
+	}
+	n.lengthenTurn(n.use(item, count))
+}
+
+// ChargeRead charges for one read of a byte stream.
+func (n *Node) ChargeRead(bytes int) { n.chargeTransfer(cost.Read, bytes) }
+
+// ChargeWrite charges for one write to a byte stream.
+func (n *Node) ChargeWrite(bytes int) { n.chargeTransfer(cost.Write, bytes) }
+
+func (n *Node) chargeTransfer(call cost.Item, bytes int) {
+	n.Charge(call, 1)
+	n.Charge(cost.Byte, bytes)
+	n.noteLoad(1, bytes)
+}
+
+// use counts work, and returns the CPU time that it takes.
+func (n *Node) use(item cost.Item, count int) time.Duration {
+	n.work[item] += float64(count)
+	took := time.Duration(n.cpu.prices[item] * float64(count) * n.main.cpu.slowdown)
+	n.cpu.used += took
+	return took
+}
+
+func (n *Node) lengthenTurn(d time.Duration) {
+	n.busyUntil += d
+	n.cpu.inTurns += d
+	n.cpu.lastTurn += d
+}
+
+func (n *Node) noteLoad(events, bytes int) {
+	if c := n.cpu; c != nil {
+		c.load.Events, c.load.Bytes = c.load.Events+events, c.load.Bytes+bytes
+	}
+}
+
+// chargeFrame charges for one frame, in or out.
+func (n *Node) chargeFrame() {
+	if n.cpu != nil {
+		n.Charge(cost.Frame, 1)
+		n.cpu.load.Events++
+	}
+}
+
+// chargeArrival charges for a frame that is about to be delivered.
+func (c *conn) chargeArrival(kind byte, body []byte) {
+	if n := c.node; n.cpu != nil {
+		n.chargeFrame()
+		c.chargeBytes(kind, body)
+		n.lane.frames.Received(c.peer.Role, n.self.Role, kind, body, n.Charge)
+	}
+}
+
+// chargeWrite charges for one write of some frames.
+func (c *conn) chargeWrite(frames []byte) {
+	n := c.node
+	n.Charge(cost.Write, 1)
+	for n.cpu != nil && len(frames) > 0 {
+		kind, body, rest := frame.Cut(frames)
+		c.chargeBytes(kind, body)
+		n.lane.frames.Sent(n.self.Role, c.peer.Role, kind, body, n.Charge)
+		frames = rest
+	}
+}
+
+// chargeBytes charges for a frame's bytes, and for those that it only stands for.
+func (c *conn) chargeBytes(kind byte, body []byte) {
+	n, bytes := c.node, frame.Header+len(body)
+	if leftOut := n.lane.world.LeftOut; leftOut != nil && cost.CarriesRows(n.self.Role, c.peer.Role) {
+		bytes += int(leftOut(kind, body))
+	}
+	n.Charge(cost.Byte, bytes)
+	n.noteLoad(0, bytes)
+}
+
+// Work returns what the process's first loop has done, and what its others have. If work takes no time, frames on a node.Conn
+// count only as reads and writes.
+func (n *Node) Work() (main, fronts cost.Work) {
+	for _, loop := range n.main.loops {
+		fronts.Add(&loop.work, 1)
+	}
+	return n.main.work, fronts
+}
+
+// CPU is how long the process has kept cores, summed over its loops.
+func (n *Node) CPU() (used time.Duration) {
+	for loop := range n.eachLoop {
+		if loop.cpu != nil {
+			used += loop.cpu.used
+		}
+	}
+	return used
+}
+
+// InTurns returns the sum of the loop's turns, with as much of the latest as has passed.
+func (n *Node) InTurns() time.Duration {
+	if n.cpu == nil {
+		return 0
+	}
+	now := n.lane.now
+	if r := n.lane.running; r != nil && r.main == n.main {
+		now = r.busyUntil
+	}
+	return n.cpu.inTurns - min(max(n.busyUntil-now, 0), n.cpu.lastTurn)
+}
+
+// ServedBy has Busy cover another loop of the process.
+func (n *Node) ServedBy(other *Node) {
+	if n.cpu != nil {
+		n.cpu.gauge.Watch(other)
+	}
+}
+
+var _ node.BusyMeter = (*Node)(nil)
+
+// Busy implements node.BusyMeter.
+func (n *Node) Busy() float64 {
+	if n.cpu == nil {
+		return 0
+	}
+	return n.cpu.gauge.Busy(n.Now()-n.origin, n.CPU(), n.Cores())
+}
