@@ -3,9 +3,12 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/lab/bench"
@@ -27,6 +30,7 @@ type cloudCmd struct {
 	ScenarioJSON string  `name:"scenario-json" xor:"scenario" hidden:""`
 	// Scatter is off for the reasons that benchCmd.Scatter gives.
 	Scatter bool `help:"Spread every cell's machines over all the hosts, instead of keeping each cell to a few."`
+	simulateFlag
 	nodeFlags
 }
 
@@ -42,6 +46,10 @@ func (c *cloudCmd) Run(ctx context.Context) (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if isSimulated := func(t catalog.Type) bool { return !t.HasServer() }; !c.simulates(&s.Cluster) && slices.ContainsFunc(s.Actual.Types, isSimulated) {
+		fmt.Fprintln(roleLog, "Without --simulate, this cloud sells only the types that have a start command or a model_url.")
+		s.Actual.Types = slices.DeleteFunc(slices.Clone(s.Actual.Types), isSimulated)
 	}
 	ledger, err := cloud.OpenFile(c.Dir)
 	if err != nil {

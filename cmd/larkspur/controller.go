@@ -45,6 +45,7 @@ type controllerCommand struct {
 	memberZoneFlag
 	ec2Flags
 	podsFlags
+	simulateFlag
 
 	// These make version 1, and are ignored once there is one, but for the registrars after a restore.
 	Registrars   []string `required:"" placeholder:"ADDR" help:"For version 1, and after a restore: the registrars' addresses."`
@@ -77,6 +78,8 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 	if err != nil && founding {
 		return err
 	}
+	readable, _ := c.readSettings() // nil if it isn't
+	opts.RealOnly = !c.simulates(readable)
 	opts.NoInitial, opts.Secret, opts.Initial.Registrars = err, rand.Text(), c.Registrars
 	disk, err := consensus.OpenDisk(c.Dir)
 	if err != nil {
@@ -174,6 +177,7 @@ func (c *controllerCommand) firstVersion(founding bool) (controller.Options, err
 			return controller.Options{}, err
 		}
 	}
+	s.Catalog.Real = s.Catalog.Real || !c.simulates(s)
 	dispatchers := s.Dispatchers
 	rents := c.Cloud != "" || c.EC2Cluster != "" || c.PodsOwner != ""
 	if rents && founding {

@@ -28,17 +28,21 @@ type upCmd struct {
 	clusterFlags
 	NoCloud bool `help:"Rent no simulated machines. Bring your own with 'larkspur worker'."`
 	JSON    bool `help:"Print the addresses as one JSON object."`
+	simulateFlag
 	hostsFlags
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
-	opts, first, err := c.read(scenario.ReadOrIdle)
+	opts, first, err := c.read(c.readSettings)
 	if err != nil {
 		return err
 	}
 	// A real model's cluster rents only the types that say how to start it.
 	types := opts.Scenario.Catalog.Types
 	rentsNone := opts.Scenario.Catalog.Real && !slices.ContainsFunc(types, func(t catalog.Type) bool { return t.HasServer() })
+	if rentsNone && !c.NoCloud {
+		fmt.Fprintln(os.Stderr, nothingToRent)
+	}
 	opts.Idle, opts.NoCloud, opts.Scenario.Dispatchers = true, c.NoCloud || rentsNone, first.Dispatchers
 	o, err := c.options(opts, first)
 	if err != nil {
@@ -60,6 +64,18 @@ func (c *upCmd) Run(ctx context.Context) error {
 	}
 	_, err = bench.Play(ctx, o)
 	return err
+}
+
+const nothingToRent = "No machine is rented, since no type of the catalog has a start command. Bring your own with 'larkspur worker --model URL'.\n" +
+	"For simulated machines, which make their scores up, start again with --simulate and a catalog that isn't marked real."
+
+// readSettings marks the catalog as a real model's, unless simulated machines were asked for. The roles go by that mark.
+func (c *upCmd) readSettings(path string, scale float64) (*scenario.Scenario, error) {
+	s, err := scenario.ReadOrIdle(path, scale)
+	if err == nil && !c.simulates(&s.Cluster) {
+		s.Catalog.Real = true
+	}
+	return s, err
 }
 
 // welcome tells a user how to reach a cluster.

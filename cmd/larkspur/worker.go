@@ -192,7 +192,7 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 		options.Membership.Dispatchers = append(options.Membership.Dispatchers, config.Dispatcher{Name: addr, Addr: addr})
 	}
 	switch {
-	case c.Simulate:
+	case c.Simulate, c.Model == "" && !t.HasServer() && !cat.Real && simulateVariable():
 		backend := machine.NewBackend(loop, *t, 1)
 		backend.Run(runs)
 		options.Backend = backend

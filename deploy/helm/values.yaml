@@ -19,7 +19,11 @@ catalog:
   types:
     - {name: small, usd_per_hour: 0.057, preemptible: true, boot: 3s, curve: [[10, 2.96], [100, 9.48], [1000, 83.58]]}
 
-# The Pods that the controllers rent. Each type of the catalog gets a PodTemplate, and is simulated unless it has a model_url.
+# Whether a type with no model_url is simulated, with made-up scores. Otherwise such a type is refused. The example catalog above,
+# while it is unchanged, is simulated anyway.
+simulate: false
+
+# The Pods that the controllers rent. Each type of the catalog gets a PodTemplate.
 machines:
   # How long a Pod counts against the budget after its end. Set it to the time that your autoscaler takes to remove an
   # empty node: about 3m for Karpenter with consolidateAfter 0s, and over 10m for the cluster autoscaler. Fixed nodes need 0s.

@@ -71,9 +71,10 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	}
 	c, index := s.Cluster, "--index="+strconv.Itoa(s.Index)
 	controllers, scenario := "--controllers="+strings.Join(c.Controllers, ","), "--scenario-json="+h.scenario()
+	const simulate = "--simulate" // the scenario's catalog is marked real where none may be
 	switch s.Node.Role {
 	case node.Cloud:
-		return []string{"cloud", "--listen=" + listen[0], "--dir=" + h.disk(), "--scatter=" + strconv.FormatBool(c.Scatter), scenario}, nil
+		return []string{"cloud", "--listen=" + listen[0], "--dir=" + h.disk(), "--scatter=" + strconv.FormatBool(c.Scatter), scenario, simulate}, nil
 	case node.Registrar:
 		args := []string{"registrar", "--listen=" + listen[0], "--dir=" + h.disk(), "--fresh=" + strconv.FormatBool(s.First)}
 		return append(args, c.registrarRoom(s.Addrs[0])...), nil
@@ -94,7 +95,7 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	}
 	return []string{
 		"controller", index, controllers, "--listen=" + listen[0], "--admin=" + listen[1], "--dir=" + h.disk(), "--cloud=" + c.Cloud,
-		"--registrars=" + strings.Join(c.Registrars, ","), "--new-cluster=" + strconv.FormatBool(s.First), "--policy=" + c.Policy, scenario,
+		"--registrars=" + strings.Join(c.Registrars, ","), "--new-cluster=" + strconv.FormatBool(s.First), "--policy=" + c.Policy, scenario, simulate,
 	}, nil
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheBootstrapFilesAreThoseThatTheCommandPrints(t *testing.T) {
-	objects, refusal := render("catalog.types[0].name=box", "catalog.types[0].usd_per_hour=1", "catalog.types[0].curve[0]={1,1}", "catalog.types[0].zones={a,b}")
+	objects, refusal := render("simulate=true", "catalog.types[0].name=box", "catalog.types[0].usd_per_hour=1", "catalog.types[0].curve[0]={1,1}", "catalog.types[0].zones={a,b}")
 	if refusal != "" {
 		t.Fatal(refusal)
 	}

@@ -122,6 +122,18 @@ func TestARenderingThatCannotSeeTheClusterMakesNoCredentials(t *testing.T) {
 	}
 }
 
+func TestOnlyTheExampleCatalogIsSimulatedWithoutARequest(t *testing.T) {
+	for _, values := range [][]string{{ownCredentials}, {ownCredentials, "catalog.name=ours", "simulate=true"}} {
+		objects, refusal := renderBlind(values...)
+		if !bytes.Contains(must(json.Marshal(objects["StatefulSet/larkspur-controller"])), []byte("--simulate")) {
+			t.Errorf("with %v, the controllers aren't asked to simulate. %s", values, refusal)
+		}
+	}
+	if _, refusal := renderBlind(ownCredentials, "catalog.name=ours"); !strings.Contains(refusal, "set simulate to true") {
+		t.Errorf("a catalog of one's own with no server gave %q", refusal)
+	}
+}
+
 func TestTheValuesOfTheLastReleaseAreTaken(t *testing.T) {
 	if _, refusal := render("cloud.storage.className=gp3", "host.replicas=4"); refusal != "" {
 		t.Error(refusal)

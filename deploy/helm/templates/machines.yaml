@@ -22,8 +22,11 @@ data: {first-model: {{ quote $first }}}
 {{- $values := get $.Values.machines.types $type.name | default dict }}
 {{- $args := list "--pod" (print "--dispatchers=" (include "larkspur.domain" (list $ "join")) ":7100") "--catalog=/etc/larkspur/settings/catalog.yaml" }}
 {{- if not (or $type.model_url $type.start) }}
+  {{- $needsURL := printf "the catalog's type %s needs a model_url, such as http://127.0.0.1:8000/v2/models/{model}" $type.name }}
   {{- if or $values.server $.Values.catalog.real }}
-    {{- fail (printf "the catalog's type %s needs a model_url, such as http://127.0.0.1:8000/v2/models/{model}" $type.name) }}
+    {{- fail $needsURL }}
+  {{- else if not (include "larkspur.simulates" $) }}
+    {{- fail (print $needsURL ". For simulated machines, which make their scores up, set simulate to true") }}
   {{- end }}
   {{- $args = append $args "--simulate" }}
 {{- end }}

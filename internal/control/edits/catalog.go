@@ -50,7 +50,7 @@ func (ed Editor) replaceCatalog(d *store.Draft, m *store.Model, tag string, c ca
 	m.SetBytes(c.Bytes)
 	if m.Traffic == nil { // the default model's catalog speaks for the cluster
 		d.KeepFirstVersion(&c)
-		c.Types = s.Catalog.Types
+		c.Types, c.Real = s.Catalog.Types, s.Catalog.Real // only EndSimulation changes that
 		s.Catalog = c
 	}
 	fresh := s.PoolSettings(m, tag)

@@ -38,7 +38,11 @@ type Report struct {
 func Merge(last Fields, live, file *Cluster, overwrite []string) (*Cluster, Report) {
 	last, live, file = spellOut(last, *live, *file)
 	m := merger{overwrite: overwrite}
-	taken := m.merge(nil, last, live.Fields(), file.Fields())
+	liveFields, fileFields := live.Fields(), file.Fields()
+	if live.Catalog.Real {
+		last, liveFields, fileFields = markedReal(last), markedReal(liveFields), markedReal(fileFields)
+	}
+	taken := m.merge(nil, last, liveFields, fileFields)
 	take(reflect.ValueOf(live).Elem(), reflect.ValueOf(file).Elem(), taken)
 	return live, m.Report
 }

@@ -28,8 +28,12 @@ type follower struct {
 	now      time.Duration
 }
 
-// Follow writes into a draft whatever the machines' reports of their models call for.
-func Follow(d *store.Draft, serving *presence.Tracker, held *holdings.Tracker, now time.Duration) {
+// Follow writes into a draft whatever the machines' reports of their models call for. realOnly says that nobody has asked
+// this controller for simulated machines.
+func Follow(d *store.Draft, serving *presence.Tracker, held *holdings.Tracker, now time.Duration, realOnly bool) {
+	if realOnly {
+		d.EndSimulation("the leader wasn't started with --simulate")
+	}
 	f := follower{serving, held, now}
 	f.keepToRealModel(d)
 }
@@ -38,7 +42,7 @@ func Follow(d *store.Draft, serving *presence.Tracker, held *holdings.Tracker, n
 func (f *follower) keepToRealModel(d *store.Draft) {
 	if f.presence.SawReal() {
 		d.EndSimulation("a real model has joined")
-	} else if d.Settings().Catalog.Real {
+	} else if s := d.Settings(); s.Catalog.Real || s.RealModel {
 		d.EndSimulation("the catalog is a real model's")
 	}
 	f.keepToOneModel(d)

@@ -66,12 +66,12 @@ func (s *Cluster) readOwn(v input.Value, weights manifest.Weights) *manifest.Mod
 	}
 	own := Cluster{Catalog: s.Catalog, Workload: s.Workload} // so that the cluster's readers serve for the model
 	if c := v.Get("catalog"); c.Given() {
-		own.Catalog = ReadCatalog(c)
+		own.Catalog = s.readOwnCatalog(c)
 		m.Catalog = &own.Catalog
 	}
 	own.readOwnWorkload(v, &m)
 	own.readOwnDemand(v, &m)
-	m.Versions = readVersions(v.Get("versions"), weights)
+	m.Versions = s.readVersions(v.Get("versions"), weights)
 	if len(weights) == 1 && reflect.DeepEqual(m, plain) {
 		return nil
 	}
@@ -105,7 +105,7 @@ func (s *Cluster) readOwnDemand(v input.Value, m *manifest.Model) {
 	m.Demand, m.Floors = &manifest.Demand{QPS: s.DemandQPS, Auto: s.AutoDemand}, manifest.FloorsOf(s.Floors)
 }
 
-func readVersions(v input.Value, weights manifest.Weights) (versions []manifest.Version) {
+func (s *Cluster) readVersions(v input.Value, weights manifest.Weights) (versions []manifest.Version) {
 	if !v.Given() {
 		return nil
 	}
@@ -117,7 +117,7 @@ func readVersions(v input.Value, weights manifest.Weights) (versions []manifest.
 			version.MemoryGB = catalog.ReadMemory(size)
 		}
 		if c := item.Get("catalog"); c.Given() {
-			version.Catalog = new(ReadCatalog(c))
+			version.Catalog = new(s.readOwnCatalog(c))
 		}
 		switch {
 		case slices.ContainsFunc(versions, func(other manifest.Version) bool { return other.Name == version.Name }):

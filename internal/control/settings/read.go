@@ -42,6 +42,7 @@ func (s *Cluster) ReadValue(v input.Value) {
 	s.Name = v.Get("name").Name()
 	s.Revision = uint64(v.Get("revision").Or("0").Int(0, maxRevision))
 	s.Catalog = ReadCatalog(v.Get("catalog"))
+	s.BuiltInCatalogs = isBuiltIn(s.Catalog)
 	if target := v.Get("in_time_target"); target.Given() {
 		s.InTime = target.Float(reserve.MinInTime, reserve.MaxInTime)
 	}
@@ -71,19 +72,6 @@ func (s *Cluster) ReadValue(v input.Value) {
 			v.Get(key).Failf("is empty; give it a value, or write demand_qps: max to spend the whole budget")
 		}
 	}
-}
-
-// ReadCatalog reads the catalog that v holds, or names.
-func ReadCatalog(v input.Value) catalog.Catalog {
-	if v.IsMapping() {
-		return catalog.ReadValue(v)
-	}
-	c, err := catalog.ReadNear(v.File(), v.Text())
-	if err != nil {
-		v.Failf("%w", err)
-		return catalog.Catalog{}
-	}
-	return *c
 }
 
 // readDemand reads a rate, "max" or "auto". Auto starts from first, or else from a scenario's first load point.

@@ -46,6 +46,9 @@ type Cluster struct {
 	// OwnModels has again those of them that have more of their own than a share and a footprint.
 	OwnModels []manifest.Model `json:"own_models,omitempty"`
 	Revision  uint64           `json:"revision,omitempty"`
+	// BuiltInCatalogs says that every catalog of the file is a built-in one. Those describe no real model, so they ask for
+	// simulated machines.
+	BuiltInCatalogs bool `json:"built_in_catalogs,omitempty"`
 	// running says that the file is for a running cluster. Its leader then judges the budget, since only it knows the machines.
 	running bool
 	// Origin is the place in the file that decides the pool, for messages.

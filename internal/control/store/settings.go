@@ -46,7 +46,8 @@ type Settings struct {
 	Retiring []string `json:"retiring,omitempty"`
 	// DroppedPrices has the last price of each uncapped offer that has left the catalog, in case a restore brings it back.
 	DroppedPrices map[string]catalog.Money `json:"dropped_prices,omitempty"`
-	// RealModel says that a real model has joined or been described, so no simulated machine is rented, rated or given batches.
+	// RealModel says that a real model has joined or been described, or that nobody asked for a simulation. So no
+	// simulated machine is rented, rated or given batches.
 	RealModel bool           `json:"real_model,omitempty"`
 	Tenants   config.Tenants `json:"tenants,omitempty"`
 	// Revision is that of the file that was applied last. See package edits.
@@ -77,11 +78,13 @@ func (s Settings) Listed() Settings {
 }
 
 // EndSimulation ends the use of simulated machines, for good. Their scores are made up, so they can't stand in for a real model.
+// It marks the catalog as real too, which is what an export shows and the planner reads.
 func (d *Draft) EndSimulation(why string) {
-	if d.Settings().RealModel {
+	if s := d.Settings(); s.RealModel && s.Catalog.Real {
 		return
 	}
-	d.EditSettings().RealModel = true
+	s := d.EditSettings()
+	s.RealModel, s.Catalog.Real = true, true
 	d.Note("%s, so simulated machines are no longer used", why)
 	for _, m := range d.Find(func(m Machine) bool { return m.InPool() && !m.Leaving() && d.Settings().simulates(m.Type) }) {
 		d.Move(m, Draining, "simulated")

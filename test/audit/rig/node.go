@@ -46,7 +46,7 @@ func (n *Node) start(extra ...string) {
 	}
 	cmd := exec.Command(c.binary, append(args, extra...)...)
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=4")
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=4", "LARKSPUR_SIMULATE=true")
 	pipe, out := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
 	check(cmd.Start())
 	exited := make(chan struct{})
