@@ -39,10 +39,11 @@ func TestRolesThatAreStartedByHandSimulateOnlyOnRequest(t *testing.T) {
 	u := newUser(t)
 	u.env = []string{"LARKSPUR_SIMULATE=false"}
 	u.start("certs").succeed()
-	u.start("cloud", "--listen=127.0.0.1:0", "--dir", u.path("ledger"), "--settings=testdata/calm.yaml").awaitText("Without --simulate")
+	cloud := u.start("cloud", "--listen=127.0.0.1:0", "--dir", u.path("ledger"), "--settings=testdata/calm.yaml")
+	cloud.awaitText("Without --simulate")
 	admin := freeAddr(t)
 	u.start("controller", "--controllers", freeAddr(t), "--index=0", "--dir", u.path("log"), "--new-cluster", "--admin", admin,
-		"--settings=testdata/calm.yaml", "--registrars=127.0.0.1:1").awaitText(`"saved"`)
+		"--settings=testdata/calm.yaml", "--registrars=127.0.0.1:1", "--cloud", cloud.addr("addr")).awaitText(`"saved"`)
 	if export := u.start("export", "--admin", admin).succeed(); !strings.Contains(export, "real: true") {
 		t.Errorf("the export is\n%s", export)
 	}

@@ -79,7 +79,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	readable, _ := c.readSettings() // nil if it isn't
-	opts.RealOnly = !c.simulates(readable)
+	opts.RealOnly = c.realOnly(readable)
 	opts.NoInitial, opts.Secret, opts.Initial.Registrars = err, rand.Text(), c.Registrars
 	disk, err := consensus.OpenDisk(c.Dir)
 	if err != nil {
@@ -177,7 +177,7 @@ func (c *controllerCommand) firstVersion(founding bool) (controller.Options, err
 			return controller.Options{}, err
 		}
 	}
-	s.Catalog.Real = s.Catalog.Real || !c.simulates(s)
+	s.Catalog.Real = s.Catalog.Real || c.realOnly(s)
 	dispatchers := s.Dispatchers
 	rents := c.Cloud != "" || c.EC2Cluster != "" || c.PodsOwner != ""
 	if rents && founding {

@@ -69,10 +69,11 @@ func (c *upCmd) Run(ctx context.Context) error {
 const nothingToRent = "No machine is rented, since no type of the catalog has a start command. Bring your own with 'larkspur worker --model URL'.\n" +
 	"For simulated machines, which make their scores up, start again with --simulate and a catalog that isn't marked real."
 
-// readSettings marks the catalog as a real model's, unless simulated machines were asked for. The roles go by that mark.
+// readSettings marks the catalog as a real model's, if the cloud would otherwise start simulated machines that nobody has asked for.
+// The roles go by that mark.
 func (c *upCmd) readSettings(path string, scale float64) (*scenario.Scenario, error) {
 	s, err := scenario.ReadOrIdle(path, scale)
-	if err == nil && !c.simulates(&s.Cluster) {
+	if err == nil && !c.NoCloud && !c.simulates(&s.Cluster) {
 		s.Catalog.Real = true
 	}
 	return s, err

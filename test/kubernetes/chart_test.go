@@ -125,8 +125,8 @@ func TestARenderingThatCannotSeeTheClusterMakesNoCredentials(t *testing.T) {
 func TestOnlyTheExampleCatalogIsSimulatedWithoutARequest(t *testing.T) {
 	for _, values := range [][]string{{ownCredentials}, {ownCredentials, "catalog.name=ours", "simulate=true"}} {
 		objects, refusal := renderBlind(values...)
-		if !bytes.Contains(must(json.Marshal(objects["StatefulSet/larkspur-controller"])), []byte("--simulate")) {
-			t.Errorf("with %v, the controllers aren't asked to simulate. %s", values, refusal)
+		if !bytes.Contains(must(json.Marshal(objects["PodTemplate/larkspur-machine-small"])), []byte("--simulate")) {
+			t.Errorf("with %v, the Pods aren't simulated. %s", values, refusal)
 		}
 	}
 	if _, refusal := renderBlind(ownCredentials, "catalog.name=ours"); !strings.Contains(refusal, "set simulate to true") {

@@ -110,7 +110,7 @@ func (r *rig) start(name string, cores []int, command ...string) *process {
 	p, log := new(process), r.path(name+".log")
 	p.Child = proc.Start(proc.Spec{
 		Path: taskset, Args: slices.Concat([]string{"--cpu-list", list(cores)}, command), Log: log,
-		Env: append(os.Environ(), "LARKSPUR_CREDENTIALS="+r.path("certs"), "LARKSPUR_SIMULATE=true"),
+		Env: append(os.Environ(), "LARKSPUR_CREDENTIALS="+r.path("certs")),
 		Exited: func(_ time.Duration, err error) {
 			if err != nil {
 				said, _ := os.ReadFile(log)

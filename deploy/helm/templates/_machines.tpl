@@ -23,9 +23,8 @@ those under machines.types.
 {{- if or (include "larkspur.rented" . | fromJson) $owner }}yes{{ end }}
 {{- end }}
 
-{{/* Whether simulated machines were asked for: by the value simulate, or by renting from the chart's own example catalog, unchanged. */}}
+{{/* Whether simulated machines were asked for: by the value simulate, or by the chart's own example catalog, unchanged. */}}
 {{- define "larkspur.simulates" -}}
 {{- $example := fromYaml "{name: example, types: [{name: small, usd_per_hour: 0.057, preemptible: true, boot: 3s, curve: [[10, 2.96], [100, 9.48], [1000, 83.58]]}]}" }}
-{{- $rentsExample := and (eq (toJson .Values.catalog) (toJson $example)) (include "larkspur.rented" . | fromJson) }}
-{{- if or .Values.simulate $rentsExample }}yes{{ end }}
+{{- if or .Values.simulate (eq (toJson .Values.catalog) (toJson $example)) }}yes{{ end }}
 {{- end }}

@@ -19,7 +19,6 @@
   (print "--registrars=" (include "larkspur.addresses" (list $ "registrar" 3 7200)))
   "--index=$(POD_INDEX)" "--listen=:7000" "--admin=:7001" "--zone=$(POD_ZONE)"
   "--dir=/var/lib/larkspur/controller" "--settings=/etc/larkspur/settings/settings.yaml" }}
-{{- if include "larkspur.simulates" . }}{{ $args = append $args "--simulate" }}{{ end }}
 {{- $rents := include "larkspur.rents" . }}
 {{- if $rents }}
   {{- $args = concat $args (list (print "--pods-owner=" $name) (print "--pods-namespace=" .Release.Namespace) (print "--pods-hold=" .Values.machines.hold)) }}

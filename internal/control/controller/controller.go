@@ -29,7 +29,8 @@ type Options struct {
 	NewTag bool
 	// Initial becomes version 1. It is ignored once there is one.
 	Initial store.Settings
-	// RealOnly says that nobody has asked for simulated machines. This controller then ends their use if it leads.
+	// RealOnly says that the provider could start simulated machines, and nobody has asked for them. This controller then ends
+	// their use if it leads.
 	RealOnly bool
 	// Dispatchers is how many to wait for, a few seconds at most, before the first pool is planned.
 	Dispatchers int
