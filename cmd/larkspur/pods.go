@@ -56,7 +56,7 @@ func (c *workerCmd) becomePod() (start func(context.Context, *netloop.Loop) (run
 	if id.Runs != nil {
 		c.Runs = id.Runs.String()
 	}
-	c.StopTimeout = max(c.StopTimeout, id.Grace)
+	c.StopTimeout, c.podPicksVersion = max(c.StopTimeout, id.Grace), !id.Unversioned
 	return func(ctx context.Context, loop *netloop.Loop) (running, error) {
 		r, err := c.startOwn(ctx, loop)
 		stop, attached := r.Stop, func() bool { return r.Health.Obstacle() == "" }

@@ -56,7 +56,7 @@ type workerCmd struct {
 	OrphanTimeout time.Duration `default:"10m" help:"End a rented machine's worker after this long without a dispatcher. 0 means never."`
 	Model         string        `xor:"backend" placeholder:"URL" help:"The model to serve, such as http://127.0.0.1:8000/v2/models/ranker."`
 	Simulate      bool          `xor:"backend" help:"Simulate the machine instead."`
-	ModelVersion  string        `placeholder:"VERSION" help:"The model's version, if its server names none. Default: the catalog's."`
+	ModelVersion  string        `placeholder:"VERSION" help:"The model's version, if its server names none. Without it, such a server's answers name the version (unknown)."`
 	Runs          string        `xor:"runs" placeholder:"NAME/VERSION" help:"With --simulate or a start command: the model version to run. Default: the catalog's."`
 	Shared        bool          `xor:"runs" help:"Hold whichever versions the leader orders, in a cluster whose models share machines. A --model with {model} in it implies this."`
 	TrialShopper  uint64        `default:"1" placeholder:"ID" help:"The shopper in trial batches, which the model must accept. Default: 1."`
@@ -73,6 +73,8 @@ type workerCmd struct {
 	failure error       // why the worker ended itself
 	notice  reclaimNotice
 	ordered *provider.Runs // what a Pod was rented to run, if not the catalog's version
+	// podPicksVersion says that the worker is in a Pod whose template has {version}, as in the tag of the server's image.
+	podPicksVersion bool
 }
 
 func (c *workerCmd) Run(ctx context.Context) error {

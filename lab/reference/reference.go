@@ -12,6 +12,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -37,6 +38,8 @@ const (
 type Set struct {
 	model  wire.Model
 	bySize map[int][]query
+	// mayBeUnnamed says that some type's server isn't told which version to load, so its answers may name none.
+	mayBeUnnamed bool
 }
 
 type query struct {
@@ -80,6 +83,11 @@ func Load(ctx context.Context, s *scenario.Scenario, log io.Writer) (*Set, error
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	set, err := Ask(ctx, model, s.Catalog.Features, sizes(s), s.Seed)
+	if err == nil {
+		set.mayBeUnnamed = slices.ContainsFunc(s.Catalog.Types, func(t catalog.Type) bool {
+			return !strings.Contains(strings.Join(t.Start, " ")+t.ModelURL, catalog.VersionPlace)
+		})
+	}
 	return set, cmp.Or(context.Cause(ctx), err)
 }
 
@@ -200,7 +208,8 @@ func (s *Set) Rows(id uint64, size int) wire.Rows { return s.query(id, size).row
 // Right reports whether a prediction for that query is the direct call's, from the same version.
 func (s *Set) Right(id uint64, size int, r *wire.Reply) bool {
 	q, rows := s.query(id, size), r.Rows(size)
-	if r.Model.Name != s.model.Name || r.Model.Version != s.model.Version {
+	rightVersion := r.Model.Version == s.model.Version || (s.mayBeUnnamed && r.Model.Version == wire.UnknownVersion)
+	if r.Model.Name != s.model.Name || !rightVersion {
 		return false
 	}
 	if !q.rows.Format.IsColumnar() {

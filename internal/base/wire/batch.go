@@ -12,8 +12,6 @@ type Hello struct {
 	// Type is the machine's type in the catalog.
 	Type  string `json:"type"`
 	Model Model  `json:"model"` // that scores every batch on this connection
-	// Fingerprint is of the Model, if only the operator has named its version, or nobody.
-	Fingerprint *Fingerprint `json:"fingerprint,omitempty"`
 	// Shared says that the machine holds whichever versions an Order names. Its Model then says only whether they are Real.
 	Shared bool `json:"shared,omitempty"`
 	// Ordered says that such a machine has had an Order.
@@ -181,7 +179,7 @@ func (r *Result) Borrow(c node.Conn) { r.Buffer = bufferOf(c, r.Body) }
 
 // Parse reads a result in place.
 func (r *Result) Parse(b []byte) error {
-	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || Naming(b[41]>>2) > Doubted {
+	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || Naming(b[41]>>2) > Unnamed {
 		return ErrMalformed
 	}
 	*r = Result{

@@ -1,16 +1,14 @@
 package wire
 
-// Naming says how far a worker knows that the weights which scored a batch are those of the version that it has declared.
+// Naming says whether an answer may name the version that its worker has declared.
 type Naming uint8
 
 // The namings.
 const (
-	// Named says that the server names the version, or was made to load it, or that the operator names it and nothing says otherwise.
+	// Named says that the server names the version, or was made to load it by name, or that the operator has named it for this worker.
 	Named Naming = iota
-	// Assumed says that nobody names it, so it is taken for the cluster's only version. Beside others it may be any of them.
-	Assumed
-	// Doubted says that the server names none, and may no longer have the weights that the name was given to.
-	Doubted
+	// Unnamed says that none of those holds, or that the weights have since been seen to change. The answer then names UnknownVersion.
+	Unnamed
 )
 
 // UnknownVersion is what an answer names in place of a version that can't be known. No rollout can give a version this name.

@@ -245,7 +245,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 
 // deliver gives each part's scores to its query.
 func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
-	want, model, scores := 0, b.holding.version.namedBy(w.naming(r.Naming)), r.Body
+	want, model, scores := 0, b.holding.version.namedBy(r.Naming), r.Body
 	for _, p := range b.parts {
 		if format := owner(p).format; !format.IsColumnar() {
 			want += p.Count * format.ScoreBytes(tensor.Scoring(model, format).Scores)

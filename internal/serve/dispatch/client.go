@@ -152,8 +152,6 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 		err = c.tellConfig(body)
 	case wire.KindDebuts:
 		err = c.hearDebuts(now, body)
-	case wire.KindFingerprints:
-		err = c.hearFingerprints(now, body)
 	case wire.KindCrashes:
 		err = c.hearCrashes(now, body)
 	case kindRelaying:

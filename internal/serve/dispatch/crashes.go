@@ -86,9 +86,8 @@ func (d *Dispatcher) tell(now time.Duration, untold teller) {
 
 // teller is the handler of a connection that carries only this news.
 type teller struct {
-	crashes      wire.Crashes
-	debuts       wire.Debuts        // see debut.go
-	fingerprints *wire.Fingerprints // see disputes.go
+	crashes wire.Crashes
+	debuts  wire.Debuts // see debut.go
 }
 
 func (teller) Frame(node.Conn, byte, []byte) {}
@@ -98,9 +97,6 @@ func (t teller) Opened(c node.Conn) {
 	t.crashes.Send(c)
 	if len(t.debuts) > 0 {
 		node.SendJSON(c, wire.KindDebuts, t.debuts)
-	}
-	if t.fingerprints != nil {
-		node.SendJSON(c, wire.KindFingerprints, t.fingerprints)
 	}
 }
 

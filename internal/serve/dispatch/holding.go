@@ -38,7 +38,6 @@ type holding struct {
 
 	ejection outlier.State // for failed batches
 	sickness
-	survey survey
 }
 
 // holdings is what a dispatcher knows of the versions on a machine.

@@ -32,7 +32,6 @@ type lane struct {
 	sightings    sightings         // see lone.go
 	debuts       map[uint64]*debut // by version; see debut.go
 	untoldDebuts wire.Debuts
-	disputes     disputes
 }
 
 func (q *query) inLane() bool {

@@ -69,7 +69,6 @@ func (d *Dispatcher) review() {
 	d.relay.closeIfIdle(now)
 	d.policy.reviewSightings(now)
 	d.reviewDebuts(now)
-	d.reviewDisputes(now)
 	d.reviewWaiting(now)
 	d.placeAgain(now)
 	d.policy.tellServed()

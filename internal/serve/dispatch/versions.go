@@ -74,17 +74,6 @@ type versions struct {
 
 func (v *version) target() uint64 { return wire.Target(v.model.Name, v.model.Version) }
 
-// namedBy returns the model as an answer names it, given what its worker knows.
-func (v *version) namedBy(n wire.Naming) *wire.Model {
-	isOnlyVersion := func() bool { return v.track != nil && len(v.track.model.Versions) == 1 }
-	if n == wire.Named || (n == wire.Assumed && isOnlyVersion()) {
-		return &v.model
-	}
-	unknown := v.model
-	unknown.Version = wire.UnknownVersion
-	return &unknown
-}
-
 // add gives a machine to the policy of one of its versions.
 func (vs *versions) add(w *worker, h *holding) {
 	i := slices.IndexFunc(vs.list, func(v *version) bool { return v.model == h.model && v.shared == w.config.Shared })

@@ -33,10 +33,6 @@ type worker struct {
 	health
 	holdings
 	opened time.Duration
-	// fingerprint is as it declared, and doubtsItself is by its latest result. See disputes.go.
-	fingerprint  *wire.Fingerprint
-	doubtsItself bool
-	disproved    bool // by a machine that is sure of the version's name
 
 	largestBatch   int       // as it declared, or 0
 	serving        bool      // it may get batches of the versions that it holds
@@ -113,8 +109,6 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 		return w.readHoldings(body)
 	case wire.KindConfig:
 		return w.hearConfig(body)
-	case wire.KindSurvey:
-		return w.hearSurvey(now, body)
 	case wire.KindLeave:
 		w.leavesWell = string(body) != wire.LeavingUnwell
 		w.leave(now, w.leavesWell && len(body) > 0)
@@ -147,7 +141,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		copy(w.conn.Reserve(wire.KindReject, len(why), 0), why)
 		return nil
 	}
-	w.largestBatch, w.config.Shared, w.held, w.fingerprint = h.LargestBatch, h.Shared, nil, h.Fingerprint
+	w.largestBatch, w.config.Shared, w.held = h.LargestBatch, h.Shared, nil
 	if !h.Shared {
 		w.holdOnly(h.Model)
 	}
@@ -175,9 +169,6 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 	w.newMachine(now)
 	w.machine.Inherit(now, &a)
 	w.takeReport(a.Holdings)
-	if w.fingerprint != nil {
-		w.d.reviewDisputes(now)
-	}
 	if a.Warned > 0 {
 		w.warn(now, a.Warned)
 	}

@@ -211,8 +211,6 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		l.w.queue.store.follow(o)
 	case wire.KindAskConfig:
 		return l.tellConfig(body)
-	case wire.KindAskSurvey:
-		return l.tellSurvey(body)
 	case wire.KindClock:
 		var m wire.Clock
 		if err := m.Parse(body); err != nil {

@@ -36,9 +36,8 @@ type Options struct {
 	OneServer bool
 	// Before is what a shared machine last reported, if it has been in the pool before. It goes on with that order and those failures.
 	Before wire.Holdings
-	// Fingerprint and Described are as in wire.Hello.
-	Fingerprint *wire.Fingerprint
-	Described   bool
+	// Described is as in wire.Hello.
+	Described bool
 	// LargestBatch, if known, is the most products in a batch.
 	LargestBatch int
 }
@@ -252,7 +251,7 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 		Type: w.options.Type, Model: w.options.Backend.Model(), Own: w.options.Own, LargestBatch: w.options.LargestBatch,
 		Settled: !w.needsDispatcher(), Insist: insist && unattached, Evicted: insist && !unattached && w.serving.evicted,
 		Membership: w.options.Membership.Version, Cluster: w.options.Membership.Cluster, Shared: w.options.Loader != nil,
-		Ordered: w.Holdings().Order.Number > 0, Fingerprint: w.options.Fingerprint, Described: w.options.Described,
+		Ordered: w.Holdings().Order.Number > 0, Described: w.options.Described,
 	})
 	w.links = append(w.links, l)
 	return l

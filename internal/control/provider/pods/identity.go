@@ -18,14 +18,16 @@ const variableRequest, variableInstance = "LARKSPUR_POD_REQUEST", "LARKSPUR_POD_
 type Identity struct {
 	Instance provider.Instance `json:"-"`
 	Runs     *provider.Runs    `json:"runs,omitempty"`
+	// Unversioned says that the Pod's template has no {version}, so its server is the same whichever version was ordered.
+	Unversioned bool `json:"unversioned,omitempty"`
 	// Grace is how long after SIGTERM the Pod is killed, unless whoever deletes it asks for less.
 	Grace time.Duration `json:"grace"`
 }
 
-func identityVariables(runs *provider.Runs, grace time.Duration) []any {
+func identityVariables(id Identity) []any {
 	annotation := map[string]any{"fieldPath": "metadata.annotations['" + annotationInstance + "']"}
 	return []any{
-		map[string]any{"name": variableRequest, "value": encode(Identity{Runs: runs, Grace: grace})},
+		map[string]any{"name": variableRequest, "value": encode(id)},
 		map[string]any{"name": variableInstance, "valueFrom": map[string]any{"fieldRef": annotation}},
 	}
 }

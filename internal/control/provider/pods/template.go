@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -68,6 +69,7 @@ func (p *Provider) newPod(template, owner *object, r provider.Request) (*object,
 		return nil, err
 	}
 	written := encode(template.Object["template"])
+	unversioned := !strings.Contains(written, catalog.VersionPlace)
 	if runs != catalog.SharedModels { // whose worker fills in each version that it loads
 		written = runs.Expand(written)
 	}
@@ -90,7 +92,7 @@ func (p *Provider) newPod(template, owner *object, r provider.Request) (*object,
 	prepend(spec, "schedulingGates", map[string]any{"name": gateName})
 	grace, _ := spec["terminationGracePeriodSeconds"].(int64)
 	for _, container := range items(spec, "containers") {
-		prepend(container, "env", identityVariables(r.Runs, time.Duration(grace)*time.Second)...)
+		prepend(container, "env", identityVariables(Identity{Runs: r.Runs, Unversioned: unversioned, Grace: time.Duration(grace) * time.Second})...)
 	}
 	if r.Zone == "" {
 		return draft, nil

@@ -44,7 +44,7 @@ func TestAServerOnAnotherHostThatWasReadyBeforeItsURLWasPrintedNamesNoVersion(t 
 	for _, c := range []struct {
 		local, ready bool
 		want         wire.Naming
-	}{{false, true, wire.Doubted}, {false, false, wire.Named}, {true, true, wire.Named}} {
+	}{{false, true, wire.Unnamed}, {false, false, wire.Named}, {true, true, wire.Named}} {
 		s.down.Store(!c.ready)
 		names := Names{Version: "2", Basis: LoadedByName}.printedBy(t.Context(), url, func(net.IP) bool { return c.local })
 		s.down.Store(false)
@@ -69,7 +69,7 @@ func TestAServerLosesItsNameToALaterCommandOnlyIfThatMayHaveOpenedItsSocket(t *t
 		t.Error("a command that began after the socket was open has taken its name")
 	}
 	rival.announce(url, "3", &before)
-	if !m.checkContest() || m.naming() != wire.Doubted {
+	if !m.checkContest() || m.naming() != wire.Unnamed {
 		t.Error("it has kept its name beside a command that began before")
 	}
 }

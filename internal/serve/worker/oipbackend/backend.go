@@ -28,7 +28,6 @@ type backend struct {
 	trial   *Trial
 	slots   *slots
 	checks  nameChecks
-	repeats nameChecks      // of its example
 	calls   context.Context // ends with abandon
 	abandon context.CancelFunc
 	// quickestTrial is how long the quickest of its trial batches took.
@@ -186,7 +185,7 @@ func (b *backend) end(cause error) {
 func (b *backend) runBatch(j *worker.Job, callers bool, due time.Time) ([]byte, error) {
 	ctx, cancel := withPatience(b.calls, max(batchDeadline(b.profile, j.Products), time.Until(due)))
 	defer cancel()
-	scores, by, err := b.model.score(ctx, j.Parts, j.Trace, callers && j.MayBeShared(), callers)
+	scores, by, err := b.model.score(ctx, j.Parts, j.Trace, callers && j.MayBeShared())
 	if err == nil && by != (wire.Model{}) && by != b.version {
 		return nil, errChanged
 	} else if err != nil && b.calls.Err() != nil {

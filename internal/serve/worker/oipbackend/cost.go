@@ -73,7 +73,7 @@ func (b *backend) timeRows(ctx context.Context, parts []wire.Rows) (p catalog.Po
 	for i := 0; i < timings && err == nil; i++ {
 		err = b.inSlot(ctx, func(*seat) error {
 			began := time.Now()
-			_, _, err := b.model.score(ctx, parts, wire.Trace{}, false, false)
+			_, _, err := b.model.score(ctx, parts, wire.Trace{}, false)
 			p.Time = min(p.Time, time.Since(began))
 			return err
 		})

@@ -74,9 +74,7 @@ func TestWeightsThatChangeUnderARunningServerAreNeverMixed(t *testing.T) {
 // staysOut has a server go down, come back as other, and then as it was. Its worker must join only the second time.
 func staysOut(t *testing.T, s, other script) {
 	server := serve(t, s)
-	f := newFront(t)
-	f.cluster.AddServerAs(server.url+"?per_row=*", "")
-	f.await(features(1, 1))
+	f := newFront(t, server.url+"?per_row=*").await(features(1, 1))
 	var down atomic.Bool
 	var joins atomic.Int64 // that the worker has begun
 	other.before = func(w http.ResponseWriter, r *http.Request, _ []oip.Tensor) bool {

@@ -125,7 +125,6 @@ func (m *Machine) join() {
 				}
 			}
 			m.backend, m.options.Backend, m.complaint = b, b, ""
-			m.options.Fingerprint = b.model.fingerprint
 			m.options.Described = m.options.Described && !b.model.namedByServer
 			m.worker = worker.New(m.env, m.options)
 			if m.reclaimAt != 0 {

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"reflect"
-	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
@@ -22,10 +21,12 @@ import (
 // Names says which of the model's tensors is which, as codec.Names does.
 type Names struct {
 	Shopper, Products, Features, Scores string
-	// Version is the model's version, for a server that names none. If it is empty the version is Default, or else "1",
-	// and no query of such a server is split.
-	Version, Default string
-	Basis            Basis
+	// Version is the model's version, for a server that names none, and Basis says who has given it. If it is empty, no query of such
+	// a server is split, and the cluster lists it as listedVersion says.
+	Version string
+	Basis   Basis
+	// Described is the model version that the worker's catalog describes.
+	Described catalog.ModelID
 	// As, unless it is zero, is what the cluster calls a model that has another name on its server. See For.
 	As catalog.ModelID
 
@@ -47,8 +48,6 @@ type Model struct {
 	namedByServer bool
 	// mayBeContested says that its server names no version, and is taken for the one that a command was given.
 	mayBeContested bool
-	// fingerprint lets dispatchers compare its weights with other machines'. It is nil unless it had a name to lose when it was probed.
-	fingerprint *wire.Fingerprint
 }
 
 // Connect reads the metadata of the model at a URL such as http://127.0.0.1:8000/v2/models/ranker.
@@ -135,27 +134,25 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		return response, err
 	}
 	probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer)
-	if err == nil && !named {
-		if foreign := m.mayBeForeign(); foreign != nil {
-			_, err = probed.Run(trial.rows(1, &probed), infer) // the probe may have made no call
-			if !named {
-				return nil, cmp.Or(err, foreign)
-			}
+	if err == nil && !named { // the probe may have made no call, and most servers name their version only in an answer
+		_, failure := probed.Run(trial.rows(1, &probed), infer)
+		if foreign := m.mayBeForeign(); !named && foreign != nil {
+			return nil, cmp.Or(failure, foreign)
 		}
 	}
 	if err == nil && !named {
 		probed.meetNamesake(ctx, infer)
-		probed.unnamed = probed.unnamed && !named // those may have been the first calls
+		probed.unnamed = probed.unnamed && !named // those may have been the first answers
 		probed.mayBeContested = !named && m.names.Basis == LoadedByName
-		if probed.hasNameToLose() {
-			probed.fingerprint = probed.Survey(m.namesake.first.Load(), infer)
-		}
 	}
 	probed.namedByServer = named
 	if err != nil || named || !probed.Divides() {
 		return &probed, cmp.Or(ctx.Err(), err)
 	}
-	weights := probed.Weigh(largest, infer)
+	var weights *codec.Weights
+	if m.names.Version != "" {
+		weights = probed.Weigh(largest, infer)
+	}
 	switch {
 	case named:
 		weights = nil
@@ -173,23 +170,18 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 // Score runs one batch of parts that have passed Check, and returns each row's outputs as the server gave them. It also
 // returns which version of the model that was, which is zero if no part had anything to score.
 func (m *Model) Score(ctx context.Context, parts []wire.Rows) (scores []byte, by wire.Model, err error) {
-	return m.score(ctx, parts, wire.Trace{}, true, false)
+	return m.score(ctx, parts, wire.Trace{}, true)
 }
 
 // score is Score, with a trace to pass on to the server. shared says that other batches may hold other rows of its queries.
-// callers says that the rows are no trial's.
-func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared, callers bool) (scores []byte, by wire.Model, err error) {
+func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared bool) (scores []byte, by wire.Model, err error) {
 	var last *oip.Response
 	run := m.RunUnsplit
 	if shared {
 		run = m.Run
 	}
 	scores, err = run(parts, func(request *oip.Request) (*oip.Response, error) {
-		began := time.Now()
 		response, err := m.infer(ctx, request, trace)
-		if err == nil && callers && m.keepsExamples() {
-			m.namesake.examples.offer(request, response, began)
-		}
 		if err == nil && last != nil && last.Version != response.Version {
 			return nil, errChanged
 		}
@@ -270,7 +262,7 @@ func (m *Model) versionOf(ctx context.Context, r *oip.Response) (string, error) 
 	inURL := m.client.Version
 	switch listed := m.metadata.Versions; {
 	case r.Version != "" || inURL != "" || len(listed) == 0:
-		return cmp.Or(r.Version, inURL, m.names.Version, m.names.Default, "1"), nil
+		return cmp.Or(r.Version, inURL, m.names.Version, m.listedVersion()), nil
 	case len(listed) > 1:
 		return "", fmt.Errorf("the server has the versions %q, and its answers name none: end the model's URL with /versions/VERSION", listed)
 	default:

@@ -25,7 +25,6 @@ const (
 type nameChecks struct {
 	mu       sync.Mutex
 	made     int
-	expected time.Duration // unless it is 0, what the next check will take
 	quickest time.Duration // 0 before the first
 	latest   time.Time
 	paidAt   time.Time // when those so far are within their share
@@ -33,21 +32,10 @@ type nameChecks struct {
 
 // takes is how long a check takes. The first few may all have met a stall, which would put the next one off for many minutes.
 func (c *nameChecks) takes(profile *catalog.Type) time.Duration {
-	if c.expected > 0 {
-		return c.expected
-	}
 	if profiled := profile.Curve.Time(1); c.made < timings {
 		return min(cmp.Or(c.quickest, profiled), profiled)
 	}
 	return c.quickest
-}
-
-// expect says how long the next check will take, and reports whether there is one to make.
-func (c *nameChecks) expect(takes time.Duration) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.expected = takes
-	return takes > 0
 }
 
 // affordable reports whether an answer that is due then may wait for a check.
@@ -82,24 +70,7 @@ func (b *backend) nameBatch(j *worker.Job, due time.Time) (took time.Duration) {
 	if b.model.hasNameToLose() && !weighed && b.checks.affordable(time.Now(), due, b.profile) {
 		j.Naming, took = b.checkName()
 	}
-	if b.hasExample() && b.repeats.affordable(time.Now(), due, b.profile) {
-		took += b.checkExample()
-		j.Naming = max(j.Naming, b.model.naming())
-	}
 	return took
-}
-
-func (b *backend) hasExample() bool {
-	return b.model.keepsExamples() && b.repeats.expect(b.model.namesake.examples.takes())
-}
-
-func (b *backend) checkExample() time.Duration {
-	ctx, cancel := withPatience(b.calls, batchGrace+batchFactor*b.model.namesake.examples.takes())
-	defer cancel()
-	began := time.Now()
-	b.model.checkExample(ctx)
-	b.repeats.note(time.Now(), time.Since(began), b.profile)
-	return time.Since(began)
 }
 
 func (b *backend) checkName() (wire.Naming, time.Duration) {

@@ -41,3 +41,12 @@ func (n *Names) declare(onServer wire.Model) wire.Model {
 	}
 	return onServer
 }
+
+// listedVersion returns the version under which the cluster lists a server whose version nobody names. No answer claims it.
+// A catalog's version is only its own model's.
+func (m *Model) listedVersion() string {
+	if described := m.names.Described; described.Model == m.client.Name {
+		return described.Version
+	}
+	return catalog.FirstModel.Version
+}

@@ -9,36 +9,38 @@ import (
 	"larkspur/internal/serve/oip/codec"
 )
 
+// An answer names a version only if the server named it, the server was made to load it by that name, or the operator named it for
+// this worker. Any other answer says "(unknown)". No test of the weights can earn a name. See journal/names-of-versions.md.
+
 // Basis says where the name of a version comes from, if its server names none.
 type Basis int
 
 // The bases.
 const (
-	OperatorsWord Basis = iota // the operator says which weights the server has
+	OperatorsWord Basis = iota // the operator has given this worker the version, unless Names.Version is empty
 	LoadedByName               // the server was started, or told, to load that version
-	Assumption                 // nobody says
-	Unproven                   // a command was given that version, but may have printed the URL of a server that it didn't start
+	Unproven                   // a catalog or an order has that version, and nothing shows that the server loaded it
 )
 
-// namesake is the weights that a version's name was first given to, as far as their answer to a fixed request shows them.
-// A server may load others at any time and say nothing. It lasts for all of a machine's stays in the pool.
+// namesake is the weights that the operator's word was given for, as far as their answer to a fixed request shows them. A server may
+// load others later and say nothing, and that word then no longer holds. It lasts for all of a machine's stays in the pool.
 type namesake struct {
-	first     atomic.Pointer[codec.Weights] // nil while the model has given no answer twice alike
+	first     atomic.Pointer[codec.Weights] // nil unless the operator named the version, and the model has given an answer twice alike
 	replaced  atomic.Bool
-	examples  examples
 	contested atomic.Bool // see announce.go
 }
 
 // meetNamesake notes the weights of a server that names no version, or at a later stay, checks them.
 func (m *Model) meetNamesake(ctx context.Context, infer codec.Infer) {
 	m.unnamed = m.names.Basis != LoadedByName
-	m.namesake.replaced.CompareAndSwap(false, m.names.Basis == Unproven)
-	if m.unnamed && m.namesake.first.Load() == nil {
+	if m.names.byOperator() && m.namesake.first.Load() == nil {
 		m.namesake.first.Store(m.Fingerprint(infer))
 	} else {
 		m.checkName(ctx)
 	}
 }
+
+func (n *Names) byOperator() bool { return n.Basis == OperatorsWord && n.Version != "" }
 
 func (m *Model) hasNameToLose() bool {
 	return m.unnamed && m.namesake.first.Load() != nil && !m.namesake.replaced.Load()
@@ -49,7 +51,7 @@ func (m *Model) checkName(ctx context.Context) wire.Naming {
 	if m.hasNameToLose() {
 		same, err := m.namesake.first.Load().Hold(func(r *oip.Request) (*oip.Response, error) { return m.persist(ctx, r) })
 		if err != nil {
-			return wire.Doubted
+			return wire.Unnamed
 		}
 		m.namesake.replaced.CompareAndSwap(false, !same)
 	}
@@ -58,11 +60,33 @@ func (m *Model) checkName(ctx context.Context) wire.Naming {
 
 // naming returns what is known without a call.
 func (m *Model) naming() wire.Naming {
-	switch {
-	case m.unnamed && (m.namesake.replaced.Load() || m.namesake.examples.inDoubt.Load()), m.mayBeContested && m.namesake.contested.Load():
-		return wire.Doubted
-	case m.unnamed && (m.names.Basis == Assumption || m.names.Version == ""):
-		return wire.Assumed
+	if m.whyUnnamed() != "" {
+		return wire.Unnamed
 	}
 	return wire.Named
+}
+
+// whyUnnamed says why the model's answers name no version, or is empty if they name one.
+func (m *Model) whyUnnamed() string {
+	switch {
+	case m.mayBeContested && m.namesake.contested.Load():
+		return "another version's start command has the same URL"
+	case !m.unnamed:
+		return ""
+	case !m.names.byOperator():
+		return "the server names none, isn't known to have loaded one by name, and no --model-version names it"
+	case m.namesake.replaced.Load():
+		return "the server names none, and its answer to a fixed request has changed"
+	}
+	return ""
+}
+
+// noteDoubt takes the version's name away if the weights have changed, and logs once why answers have none.
+func (b *backend) noteDoubt(changed bool) {
+	b.model.namesake.replaced.CompareAndSwap(false, changed)
+	why := b.model.whyUnnamed()
+	if why != "" && !b.doubted {
+		b.env.Log().Warn("answers name the model's version as "+wire.UnknownVersion+": "+nameAdvice, "model", b.Model(), "cause", why)
+	}
+	b.doubted = why != ""
 }

@@ -11,9 +11,10 @@ import (
 	"testing"
 
 	"larkspur/client"
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
-	"larkspur/lab/long"
 	"larkspur/lab/loopback"
 	"larkspur/lab/tiny"
 )
@@ -47,20 +48,19 @@ func TestWeightsThatAreReloadedInPlaceNeverAnswerAsTheOperatorsVersion(t *testin
 	}
 }
 
-func TestAVersionThatNobodyNamedLosesItsNumberWithItsWeights(t *testing.T) {
-	long.Test(t)
+func TestACatalogsVersionIsOnlyItsOwnModels(t *testing.T) {
 	t.Parallel()
-	server := serve(t, unnamed(1))
-	f := newFront(t)
-	f.cluster.AddServerAs(server.url, "")
-	if version, _ := f.await(features(1, 1)).namedWeight(); version != "1" {
-		t.Errorf("at first, it answers as %q", version)
+	for described, want := range map[string]string{"m": "7", "search": "1"} {
+		m, err := oipbackend.Connect(t.Context(), serve(t, unnamed(1)).url, oipbackend.Names{Described: catalog.ModelID{Model: described, Version: "7"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer m.Close()
+		rows := wire.Rows{Count: 1, Format: wire.Format{IDBytes: 4, Features: 2}, IDs: make([]byte, 4), Features: make([]byte, 8)}
+		if _, by, err := m.Score(t.Context(), []wire.Rows{rows}); err != nil || by.Version != want {
+			t.Errorf("under a catalog of %s/7, the model m is listed as %v: %v", described, by, err)
+		}
 	}
-	server.Store(new(unnamed(2)))
-	tiny.Eventually(t, "its answers claim no version", func() bool {
-		version, _ := f.namedWeight()
-		return version == "(unknown)"
-	})
 }
 
 func TestTheCheckOfANameMakesUpNoIDAndIgnoresAnUnsteadyOutput(t *testing.T) {

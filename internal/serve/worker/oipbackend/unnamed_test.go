@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -15,7 +14,6 @@ import (
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
 	"larkspur/lab/calm"
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -192,92 +190,37 @@ func TestAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins(t *testing.T) {
 	}
 }
 
-// underOneName returns the weights that answer as version 1, of two servers whose workers are both given that name.
-func underOneName(t *testing.T, settings string) map[float64]bool {
-	f, seen, named := newFront(t, serve(t, unnamed(1)).url+settings, serve(t, unnamed(2)).url+settings), map[float64]bool{}, map[float64]bool{}
-	var mu sync.Mutex
-	for range 2 { // the second time, both have joined
-		clear(seen)
-		clear(named)
-		tiny.Eventually(t, "both answer", func() bool {
-			together(10, func(int) {
-				version, weight := f.namedWeight()
-				mu.Lock()
-				defer mu.Unlock()
-				seen[weight] = true
-				if version == "1" {
-					named[weight] = true
-				}
-			})
-			return seen[1] && seen[2]
-		})
-	}
-	return named
-}
-
-func TestTwoSetsOfWeightsDoNotAnswerUnderOneName(t *testing.T) {
+func TestOtherWeightsDoNotTakeTheNameOfAServerThatNamesItsVersion(t *testing.T) {
 	t.Parallel()
-	for _, options := range []string{"", "?per_row=*"} {
-		if named := underOneName(t, options); len(named) > 0 {
-			t.Errorf("with %q, version 1 has the weights %v", options, named)
-		}
-	}
+	f := newFront(t)
+	f.cluster.AddServerAs(serve(t, scaled(1)).url, "")
+	f.cluster.AddServerAs(serve(t, unnamed(2)).url, "")
+	want := map[float64]string{1: scaled(1).version, 2: wire.UnknownVersion}
+	var answered [3]atomic.Bool // by weight
+	tiny.Eventually(t, "both answer", func() bool {
+		together(10, func(int) {
+			version, weight := f.namedWeight()
+			answered[int(weight)].Store(true)
+			if version != want[weight] {
+				t.Errorf("weight %v answers as %q", weight, version)
+			}
+		})
+		return answered[1].Load() && answered[2].Load()
+	})
 }
 
-func TestOtherWeightsDoNotKeepTheNameOfAServerThatNamesItsVersion(t *testing.T) {
+func TestAReloadThatNoEarlierRequestShowsAnswersUnderNoName(t *testing.T) {
 	t.Parallel()
 	for _, settings := range []string{"", "?per_row=*"} {
-		f := newFront(t)
-		f.cluster.AddServerAs(serve(t, scaled(1)).url+settings, "")
-		f.cluster.AddServerAs(serve(t, unnamed(2)).url+settings, scaled(1).version)
-		var disproved, kept atomic.Bool
-		tiny.Eventually(t, "the other weights name no version, and then the right ones answer", func() bool {
-			together(10, func(int) {
-				switch version, weight := f.namedWeight(); {
-				case weight == 2 && version == wire.UnknownVersion:
-					disproved.Store(true)
-				case weight == 1 && version != scaled(1).version:
-					t.Errorf("%q: the server that names its version answers as %q", settings, version)
-				case weight == 1 && disproved.Load():
-					kept.Store(true)
-				}
-			})
-			return kept.Load()
-		})
-	}
-}
-
-func TestAReloadThatAFixedRequestDoesNotShowTakesTheNameAway(t *testing.T) {
-	t.Parallel()
-	var calls atomic.Int64
-	s := unnamed(1).refusing(func(in []oip.Tensor) bool {
-		if firsts(in)[0] == 1 {
-			calls.Add(1)
+		server, f := serve(t, unnamed(1)), newFront(t)
+		f.cluster.AddServerAs(server.url+settings, "")
+		f.await(features(5, 1))
+		for i, s := range []script{unnamed(1), otherwiseForOne()} {
+			server.Store(&s)
+			if version, weight := f.namedWeight(); version != wire.UnknownVersion || weight != float64(i+1) {
+				t.Errorf("%q: weight %v answers as %q", settings, weight, version)
+			}
 		}
-		return false
-	})
-	server := serve(t, s)
-	f := newFront(t, server.url).await(features(1, 1))
-	tiny.Eventually(t, "the worker has repeated the call", func() bool {
-		before := calls.Load()
-		f.namedWeight()
-		return calls.Load() > before+1
-	})
-	server.Store(new(otherwiseForOne()))
-	tiny.Eventually(t, "its answers claim no version", func() bool {
-		version, _ := f.namedWeight()
-		return version == wire.UnknownVersion
-	})
-}
-
-func TestKnownIssueAReloadThatNoEarlierRequestShowsTakesTheNameAway(t *testing.T) {
-	known.Issue(t, "a server that names no version shows its weights only by its answers")
-	s := unnamed(1)
-	server := serve(t, s)
-	f := newFront(t, server.url).await(features(5, 1))
-	server.Store(new(otherwiseForOne()))
-	if version, weight := f.namedWeight(); version != wire.UnknownVersion {
-		t.Errorf("weight %v answers as %q", weight, version)
 	}
 }
 

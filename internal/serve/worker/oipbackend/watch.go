@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/base/wire"
 )
 
 // begin makes a backend that has qualified ready for jobs.
@@ -20,22 +19,6 @@ func (b *backend) begin(env node.Env, known *lineage) {
 	b.env, b.known, b.scoredAt = env, known, env.Now()
 	b.calls, b.abandon = context.WithCancel(context.Background())
 	known.latest = cmp.Or(b.model.weights, known.latest)
-}
-
-// noteDoubt takes the version's name away if the weights have changed, and logs that once.
-func (b *backend) noteDoubt(changed bool) {
-	b.model.namesake.replaced.CompareAndSwap(false, changed)
-	logged := b.doubted
-	b.doubted = b.model.naming() == wire.Doubted
-	if b.doubted && !logged {
-		why := "its answer to a fixed request has changed"
-		if b.model.names.Basis == Unproven {
-			why = "its server is on another host, and was ready before the start command printed its URL"
-		} else if b.model.mayBeContested {
-			why = "another version's start command has the same URL"
-		}
-		b.env.Log().Warn("answers no longer name the model's version, since "+why+": "+nameAdvice, "model", b.Model())
-	}
 }
 
 // watch asks the server whether it is ready and unchanged. If a batch has failed, or none has been scored lately, it also
@@ -66,9 +49,6 @@ func (b *backend) watch(done func()) {
 			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, row) })
 		} else if err == nil && routine && b.model.hasNameToLose() && b.checks.overdue(time.Now(), b.profile) {
 			_ = b.inSlot(ctx, func(*seat) error { b.checkName(); return nil }) // with no slot free, the next check will do
-		}
-		if err == nil && routine && b.hasExample() && b.repeats.overdue(time.Now(), b.profile) {
-			_ = b.inSlot(ctx, func(*seat) error { b.checkExample(); return nil }) // the same
 		}
 		// A busy server may be slow to say how it is, and still score.
 		if errors.Is(err, context.DeadlineExceeded) {

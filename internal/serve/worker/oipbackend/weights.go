@@ -34,8 +34,6 @@ type lineage struct {
 	drifts    bool
 	weighedAt time.Duration
 	glances   int // checks of the weights so far
-
-	failedSurveys int // see survey.go, which is for the other servers
 }
 
 // noteChange notes that the answer has changed while the server ran.
