@@ -120,6 +120,9 @@ type studied struct {
 func (c *profileCmd) study(ctx context.Context, unprobed *oipbackend.Model, features, largest int) (studied, error) {
 	trial := oipbackend.Trial{Shopper: 1, Product: 1, Features: make([]float64, features)}
 	model, err := unprobed.Probe(ctx, largest, &trial)
+	if err == nil {
+		err = model.Untried() // what it would time is then no caller's query
+	}
 	if err != nil {
 		return studied{}, err
 	}

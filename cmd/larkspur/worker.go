@@ -35,11 +35,12 @@ type tensorFlags struct {
 	ShopperInput  string `placeholder:"NAME" help:"The model's input for shopper IDs, if it has one. Default: shopper."`
 	ProductsInput string `placeholder:"NAME" help:"The model's input for product IDs, if it has one. Default: products."`
 	FeaturesInput string `placeholder:"NAME" help:"The model's input for features. Default: its only floating-point input."`
+	RankingInputs string `placeholder:"LIST" help:"For a model that declares no inputs: which it takes, in order, each with an optional datatype, as in features,products:INT64. Default: shopper,products,features."`
 	ScoresOutput  string `placeholder:"NAME" help:"The model's output. Default: its only one."`
 }
 
 func (f *tensorFlags) names(version string) oipbackend.Names {
-	return oipbackend.Names{Shopper: f.ShopperInput, Products: f.ProductsInput, Features: f.FeaturesInput, Scores: f.ScoresOutput, Version: version}
+	return oipbackend.Names{Shopper: f.ShopperInput, Products: f.ProductsInput, Features: f.FeaturesInput, Scores: f.ScoresOutput, Order: f.RankingInputs, Version: version}
 }
 
 func (f *tensorFlags) connect(ctx context.Context, url, version string) (*oipbackend.Model, error) {

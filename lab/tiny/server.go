@@ -24,7 +24,12 @@ func (c *Cluster) AddServer(modelURL string) { c.AddServerAs(modelURL, "1") }
 
 // AddServerAs is AddServer with the worker's name for the version, which may be empty.
 func (c *Cluster) AddServerAs(modelURL, version string) {
-	model, err := oipbackend.Connect(c.t.Context(), modelURL, oipbackend.Names{Version: version})
+	c.AddServerWith(modelURL, oipbackend.Names{Version: version})
+}
+
+// AddServerWith is AddServer with the names that a worker's flags give.
+func (c *Cluster) AddServerWith(modelURL string, names oipbackend.Names) {
+	model, err := oipbackend.Connect(c.t.Context(), modelURL, names)
 	c.check(err)
 	c.t.Cleanup(model.Close)
 	seat := c.servers

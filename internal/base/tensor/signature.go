@@ -81,8 +81,9 @@ type Ranking struct {
 	OneShopper bool `json:"one_shopper,omitempty"`
 	OneEntry   bool `json:"one_entry,omitempty"`
 	// AsSent says that the model takes a ranking query's own tensors, with the shopper only once, where they fit its inputs.
+	// For a model that declares no inputs, it says that the operator has declared none either.
 	AsSent bool `json:"as_sent,omitempty"`
-	// Renames says that the model declares no outputs, and gives none that is named Scores.
+	// Renames says that the model declares its inputs and no outputs, and gives none that is named Scores.
 	Renames bool `json:"renames,omitempty"`
 	// Widens says that the scores are FP64 if the features are, and otherwise as the wire.Model says.
 	Widens bool `json:"widens,omitempty"`
@@ -254,6 +255,12 @@ func (s *Signature) Check(inputs []Tensor, outputs []string) error {
 // Ranks reports whether the model takes ranking queries with that many features.
 func (s *Signature) Ranks(features int) bool {
 	return s.Ranker && (s.Ranking.Width == 0 || s.Ranking.Width == features)
+}
+
+// TakesAnyInputs reports whether neither the model nor its operator has declared its inputs. A stock caller's request must then
+// reach it unchanged, even if that has the form of a ranking query. The signature may be nil.
+func (s *Signature) TakesAnyInputs() bool {
+	return s != nil && len(s.Inputs) == 0 && (s.Ranking.AsSent || !s.Ranker)
 }
 
 // TakesAsSent reports whether a request that has the form of a ranking query is also one of the model's own. The signature may be nil.

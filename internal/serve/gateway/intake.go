@@ -33,6 +33,7 @@ type request struct {
 	open      bool          // it counts among its connection's open queries
 	model     string        // as it named it
 	guessed   bool          // it was read with no signature to go by
+	form      scoresForm    // of its answer
 	admitted  bool          // on its start, so the fronts no longer shed it
 	shed      bool          // its front has no CPU for it, so decoding need only find its ID
 	text      int64         // the bytes of its body that are not raw tensors

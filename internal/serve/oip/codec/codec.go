@@ -55,6 +55,9 @@ type Codec struct {
 	defaults []string    // the outputs that the model has given a request which named none
 	whyWhole error       // why queries must go whole
 	unsure   bool        // a call of the probe failed
+
+	rankingAdvice string // empty unless the model declares no inputs. See undeclared.go.
+	untried       error
 }
 
 // InputError is the failure of a batch whose content the model can't be given, or whose answer is too large.
@@ -77,6 +80,9 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 	}
 	if err != nil && o.Names != (Names{}) { // a model needn't take ranking queries, unless the operator has said how it does
 		return nil, err
+	}
+	if c.ranker != nil && len(m.Inputs) == 0 {
+		c.rankingAdvice = c.ranker.rankingAdvice()
 	}
 	if c.ranker.listsNoRows() && !slices.Contains(o.PerQuery, requestBytesName) { // or per_row=* would cut it by row
 		o.PerQuery = append(slices.Clip(o.PerQuery), requestBytesName)
@@ -153,6 +159,10 @@ func (c *Codec) Check(parts []wire.Rows) error {
 		switch {
 		case p.Format.IsColumnar():
 			continue
+		case c.ranker == nil && c.untried != nil:
+			return c.untried
+		case c.ranker == nil && len(c.signature.Inputs) == 0:
+			return errors.New("the model takes no shopper and products, but its own inputs, as its sample_file has them")
 		case c.ranker == nil:
 			return fmt.Errorf("the model takes no shopper and products, but its own inputs, %q", tensor.Names(c.signature.Inputs))
 		case c.Features() == AnyWidth:

@@ -83,19 +83,11 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 		return one, err
 	}
 	b, rows := batch{codec: c}, cmp.Or(c.ranker.fixed, min(2, cmp.Or(c.options.MaxRows, 2)))
-	inputs := func(trial wire.Rows) (tensor.Part, error) {
-		p, err := b.rankingInputs([]wire.Rows{trial}, &noParameters)
-		return c.asSample(p), err
-	}
-	one, err = inputs(trial)
-	if err == nil && len(c.signature.Inputs) == 0 && c.options.Features == "" { // or else the operator has said what the model gets
-		c.arrange(one.Pad(rows), infer)
-		one, err = inputs(trial)
-	}
+	one, err = b.rankingInputs([]wire.Rows{trial}, &noParameters)
 	if err != nil {
 		return one, err
 	}
-	r := c.ranker
+	one, r := c.asSample(one), c.ranker
 	// ask returns the precision of the scores. misfit says that the model has answered with something else.
 	ask := func(p tensor.Part) (scores wire.Precision, misfit, err error) {
 		response, err := infer(request(p))
@@ -109,9 +101,15 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 		return scores, misfit, misfit
 	}
 	scores, misfit, err := ask(one.Pad(rows))
+	if err != nil {
+		if alone, found := c.findTrial(one, rows, err, infer); found && misfit == nil {
+			one = alone
+			scores, misfit, err = ask(one.Pad(rows))
+		}
+	}
 	switch {
 	case misfit != nil && c.options.Names != (Names{}):
-		return one, misfit
+		return one, cmp.Or(c.untried, misfit)
 	case misfit != nil:
 		if len(c.signature.Inputs) == 0 && c.options.Sample == nil { // nothing else says what the model takes
 			c.options.Sample = &oip.Request{Inputs: one.Inputs}
@@ -124,17 +122,23 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 		c.scores = scores
 	}
 	if c.featuresInput().Datatype == asSent && c.scores == wire.FP32 {
-		wide := wire.Rows{Count: 1, Format: wire.Format{IDBytes: trial.Format.IDBytes, Precision: wire.FP64, Features: trial.Format.Features}}
-		wide.IDs = trial.IDs
-		for value := range slices.Chunk(trial.Features, trial.Format.Precision.Bytes()) {
-			wide.Features = wire.FP64.Append(wide.Features, trial.Format.Precision.Value(value))
-		}
-		p, _ := inputs(wide) // only its features are new, and those are taken as they come
-		scores, _, err := ask(p.Pad(rows))
+		scores, _, err := ask(c.widened(one).Pad(rows))
 		c.signature.Ranking.Widens, c.unsure = scores == wire.FP64, c.unsure || err != nil
 	}
 	c.learnRankingForm(one, rows, err == nil, infer)
 	return one, nil
+}
+
+// widened returns the inputs of a trial's ranking query with its features as FP64.
+func (c *Codec) widened(p tensor.Part) tensor.Part {
+	p.Inputs = slices.Clone(p.Inputs)
+	t := tensor.Find(p.Inputs, c.featuresInput().Name)
+	var raw []byte
+	for i := range t.Len() {
+		raw = wire.FP64.Append(raw, oip.FloatAt(t, i))
+	}
+	t.Datatype, t.Raw = oip.Float64, raw
+	return p
 }
 
 // asSample readies the inputs of a trial's ranking query for the probe. They get the sample's parameters, which the model may

@@ -18,7 +18,11 @@ const AnyWidth = tensor.Any
 // Names says which of the model's tensors stands for which of a ranking query's. An empty name stands for the field's
 // own, in lower case. A model's only floating-point input is its features, and its only output is its scores, whatever
 // they are called.
-type Names struct{ Shopper, Products, Features, Scores string }
+type Names struct {
+	Shopper, Products, Features, Scores string
+	// Order lists what a model that declares no inputs is sent, each with an optional datatype, as in "features,products:INT64".
+	Order string
+}
 
 // ranker makes a model's inputs from ranking queries.
 type ranker struct {
@@ -79,17 +83,15 @@ func bind(m oip.Metadata, n Names, perQuery []string) (r *ranker, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(m.Inputs) == 0 { // some servers declare nothing unless the model's author did
-		m.Inputs = []tensor.Spec{
-			{Name: cmp.Or(n.Features, "features"), Datatype: asSent, Shape: []int64{tensor.Any, AnyWidth}},
-			{Name: requestBytesName, Datatype: tensor.Bytes, Shape: []int64{1}},
+	if len(m.Inputs) == 0 {
+		m.Inputs, err = n.inputs()
+		if err != nil {
+			return nil, err
 		}
+		m.Inputs = append(m.Inputs, tensor.Spec{Name: requestBytesName, Datatype: tensor.Bytes, Shape: []int64{1}})
 		r.entries = entryIfSent
-		if n.Features == "" {
-			m.Inputs = slices.Insert(m.Inputs, 0,
-				tensor.Spec{Name: cmp.Or(n.Shopper, "shopper"), Datatype: oip.Uint64, Shape: []int64{1}},
-				tensor.Spec{Name: cmp.Or(n.Products, "products"), Datatype: oip.Uint64, Shape: []int64{tensor.Any}})
-		}
+	} else if n.Order != "" {
+		return nil, fmt.Errorf("--ranking-inputs is for a model that declares no inputs, and this one declares %q", tensor.Names(m.Inputs))
 	}
 	if floats := slices.DeleteFunc(slices.Clone(m.Inputs), func(d tensor.Spec) bool { return !isFloat(d.Datatype) }); len(floats) == 1 {
 		n.Features = cmp.Or(n.Features, floats[0].Name)
@@ -177,7 +179,7 @@ func (r *ranker) uses(name string) bool {
 func (r *ranker) describe(o *Options) (d tensor.Ranking) {
 	undeclared := func(name string) bool { return !tensor.Listed(o.PerRow, name) || slices.Contains(o.PerQuery, name) }
 	d.Roles[len(d.Roles)-1], d.Whole = r.output, undeclared(r.output)
-	d.Width = max(0, r.input(features).width)
+	d.Width, d.AsSent = max(0, r.input(features).width), r.entries == entryIfSent && !o.declaresInputs()
 	for _, in := range r.inputs {
 		if in.role <= features {
 			d.Roles[in.role] = in.Name

@@ -27,10 +27,12 @@ func (c *Codec) newSample() (tensor.Part, error) {
 	if r == nil {
 		r, what = new(oip.Request), "a request made from the model's metadata"
 		random := rand.New(rand.NewPCG(1, 1))
-		for _, spec := range c.signature.Inputs {
-			if !spec.Optional {
-				r.Inputs = append(r.Inputs, invent(spec, 1, random))
-			}
+		required := slices.DeleteFunc(slices.Clone(c.signature.Inputs), func(spec tensor.Spec) bool { return spec.Optional })
+		if len(required) == 0 { // a request needs some input
+			required = c.signature.Inputs[:min(1, len(c.signature.Inputs))]
+		}
+		for _, spec := range required {
+			r.Inputs = append(r.Inputs, invent(spec, 1, random))
 		}
 	}
 	for i := range r.Inputs {

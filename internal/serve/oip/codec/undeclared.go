@@ -1,88 +1,119 @@
 package codec
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
 	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 )
 
-// A model that declares no inputs gets every tensor of a ranking query, whatever its name and settings. No probe could show that it
-// has no use for the IDs, since it may know only real ones. The one exception is a server that refuses any input but the features.
+// Some servers declare no inputs unless the model's author did. Such a model may read its inputs by name or by place, and no probe can
+// tell which, so nothing that the model answers changes what a query sends it:
+//
+//   - A stock caller's request goes as it was sent, unless the operator has declared the inputs.
+//   - A ranking query goes as Names declares. By default that is shopper, products and features, in this order.
+//
+// See journal/undeclared-inputs.md.
 
-// arrange finds an order of the tensors that such a model takes, and whether its answer keeps its own form. whole is a trial's request.
-func (c *Codec) arrange(whole tensor.Part, infer Infer) {
-	r, ranking := new(*c.ranker), &c.signature.Ranking
-	c.ranker = r
-	ask := func(inputs ...[]oip.Tensor) ([]oip.Tensor, error) {
-		p := whole
-		p.Inputs = slices.Concat(inputs...)
-		response, err := infer(request(p))
-		if err == nil {
-			_, err = r.takeScores(response, whole.Rows)
+// roleWords are the words of Names.Order.
+var roleWords = []string{shopper: "shopper", products: "products", features: "features"}
+
+// declaresInputs reports whether the operator has said anything of the model's inputs.
+func (n Names) declaresInputs() bool { return cmp.Or(n.Order, n.Shopper, n.Products, n.Features) != "" }
+
+// inputs returns what a ranking query sends a model that declares no inputs, in order, but for its request bytes.
+func (n Names) inputs() (inputs []tensor.Spec, err error) {
+	given := []string{shopper: n.Shopper, products: n.Products, features: n.Features}
+	specs := []tensor.Spec{
+		shopper:  {Datatype: oip.Uint64, Shape: []int64{1}},
+		products: {Datatype: oip.Uint64, Shape: []int64{tensor.Any}},
+		features: {Datatype: asSent, Shape: []int64{tensor.Any, AnyWidth}},
+	}
+	var order []string
+	for with, word := range roleWords {
+		specs[with].Name = cmp.Or(given[with], word)
+		if n.Features == "" || given[with] != "" { // naming only the features says that the model takes no IDs
+			order = append(order, word)
 		}
-		if err != nil {
-			c.unsure = true
-			return nil, err
+	}
+	if n.Order != "" {
+		order = strings.Split(n.Order, ",")
+	}
+	for _, item := range order {
+		word, datatype, typed := strings.Cut(strings.TrimSpace(item), ":")
+		with := role(slices.Index(roleWords, word))
+		if with < 0 {
+			return nil, fmt.Errorf("--ranking-inputs has %q, which is none of %s", word, strings.Join(roleWords, ", "))
 		}
-		return response.Outputs, nil
-	}
-	outputs := func(inputs ...[]oip.Tensor) []oip.Tensor {
-		got, _ := ask(inputs...)
-		return got
-	}
-	ids, plain, telling := whole.Inputs[:features], whole.Inputs[features:], c.withoutZeros(whole).Inputs[features:]
-	idsFirst, idsLast, without := outputs(ids, plain), outputs(plain, ids), outputs(plain)
-	signed := slices.Clone(ids)
-	signed[shopper].Datatype, signed[products].Datatype = oip.Int64, oip.Int64
-	refused := idsFirst == nil && idsLast == nil
-	reads := refused && readsIDs(ids, plain, ask)
-	if refused && !reads { // many libraries have no UINT64
-		ids, r.inputs = signed, slices.Clone(r.inputs)
-		r.inputs[shopper].Datatype, r.inputs[products].Datatype = oip.Int64, oip.Int64
-		idsFirst, idsLast = outputs(ids, plain), outputs(plain, ids)
-		refused = idsFirst == nil && idsLast == nil
-	}
-	scores := tensor.Find(slices.Concat(idsFirst, idsLast, without), tensor.Scores)
-	ranking.Renames = len(c.signature.Outputs) == 0 && scores == nil
-	if refused {
-		ranking.AsSent = without != nil && (reads || readsIDs(ids, plain, ask))
-		if !ranking.AsSent {
-			r.inputs, r.oneShopper, ranking.Roles[shopper], ranking.Roles[products] = r.inputs[features:], false, "", ""
-		} else if c.options.Sample == nil { // only trials go without IDs
-			c.options.Sample = &oip.Request{Inputs: whole.Slice(0, 1).Inputs[features:]}
+		spec := specs[with]
+		if typed {
+			spec.Datatype = oip.Datatype(strings.ToUpper(datatype))
 		}
-		return
+		switch {
+		case tensor.Lookup(inputs, spec.Name) != nil:
+			return nil, fmt.Errorf("--ranking-inputs and the inputs' names give the model %q twice", spec.Name)
+		case with == features && !isFloat(spec.Datatype):
+			return nil, fmt.Errorf("--ranking-inputs has %q, and features must be FP32 or FP64", item)
+		case with != features && largestID[spec.Datatype] == 0:
+			return nil, fmt.Errorf("--ranking-inputs has %q, and IDs must be INT32, INT64, UINT32 or UINT64", item)
+		}
+		inputs = append(inputs, spec)
 	}
-	differ := func(a, b []oip.Tensor) bool { return !alike(a, b) && alike(without, outputs(plain)) } // a random model differs from itself too
-	goesByOrder := differ(idsFirst, idsLast) || differ(outputs(ids, telling), outputs(telling, ids))
-	// One that goes by order keeps the callers' own, unless it reads whichever input is first.
-	featuresLead := idsFirst == nil || (without != nil && idsLast != nil && (!goesByOrder || alike(outputs(telling), outputs(telling, ids))))
-	if featuresLead {
-		r.inputs = slices.Concat(r.inputs[features:], r.inputs[:features])
+	if len(inputs) == 1 && inputs[0].Name == specs[shopper].Name {
+		return nil, fmt.Errorf("--ranking-inputs needs products or features, and is %q", n.Order)
 	}
-	if idsFirst != nil && (!featuresLead || !goesByOrder) {
-		sameForm := scores != nil && len(scores.Shape) == 1
-		ranking.AsSent = sameForm || len(idsFirst) > 1 || without == nil || differ(without, idsFirst)
-	}
+	return inputs, nil
 }
 
-// readsIDs reports whether a model that has refused the trial's IDs did so for their values. It then takes the same tensors under
-// unknown names, or refuses those in other words.
-func readsIDs(ids, others []oip.Tensor, ask func(...[]oip.Tensor) ([]oip.Tensor, error)) bool {
-	unused := slices.Clone(ids)
-	unused[shopper].Name, unused[products].Name = "unused1", "unread_2" // as long as the usual names, and in their order
-	names := strings.NewReplacer(ids[shopper].Name, "", ids[products].Name, "", unused[shopper].Name, "", unused[products].Name, "")
-	refusal := func(inputs []oip.Tensor) string {
-		_, err := ask(inputs, others)
-		if err == nil {
-			return ""
+// rankingAdvice says what a ranking query sends a model that declares no inputs, and how to change that.
+func (r *ranker) rankingAdvice() string {
+	var sent []string
+	for _, in := range r.inputs {
+		if in.role <= features {
+			sent = append(sent, in.Name)
 		}
-		letters := []byte(names.Replace(err.Error()))
-		slices.Sort(letters) // since a list of names may come in any order
-		return string(letters)
 	}
-	ofUnused := refusal(unused)
-	return refusal(ids) != ofUnused && refusal(unused) == ofUnused // or else each text has an ID of its own
+	return fmt.Sprintf("the model declares no inputs, so a ranking query sends it %s, in that order: "+
+		"if it takes others, say so with --ranking-inputs, for its workers and for profile", strings.Join(sent, ", "))
+}
+
+// Advice returns what the operator can do if the model has failed on these parts for the form that we gave them. It is empty if they
+// reached the model as their caller sent them, or as the model declares.
+func (c *Codec) Advice(parts []wire.Rows) string {
+	isRanking := func(p wire.Rows) bool { return !p.Format.IsColumnar() }
+	switch {
+	case c.rankingAdvice != "" && slices.ContainsFunc(parts, isRanking):
+		return c.rankingAdvice
+	case c.options.Sample == nil && len(parts) > 0 && !isRanking(parts[0]) && parts[0].Shopper == sampleShopper:
+		return "the request was made up from the model's metadata: name a sample_file in its URL"
+	}
+	return ""
+}
+
+// Untried says why no trial is a ranking query, if the model declares no inputs and has failed on one. Otherwise it is nil.
+func (c *Codec) Untried() error { return c.untried }
+
+// findTrial is for a model that declares no inputs, and has failed on the probe's ranking query. Its callers may send it quite other
+// tensors, so it mustn't stay out of the pool for that. If it takes the features alone, those become the worker's trial, and are returned.
+// Queries are sent as before.
+func (c *Codec) findTrial(one tensor.Part, rows int, failure error, infer Infer) (alone tensor.Part, found bool) {
+	if len(c.signature.Inputs) > 0 || c.options.Sample != nil {
+		return one, false
+	}
+	c.untried = fmt.Errorf("a ranking query fails: %s; %s. If its callers send other tensors, name a sample_file in its URL", failure.Error(), c.rankingAdvice)
+	t := tensor.Find(one.Inputs, c.featuresInput().Name)
+	if t == nil || c.options.declaresInputs() {
+		return one, false
+	}
+	alone = one
+	alone.Inputs, alone.ByRow = []oip.Tensor{*t}, []bool{true}
+	if _, err := infer(request(alone.Pad(rows))); err != nil {
+		return one, false
+	}
+	c.options.Sample, c.unsure = &oip.Request{Inputs: alone.Inputs}, true
+	return alone, true
 }

@@ -3,7 +3,9 @@ package codec
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"larkspur/internal/base/tensor"
@@ -11,130 +13,107 @@ import (
 	"larkspur/internal/serve/oip"
 )
 
-func TestWhatARankingQueryGivesAModelThatDeclaresNoInputs(t *testing.T) {
-	for features, want := range map[string][]string{"": {"features", "shopper", "products"}, "x": {"x"}} {
-		var got []string
-		infer := func(r *oip.Request) (*oip.Response, error) {
-			got = nil
-			for _, in := range r.Inputs {
-				got = append(got, in.Name)
-			}
-			last := r.Inputs[len(r.Inputs)-1]
-			return &oip.Response{Outputs: []oip.Tensor{{Name: tensor.Scores, Datatype: oip.Float32, Shape: last.Shape[:1], Raw: make([]byte, 4*last.Rows())}}}, nil
-		}
-		var o Options
-		o.Features = features
-		c := probed(t, oip.Metadata{}, o, infer)
-		if _, err := c.Run([]wire.Rows{trialRow}, infer); err != nil || !slices.Equal(got, want) {
-			t.Errorf("with --features-input %q it got %v: %v", features, got, err)
-		}
-		if c.signature.Ranking.AsSent && features != "" {
-			t.Error("a stock caller's features would keep their name")
-		}
-	}
-}
-
-// byPlace is a model that reads its first or last input, whatever that is called. It notes the names that it gets.
-func byPlace(last bool, got *[]string) Infer {
+// scoring returns a model that gives each of that many rows a score. It notes the names and datatypes that it gets.
+func scoring(got *string, score func(inputs []oip.Tensor) (rows int, value float64, err error)) Infer {
 	return func(r *oip.Request) (*oip.Response, error) {
-		*got = nil
+		var list []string
 		for _, in := range r.Inputs {
-			*got = append(*got, in.Name)
+			list = append(list, fmt.Sprint(in.Name, ":", in.Datatype))
 		}
-		read, rows := r.Inputs[0], tensor.Find(r.Inputs, "features").Rows()
-		if last {
-			read = r.Inputs[len(r.Inputs)-1]
-		}
-		scores := oip.Tensor{Name: tensor.Scores, Datatype: oip.Float32, Shape: []int64{int64(rows)}}
-		for range rows {
-			scores.Raw = wire.FP32.Append(scores.Raw, float64(read.Name[0]))
-		}
-		return &oip.Response{Outputs: []oip.Tensor{scores}}, nil
+		*got = strings.Join(list, ",")
+		rows, value, err := score(r.Inputs)
+		scores := oip.Tensor{Name: "predict", Datatype: oip.Float32, Shape: []int64{int64(rows)}, Raw: slices.Repeat(wire.FP32.Append(nil, value), rows)}
+		return &oip.Response{Outputs: []oip.Tensor{scores}}, err
 	}
 }
 
-// namesGiven returns the inputs that a ranking query gives such a model.
-func namesGiven(t *testing.T, o Options, last bool) (got []string) {
-	infer := byPlace(last, &got)
-	if _, err := probed(t, oip.Metadata{}, o, infer).Run([]wire.Rows{trialRow}, infer); err != nil {
-		t.Fatal(err)
+func mostRowsOf(inputs []oip.Tensor) (rows int) {
+	for _, in := range inputs {
+		rows = max(rows, in.Rows())
 	}
-	return got
+	return rows
 }
 
-func TestAModelOfAnyNameThatReadsByPlaceGetsTheFeaturesThereAndTheIDsToo(t *testing.T) {
-	for last, want := range map[bool][]string{false: {"features", "shopper", "products"}, true: {"shopper", "products", "features"}} {
-		for _, o := range []Options{{PerRow: []string{tensor.Every}}, {}} {
-			if got := namesGiven(t, o, last); !slices.Equal(got, want) {
-				t.Errorf("per_row=%v: it got %v, want %v", o.PerRow, got, want)
+func TestNothingThatAModelAnswersChangesWhatARankingQuerySendsIt(t *testing.T) {
+	const usual = "shopper:UINT64,products:UINT64,features:FP32"
+	random, refused := rand.New(rand.NewPCG(5, 5)), errors.New("refused")
+	refusing := func(bad func(oip.Tensor) bool) func([]oip.Tensor) (int, float64, error) {
+		return func(in []oip.Tensor) (int, float64, error) {
+			if slices.ContainsFunc(in, bad) {
+				return 0, 0, refused
 			}
+			return mostRowsOf(in), 1, nil
 		}
 	}
-}
-
-func TestUnderPerRowAModelOfAnyNameGetsTheIDs(t *testing.T) {
-	if got := namesGiven(t, Options{PerRow: []string{tensor.Every}}, false); len(got) != 3 {
-		t.Errorf("it got %v", got)
+	models := map[string]func(in []oip.Tensor) (int, float64, error){
+		"is constant":     func(in []oip.Tensor) (int, float64, error) { return mostRowsOf(in), 0, nil },
+		"is random":       func(in []oip.Tensor) (int, float64, error) { return mostRowsOf(in), random.Float64(), nil },
+		"reads the first": func(in []oip.Tensor) (int, float64, error) { return mostRowsOf(in), float64(in[0].Name[0]), nil },
+		"reads the last": func(in []oip.Tensor) (int, float64, error) {
+			return mostRowsOf(in), float64(in[len(in)-1].Name[0]), nil
+		},
+		"takes no IDs":    refusing(func(in oip.Tensor) bool { return !in.Datatype.Float() }),
+		"has no UINT64":   refusing(func(in oip.Tensor) bool { return in.Datatype == oip.Uint64 }),
+		"fails at random": refusing(func(oip.Tensor) bool { return random.IntN(4) == 0 }),
 	}
-}
-
-func TestAModelThatNeedsIDsOrRefusesTheTrialsGetsItsCallers(t *testing.T) {
-	const known = 1001
-	for _, needsIDs := range []bool{true, false} {
-		infer := func(r *oip.Request) (*oip.Response, error) {
-			var id uint64
-			products := tensor.Find(r.Inputs, "products")
-			if products != nil {
-				id = products.Bits(0, 8)
-			}
-			if id != known && needsIDs == (products == nil) {
-				return nil, errors.New("refused")
-			}
-			rows := tensor.Find(r.Inputs, "features").Rows()
-			raw := slices.Repeat(wire.FP32.Append(nil, float64(id)), rows)
-			return &oip.Response{Outputs: []oip.Tensor{{Name: tensor.Scores, Datatype: oip.Float32, Shape: []int64{int64(rows)}, Raw: raw}}}, nil
-		}
-		query := trialRow
-		query.IDs = tensor.AppendBits(nil, known, int(query.Format.IDBytes))
-		for _, o := range []Options{{PerRow: []string{tensor.Every}}, {}} {
-			if got, err := probed(t, oip.Metadata{}, o, infer).Run([]wire.Rows{query}, infer); err != nil || wire.FP32.Value(got) != known {
-				t.Errorf("it needs IDs: %v; per_row=%v: it got %v: %v", needsIDs, o.PerRow, got, err)
-			}
-		}
-	}
-}
-
-func TestAStrictModelLosesTheIDsOnlyIfItTakesNoSecondInput(t *testing.T) {
-	calls := 0
-	for name, c := range map[string]struct {
-		refusal func(id *oip.Tensor) error
-		inputs  int
-	}{
-		"it has no UINT64": {func(id *oip.Tensor) error {
-			return map[oip.Datatype]error{oip.Uint64: errors.New("no such type")}[id.Datatype]
-		}, 3},
-		"it knows its names and its IDs": {func(id *oip.Tensor) error {
-			if id.Name != "shopper" && id.Name != "products" {
-				return errors.New("no such input")
-			}
-			return map[bool]error{true: errors.New("no such ID")}[id.Bits(0, 8) != 1001]
-		}, 3},
-		"it names the input":    {func(id *oip.Tensor) error { return errors.New("no input " + id.Name) }, 1},
-		"it numbers its errors": {func(*oip.Tensor) error { calls++; return fmt.Errorf("error %d", calls) }, 1},
+	for names, want := range map[Names]string{
+		{}:                              usual,
+		{Scores: "predict"}:             usual,
+		{Features: "x"}:                 "x:FP32",
+		{Features: "x", Products: "id"}: "id:UINT64,x:FP32",
+		{Order: "features"}:             "features:FP32",
+		{Order: "shopper,products"}:     "shopper:UINT64,products:UINT64",
+		{Order: "features:FP64, products:int32,shopper:INT64", Shopper: "user"}: "features:FP64,products:INT32,user:INT64",
 	} {
-		var got []string
-		infer := func(r *oip.Request) (*oip.Response, error) {
-			for i := range r.Inputs {
-				if id := &r.Inputs[i]; id.Name != "features" && c.refusal(id) != nil {
-					return nil, c.refusal(id)
+		for habit, model := range models {
+			for _, perRow := range [][]string{nil, {tensor.Every}} {
+				var got string
+				infer := scoring(&got, model)
+				c := probed(t, oip.Metadata{}, Options{Names: names, PerRow: perRow}, infer)
+				got = ""
+				if _, err := c.Run([]wire.Rows{trialRow}, infer); got != want {
+					t.Errorf("with %+v and per_row=%v, a model that %s got %s, want %s: %v", names, perRow, habit, got, want, err)
+				}
+				if declared := want != usual; c.signature.TakesAnyInputs() == declared {
+					t.Errorf("with %+v, a model that %s has the signature %s", names, habit, c.Signature())
 				}
 			}
-			return byPlace(false, &got)(r)
 		}
-		query := trialRow
-		query.Shopper, query.IDs = 1001, tensor.AppendBits(nil, 1001, int(query.Format.IDBytes))
-		if _, err := probed(t, oip.Metadata{}, Options{}, infer).Run([]wire.Rows{query}, infer); err != nil || len(got) != c.inputs {
-			t.Errorf("%s, and got %v: %v", name, got, err)
+	}
+}
+
+func TestAModelThatGivesNoScoreForEachProductIsSentNoRankingQuery(t *testing.T) {
+	var got string
+	c := probed(t, oip.Metadata{}, Options{}, scoring(&got, func(in []oip.Tensor) (int, float64, error) { return in[0].Rows(), 1, nil }))
+	if err := c.Check([]wire.Rows{trialRow}); err == nil || !strings.Contains(err.Error(), "--ranking-inputs") || c.Untried() == nil {
+		t.Errorf("a ranking query gets %v", err)
+	}
+}
+
+func TestABadListOfRankingInputsIsRefusedWithItsCause(t *testing.T) {
+	for order, cause := range map[string]string{
+		"features,ids": `"ids"`, "features,": `""`, "features,features": "twice", "products:FP32": "IDs must be", "features:INT64": "must be FP32",
+		"shopper": "needs products or features",
+	} {
+		if _, err := New(oip.Metadata{}, Options{Names: Names{Order: order}}); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gets %v", order, err)
 		}
+	}
+	declaring := oip.Metadata{Inputs: []tensor.Spec{{Name: "x", Datatype: oip.Float32, Shape: []int64{-1, 1}}}}
+	if _, err := New(declaring, Options{Names: Names{Order: "features"}}); err == nil || !strings.Contains(err.Error(), "declares") {
+		t.Errorf("a model that declares its inputs gets %v", err)
+	}
+}
+
+func TestAModelWhoseInputsAreAllOptionalIsTriedWithTheFirst(t *testing.T) {
+	var got string
+	infer := scoring(&got, func(in []oip.Tensor) (int, float64, error) { return mostRowsOf(in), 1, nil })
+	m := oip.Metadata{Inputs: []tensor.Spec{{Name: "ids", Datatype: oip.Int64, Shape: []int64{-1, 1}}, {Name: "codes", Datatype: oip.Int32, Shape: []int64{-1, 1}}}}
+	c := probed(t, m, Options{Optional: []string{"ids", "codes"}}, infer)
+	if _, err := c.Run(c.Sample(1, 1), infer); err != nil || got != "ids:INT64" {
+		t.Errorf("its trial has %q: %v", got, err)
+	}
+	if advice := c.Advice(c.Sample(1, 1)); !strings.Contains(advice, "sample_file") {
+		t.Errorf("if it refuses that, the advice is %q", advice)
 	}
 }

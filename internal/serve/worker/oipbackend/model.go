@@ -20,7 +20,7 @@ import (
 
 // Names says which of the model's tensors is which, as codec.Names does.
 type Names struct {
-	Shopper, Products, Features, Scores string
+	Shopper, Products, Features, Scores, Order string
 	// Version is the model's version, for a server that names none, and Basis says who has given it. If it is empty, no query of such
 	// a server is split, and the cluster lists it as listedVersion says.
 	Version string
@@ -82,7 +82,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 	}
 	n := m.names
 	options := codec.Options{
-		Names:    codec.Names{Shopper: n.Shopper, Products: n.Products, Features: n.Features, Scores: n.Scores},
+		Names:    codec.Names{Shopper: n.Shopper, Products: n.Products, Features: n.Features, Scores: n.Scores, Order: n.Order},
 		PerQuery: m.client.PerQuery, PerRow: m.client.PerRow, Repeat: m.client.Repeat, KeepParameters: m.client.KeepParameters,
 	}
 	config, err := m.client.Negotiate(ctx)
@@ -195,7 +195,7 @@ func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, 
 		err = &modelclient.AnswerError{Status: http.StatusOK, Text: err.Error()}
 	}
 	if err != nil || last == nil {
-		return scores, by, err
+		return scores, by, m.advise(err, parts)
 	}
 	by = wire.Model{Name: m.client.Name, Real: true, Features: m.Precision(), Scores: m.Scores(), Signature: m.Signature()}
 	if m.Divides() && shared {
@@ -205,6 +205,18 @@ func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, 
 	}
 	by.Version, err = m.versionOf(ctx, last)
 	return scores, by, aside(err)
+}
+
+// advise adds to a server's error what the operator can do, if the worker chose the form of the request.
+func (m *Model) advise(err error, parts []wire.Rows) error {
+	answer, answered := errors.AsType[*modelclient.AnswerError](err)
+	if how, _ := classify(err); !answered || how == busy || how == declined {
+		return err
+	}
+	if advice := m.Advice(parts); advice != "" {
+		return &modelclient.AnswerError{Status: answer.Status, Text: answer.Text + " (" + advice + ")"}
+	}
+	return err
 }
 
 // aside returns the error of a call that holds nothing of a batch's, so that no query is blamed for it.

@@ -112,7 +112,7 @@ func TestMergedBatchReachesTheModelRowByRow(t *testing.T) {
 		"binary":      {&server{metadata: everything, binary: true}, Names{Shopper: "user"}, []float32{111.5, 122.25, 233.125}},
 		"JSON":        {&server{metadata: everything}, Names{Shopper: "user"}, []float32{111.5, 122.25, 233.125}},
 		"no metadata": {&server{}, Names{Features: "x"}, []float32{1.5, 2.25, 3.125}},
-		"nor a name":  {&server{}, Names{}, []float32{111.5, 22.25, 233.125}}, // each call has its shopper once
+		"an order":    {&server{}, Names{Order: "features,shopper,products"}, []float32{111.5, 22.25, 233.125}}, // each call has its shopper once
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, err := connect(t, c.server, c.names)

@@ -219,6 +219,7 @@ func TestEachRankingQueryKeepsItsOwnPrecision(t *testing.T) {
 	t.Parallel()
 	// As NumPy does, it computes in the type of its input. The score is that type's size.
 	s := script{name: "m", version: "1", model: func(in []oip.Tensor) []oip.Tensor {
+		in = in[len(in)-1:]
 		if rows := in[0].Rows(); in[0].Datatype == oip.Float64 {
 			return []oip.Tensor{client.NewTensor("predict", slices.Repeat([]float64{8}, rows), rows, 1)}
 		}
