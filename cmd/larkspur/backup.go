@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"larkspur/internal/control/admin"
@@ -10,6 +12,7 @@ import (
 func init() {
 	register("backup", groupOperate, "Write everything that the controllers have saved to a file.", &backupCommand{})
 	register("restore", groupOperate, "Restart the controllers' history from a backup, or from one survivor.", &restoreCommand{})
+	register("confirm-restore", groupOperate, "Let a restored cluster rent, and accept the backup's tokens, without the registrars' word.", &confirmRestoreCommand{})
 }
 
 type backupCommand struct {
@@ -39,10 +42,11 @@ type restoreCommand struct {
 	Dir     string `required:"" help:"One controller's folder. Stop every controller first."`
 	Members int    `help:"How many controllers the restored cluster has, if not as many as before."`
 	Force   bool   `help:"Restore a file even though the folder holds a later version."`
+	Confirm bool   `help:"Trust the backup's budget and tokens, without waiting for the registrars. Use it only if their folders are lost too."`
 }
 
 func (c *restoreCommand) Run() error {
-	r, err := admin.Restore(admin.RestoreOptions{File: c.File, Dir: c.Dir, Members: c.Members, Force: c.Force, Now: time.Now()})
+	r, err := admin.Restore(admin.RestoreOptions{File: c.File, Dir: c.Dir, Members: c.Members, Force: c.Force, Confirm: c.Confirm, Now: time.Now()})
 	return c.print(r, err, func(t table) {
 		t.row("Restored version %d as version %d. Start all %d controllers; the others copy this one.", r.From, r.Version, r.Members)
 		for _, kept := range r.Kept {
@@ -51,5 +55,18 @@ func (c *restoreCommand) Run() error {
 		if r.SetAside != "" {
 			t.row("The folder's log was damaged, and is now %s.", r.SetAside)
 		}
+		t.row("The budget is $%.2f an hour, and the tenants are: %s.", r.BudgetUSD, cmp.Or(strings.Join(r.Tenants, ", "), "none"))
+		if r.Confirmed {
+			t.row("You have confirmed those. A later cut or revocation holds only once the controllers hear of it.")
+		} else {
+			t.row("Nothing will be rented, and no tenant's token accepted, until a majority of the registrars confirms those, so start them on their " +
+				"old folders. If the folders are lost, repeat any later cut or revocation once the controllers run, and then run 'larkspur confirm-restore'.")
+		}
 	})
+}
+
+type confirmRestoreCommand struct{ changeFlags }
+
+func (c *confirmRestoreCommand) Run(ctx context.Context) error {
+	return c.sendBriefly(ctx, admin.Change{ConfirmRestore: true})
 }

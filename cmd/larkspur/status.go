@@ -37,6 +37,9 @@ func showStatus(t table, s telemetry.Status) {
 	t.row("version\t%d (%.12s), policy %s, led by %s in term %d", s.Version, s.Hash, s.Policy, s.Controller.Name, s.Controller.Term)
 	t.row("spend\t$%.2f an hour, of a budget of $%.2f; the cloud bills at most $%.2f", s.CommittedUSD, s.BudgetUSD, s.LedgerUSD)
 	showAllIn(t, &s.AllIn)
+	if s.RestoreUnconfirmed != "" {
+		t.row("restore\tunconfirmed: %s", s.RestoreUnconfirmed)
+	}
 	if left := s.CountsInSeconds; left != nil && *left > 0 {
 		t.row("renting\twaits %v more, until the cloud must have listed every machine from before the founding, the restore or the restart. "+
 			"Until then the bill may be higher", time.Duration(*left)*time.Second)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/store"
 	"larkspur/lab/cut"
 )
@@ -30,10 +31,7 @@ func (c *cluster) restore() {
 		c.members = append(c.members, c.newHost().name)
 	}
 	c.note("backup %d is restored on %v, with %+v", from, c.members, w)
-	said := c.word
-	if !foldersKnow && !w.registrars && (!w.dispatcher || w.isLate) {
-		c.word = noWord
-	}
+	asked := len(c.askedUnder)
 	c.keepOnly(w)
 	c.restoreFolder(c.host(pick(c.draw, c.members...)), c.backups[from])
 	for _, name := range c.members {
@@ -50,8 +48,23 @@ func (c *cluster) restore() {
 		c.RunFor(pick(c.draw, time.Second, 20*time.Second))
 		c.nodes[dispatchers[0]].Heal(0)
 		c.RunFor(10 * time.Second)
-		c.word = said
 	}
+	if w.registrars {
+		c.await("the registrars to confirm the restore", 10*time.Second, func() bool { return c.leader().Status().Unconfirmed == "" })
+		return
+	}
+	c.expectToWaitForTheOperator(asked)
+	if !foldersKnow && !w.dispatcher {
+		c.word = noWord
+	}
+	c.await("the operator's word", time.Minute, func() bool { return c.send(edits.Edit{ConfirmRestore: true}) })
+}
+
+// expectToWaitForTheOperator checks that blank registrars confirm nothing. That many machines had been asked for before the restore.
+func (c *cluster) expectToWaitForTheOperator(asked int) {
+	c.RunFor(8 * time.Second)
+	c.expect(c.leader().Status().Unconfirmed != "", "blank registrars have confirmed the restore")
+	c.expect(len(c.askedUnder) == asked, "machines were asked for, though nobody has confirmed the restore")
 }
 
 // keepOnly has the other witnesses forget what they know.

@@ -30,6 +30,8 @@ type Status struct {
 	// CutPending says that the budget was cut, and that machines or requests from before may still be billed above it.
 	CutPending bool          `json:"cut_pending"`
 	AllIn      catalog.AllIn `json:"all_in"`
+	// RestoreUnconfirmed is set while a restore rents nothing and accepts no token from its backup. It says how to end that.
+	RestoreUnconfirmed string `json:"restore_unconfirmed,omitempty"`
 	// InsureZone says that the pool is to meet the demand without any one zone.
 	InsureZone bool   `json:"insure_zone"`
 	Zones      []Zone `json:"zones,omitempty"`

@@ -50,6 +50,8 @@ type Change struct {
 	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`
 	// Members begins a change of the controllers or the registrars, or withdraws one.
 	Members *members.Edit `json:"members,omitempty"`
+	// ConfirmRestore ends a restore's wait for the registrars, on the operator's word that it lacks no later cut or revocation.
+	ConfirmRestore bool `json:"confirm_restore,omitempty"`
 	// BaseVersion is the latest version at the time that the change was first sent. The change is refused, with 409, if
 	// an operator has set any of the same settings since. Client.Change fills it in.
 	BaseVersion *uint64 `json:"base_version,omitempty"`

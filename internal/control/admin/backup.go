@@ -113,6 +113,7 @@ type RestoreOptions struct {
 	Dir     string // a stopped controller's folder
 	Members int    // 0 means as many as before
 	Force   bool   // use File even if Dir holds a later version
+	Confirm bool   // don't wait for the registrars to confirm the budget and the tokens
 	Now     time.Time
 }
 
@@ -121,6 +122,10 @@ type Restored struct {
 	From    uint64 `json:"from_version"`
 	Version uint64 `json:"version"`
 	Members int    `json:"controllers"`
+	// BudgetUSD and Tenants are in force once the restore is confirmed, unless it hears of a later cut or revocation.
+	BudgetUSD float64  `json:"budget_usd_per_hour"`
+	Tenants   []string `json:"tenants,omitempty"`
+	Confirmed bool     `json:"confirmed"`
 	// Kept names what the folder knew beyond the backup, and the restore has not undone.
 	Kept []string `json:"kept,omitempty"`
 	// SetAside is where the folder's own log was moved to, if it was damaged.
@@ -161,7 +166,18 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 		source = newBackup(log.Members(), own.Number, store.Source(&log))
 	}
 	start, err := store.Restore(source.State, store.Witness(&log).Snapshot(), opts.Now)
-	r = Restored{From: source.Version, Version: start.Version.Number, Members: cmp.Or(opts.Members, source.Members), Kept: start.Kept}
+	if err == nil && opts.Confirm {
+		err = start.Confirm()
+	}
+	r = Restored{
+		From: source.Version, Version: start.Version.Number, Members: cmp.Or(opts.Members, source.Members), Kept: start.Kept,
+		BudgetUSD: start.Budget.USD(), Confirmed: opts.Confirm,
+	}
+	for _, t := range start.Tenants {
+		if !t.Revoked {
+			r.Tenants = append(r.Tenants, t.Name)
+		}
+	}
 	switch {
 	case err != nil:
 		return r, err

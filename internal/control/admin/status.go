@@ -36,7 +36,7 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 	status := telemetry.Status{
 		Controller: s.self(), Version: c.Version.Number, Hash: c.Version.Hash, Policy: c.Settings.Policy, Ready: live.Ready,
 		BudgetUSD: c.Version.Budget.USD(), CommittedUSD: c.Version.Spend.USD(),
-		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers, CutPending: s.cutPending(),
+		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers, CutPending: s.cutPending(), RestoreUnconfirmed: live.Unconfirmed,
 		PredecessorsUSD: c.Predecessors.Bill.USD(), Predecessors: c.Predecessors.Clusters,
 		DemandQPS: c.Settings.Demand(), AutoDemand: c.Settings.Auto, RatedQPS: c.Rating.QPS, Workloads: workloads(&c.Settings),
 		Reserve: describeReserve(&c.Settings), Protocol: c.Settings.Protocol.String(), MachinesRatedQPS: c.Rating.MachinesQPS,

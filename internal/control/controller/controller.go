@@ -78,6 +78,8 @@ type Status struct {
 	consensus.Status
 	// LedgerRate is the most that the cloud can be billing for an hour, as far as it knows.
 	LedgerRate catalog.Money `json:"ledger_rate"`
+	// Unconfirmed says what a restore waits for, until the registrars or the operator have confirmed it.
+	Unconfirmed string `json:"unconfirmed,omitempty"`
 	// The rest is known only while it leads.
 
 	// CloudAnswers says whether the cloud can be reached.
@@ -161,17 +163,19 @@ func (c *Controller) Snapshot() []byte { return c.state.Snapshot() }
 func (c *Controller) Status() Status {
 	s := Status{Status: c.member.Status()}
 	s.Recovering = cmp.Or(s.Recovering, c.state.Halted())
+	s.Unconfirmed = c.state.AwaitedConfirmation()
 	s.LedgerRate = c.state.Liability() + c.state.Predecessors.Bill
 	if c.rollCall != nil && c.opts.Provider != nil { // a count follows, and until then the bill may lack machines
 		s.CountsIn = new(time.Duration)
 	}
 	if l := c.leader; l != nil {
 		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.ledger.OrphansPrice()+l.ledger.Predecessors().Bill, l.ledger.Answers()
-		if mayRent := l.ledger.MayClaim() || (c.state.Counted() && l.ledger.Listed()); c.opts.Provider != nil && !mayRent {
+		counted := c.state.Counted() || (c.state.Unconfirmed() && l.ledger.Counted()) // the proof is saved once the restore is confirmed
+		if mayRent := l.ledger.MayClaim() || (counted && l.ledger.Listed()); c.opts.Provider != nil && !mayRent {
 			s.CountsIn = new(l.ledger.CountsIn())
 		}
 		s.Dispatchers = map[string]uint64{}
-		s.Ready = c.state.Ready()
+		s.Ready = c.state.Ready() && !c.state.Unconfirmed()
 		for _, link := range l.links {
 			if link.version > 0 && l.presence.Reporting(link.join.Name, c.env.Now()) {
 				s.Dispatchers[link.join.Name] = link.version

@@ -56,7 +56,8 @@ func (c *Controller) sign() {
 // saveCount writes into a draft the proof, once the ledger has it, and the predecessors' bill. It reports whether that bill
 // has risen, which is as urgent as a cut.
 func (l *leader) saveCount(d *store.Draft) bool {
-	if !d.Base.Counted() && l.ledger.Counted() {
+	// Nothing is rented without the proof, so withholding it is how an unconfirmed restore waits.
+	if !d.Base.Counted() && l.ledger.Counted() && !l.state.Unconfirmed() {
 		d.Change.CountedEpoch = d.Base.Epoch
 		d.Note("the cloud has been counted, so machines may be rented")
 	}

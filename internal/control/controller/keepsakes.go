@@ -14,24 +14,27 @@ func (l *leader) leaveKeepsake() {
 }
 
 // vetKeepsake judges the version that a registrar holds, which the roll call may have missed. It reports whether the leader goes on.
+// If the registrar has news, or confirms a restore, another roll call saves that before the keepsake is replaced.
 func (l *leader) vetKeepsake(addr string, data []byte) bool {
 	s := &l.state
 	used := s.ReadKeepsake(data)
-	if used == nil || s.Has(used) {
+	if used == nil {
 		return true
 	}
-	if !s.GivenUp(used) && !s.SavedByReplaced(used) {
-		l.halt(store.Loss{Registrar: addr, Used: *used})
-		return false
-	}
 	news := store.NewDraft(&s.Config)
-	s.HearInformant(news, used)
-	if news.Empty() {
+	if !s.Has(used) {
+		if !s.GivenUp(used) && !s.SavedByReplaced(used) {
+			l.halt(store.Loss{Registrar: addr, Used: *used})
+			return false
+		}
+		s.HearInformant(news, used)
+	}
+	if news.Empty() && !s.IsNewWitness(addr, used) {
 		return true
 	}
 	l.leaveOffice()
 	l.rollCall = newRollCall(l.Controller)
-	l.rollCall.inEpoch, l.rollCall.informants[used.Hash+atARegistrar] = true, used
+	l.rollCall.inEpoch, l.rollCall.informants[used.Hash+atARegistrar], l.rollCall.keepsakes[addr] = true, used, used
 	return false
 }
 
@@ -49,8 +52,13 @@ func (r *rollCall) hearKeepsakes() bool {
 	}
 	kept, enough := r.trail.Keepsakes(s.Settings.MemberLists())
 	for _, addr := range sets.Sorted(kept) {
-		switch used := s.ReadKeepsake(kept[addr]); {
-		case used == nil || (s.Has(used) && !s.Restoration.Unheard):
+		used := s.ReadKeepsake(kept[addr])
+		if used == nil {
+			continue
+		}
+		r.keepsakes[addr] = used
+		switch {
+		case s.Has(used) && !s.Restoration.Unheard:
 		case s.GivenUp(used) || s.SavedByReplaced(used):
 			r.informants[used.Hash+atARegistrar] = used
 		default:

@@ -23,17 +23,6 @@ func TestKnownIssueARestoreWithNoInformantKeepsTheTypeOfTheOperatorsWorkers(t *t
 	r.expect(r.saved().Catalog.Type("cheap") != nil, "dispatchers would turn the worker away")
 }
 
-func TestKnownIssueARevocationOutlivesItsOnlyWitness(t *testing.T) {
-	known.Issue(t, "nothing that is left has heard of it")
-	r := ready(t, quick(100, 50))
-	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
-	backup := r.leader().Snapshot()
-	r.change(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Revoke: true}})
-	r.restoreWith(noInformant, backup)
-	r.RunFor(10 * time.Second)
-	r.expect(!honours(r.saved().Tenants, tokenHash(1)), "the token is good again")
-}
-
 // The rig fails at a version that hides a cut.
 func TestKnownIssueARestoreWithNoInformantShowsItsCutBeforeTheListing(t *testing.T) {
 	known.Issue(t, "only an informant or a listing tells of the bill")

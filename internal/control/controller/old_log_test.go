@@ -13,7 +13,6 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/store"
-	"larkspur/lab/known"
 )
 
 // oldLog returns a log of release 0.5.0, with more changes as that release saved them: the disk shows all but the last as committed.
@@ -47,8 +46,8 @@ func oldLog(t *testing.T, changes string) consensus.State {
 	return log
 }
 
-// restoreOldLogs restores the first of three such logs that many times, starts the controllers, and says what limits they keep.
-func restoreOldLogs(t *testing.T, times int, logs string) string {
+// startOldLogs restores the first of three such logs that many times, starts the controllers, and returns the first.
+func startOldLogs(t *testing.T, times int, logs string) *Controller {
 	s := newStored(t, "format6-shared")
 	for i, changes := range strings.Fields(logs) {
 		log := oldLog(t, changes)
@@ -65,10 +64,15 @@ func restoreOldLogs(t *testing.T, times int, logs string) string {
 		}
 	}
 	s.run()
-	c := s.controllers[0].Config()
-	if c.Version.Number == 0 {
+	if s.controllers[0].Config().Version.Number == 0 {
 		t.Fatalf("the restore didn't end: %s", s.controllers[0].Status().Recovering)
 	}
+	return s.controllers[0]
+}
+
+// restoreOldLogs says what limits they then keep.
+func restoreOldLogs(t *testing.T, times int, logs string) string {
+	c := startOldLogs(t, times, logs).Config()
 	access := map[bool]string{true: "x", false: "o"}[c.Settings.Tenants[c.Settings.Tenants.Index(config.DefaultTenant)].Revoked]
 	return fmt.Sprint(min(c.Settings.Budget, c.Limits.Budget.Amount).USD(), access)
 }
@@ -99,9 +103,10 @@ func TestARestoreFromAnEarlierReleasesLogKeepsJustWhatWasSaved(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnEarlierReleasesOnlyLogGivesNoUnsavedRaise(t *testing.T) {
-	known.Issue(t, "that log is the same whether or not its last raise was saved")
-	if got := restoreOldLogs(t, 1, "3d8 lost lost"); got != "3o" { // the lost ones ended before the raise
-		t.Errorf("the limits are %s", got)
+// That log is the same whether or not its last raise was saved, so the operator must look at the budget before it buys anything.
+func TestAnEarlierReleasesOnlyLogGivesNoUnsavedRaise(t *testing.T) {
+	c := startOldLogs(t, 1, "3d8 lost lost") // the lost ones ended before the raise
+	if !c.state.Unconfirmed() || c.state.Counted() || c.state.Restoration.Fallback == nil {
+		t.Errorf("the raise can be spent, or no late informant could take it back: %+v", c.state.Restoration)
 	}
 }

@@ -26,6 +26,9 @@ func (r *rig) restore(i int, backup []byte, now time.Time) store.Restored {
 	r.must(err)
 	start, err := store.Restore(backup, folder, now)
 	r.must(err)
+	if !r.unconfirmed { // the rig has no registrars, so only the operator can confirm
+		r.must(start.Confirm())
+	}
 	r.must(r.disks[i].Save(consensus.Refound(3, max(start.Version.Number, log.Term+1), start.Snapshot)))
 	return start
 }

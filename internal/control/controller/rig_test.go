@@ -67,6 +67,8 @@ type rig struct {
 	newTag   bool // the controllers say so, whatever the cloud has seen
 	// restoresCuts says that a backup may have a lower budget than the pool costs. With no informant, only a listing can show that.
 	restoresCuts bool
+	// unconfirmed says that the operator restores without --confirm.
+	unconfirmed bool
 	// dawn is what the controllers' clocks read at the start, in milliseconds.
 	dawn int64
 	// slowness is added to the planner's time.

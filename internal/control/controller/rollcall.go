@@ -99,7 +99,8 @@ type rollCall struct {
 	unproven *store.Loss
 	// informants has the versions that a restore gave up, by hash.
 	informants map[string]*uplink.Used
-	trail      members.Trail // which only a restore follows
+	keepsakes  map[string]*uplink.Used // the version in each registrar's, by address
+	trail      members.Trail           // which only a restore follows
 	timer      node.Timer
 	began      time.Duration
 	saving     bool     // the roll call's version
@@ -109,7 +110,7 @@ type rollCall struct {
 }
 
 func newRollCall(c *Controller) *rollCall {
-	r := &rollCall{c: c, answered: map[string]bool{}, informants: map[string]*uplink.Used{}, began: c.env.Now()}
+	r := &rollCall{c: c, answered: map[string]bool{}, informants: map[string]*uplink.Used{}, keepsakes: map[string]*uplink.Used{}, began: c.env.Now()}
 	r.timer = c.env.NewTimer(r.review)
 	r.timer.Set(r.began + minRollCall)
 	r.trail = members.NewTrail(c.env, c.state.KeepsakeName(), func() {
@@ -185,12 +186,11 @@ func (r *rollCall) conclude(silent []string) {
 	for _, hash := range sets.Sorted(r.informants) {
 		s.HearInformant(d, r.informants[hash])
 	}
-	if s.Restoration.Fallback != nil {
-		s.EditRestoration(d).Fallback = nil
-	}
 	end, _ := r.followTrail()
 	end.Absent = silent
 	s.HearRegistrars(d, end)
+	s.HearWitnesses(d, r.keepsakes)
+	s.DropFallback(d)
 	if d.Empty() {
 		c.lead()
 		r.close()

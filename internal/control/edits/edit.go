@@ -60,6 +60,8 @@ type Edit struct {
 	// Undrain names a drained worker of the operator's own, to take back into service.
 	Undrain          string `json:"undrain,omitempty"`
 	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`
+	// ConfirmRestore is the operator's word that a restore lacks no later cut or revocation.
+	ConfirmRestore bool `json:"confirm_restore,omitempty"`
 	// Members changes the controllers or the registrars. The leader sets Vetted before it queues the edit.
 	Members *members.Edit   `json:"members,omitempty"`
 	Vetted  *members.Vetted `json:"-"`
@@ -138,6 +140,9 @@ func (ed Editor) write(d *store.Draft, e Edit) error {
 	if e.Budget != nil {
 		s.Budget = *e.Budget
 		d.Note("budget set to $%.2f an hour", s.Budget.USD())
+	}
+	if e.ConfirmRestore {
+		ed.saved.ConfirmRestore(d)
 	}
 	if e.Protocol != nil {
 		s.Protocol = *e.Protocol

@@ -53,6 +53,7 @@ func (e *Edit) settings(s *store.Settings) (names []string) {
 	add(e.Protocol != nil, store.ProtocolSetting)
 	add(e.Workload != nil, store.WorkloadSetting+of)
 	add(e.RemoveFloor != "", store.FloorSetting+e.RemoveFloor+of)
+	add(e.ConfirmRestore, store.ConfirmationSetting)
 	add(e.Members != nil, store.MembersSetting)
 	add(e.Drain != "", store.WorkerSetting+e.Drain)
 	add(e.Undrain != "", store.WorkerSetting+e.Undrain)

@@ -128,7 +128,7 @@ func (r *rebuilder) adopt(d *store.Draft, orphans []provider.Instance) {
 	})
 	idle, free := r.fleet.Victims(d.Find(func(m store.Machine) bool { return m.InPool() && !r.presence.Attached(m.Name) }), d.Membership().CellCount()), d.Free()
 	// A listing may show an instance before its name, so one that can't be placed may wait for the count, if the budget holds it.
-	mayWait := !d.Base.Counted() && r.ledger.OrphansPrice() <= d.Base.Spare()+d.Settings().Budget-d.Base.Settings.Budget
+	mayWait := !d.Base.Counted() && !r.ledger.Waited() && r.ledger.OrphansPrice() <= d.Base.Spare()+d.Settings().Budget-d.Base.Settings.Budget
 	// A shared machine that the restored version gives another type must join again. One that never does holds nothing.
 	// A machine whose version the cloud doesn't name must join to say it.
 	mayRejoin := r.now < r.presence.Began()+AdoptWithin

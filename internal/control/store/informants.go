@@ -44,6 +44,9 @@ type legacy struct {
 	Eras eras `json:"eras,omitempty"`
 	// Uninformed says that it is of a restore that never ran, and that had heard from nothing which did.
 	Uninformed bool `json:"uninformed,omitempty"`
+	// Unconfirmed says that it is of a restore that nobody had confirmed, but for the registrars in Witnesses.
+	Unconfirmed bool     `json:"unconfirmed,omitempty"`
+	Witnesses   []string `json:"witnesses,omitempty"`
 }
 
 func (s *State) legacy() legacy {
@@ -55,6 +58,9 @@ func (s *State) legacy() legacy {
 	}
 	if r := &s.Restoration; r.Unheard { // its own epoch would pass for later than any that ran
 		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
+	}
+	if u := s.Restoration.Unconfirmed; u != nil {
+		l.Unconfirmed, l.Witnesses = true, u.Witnesses
 	}
 	maps.Copy(l.Prices, s.Settings.DroppedPrices)
 	if m := s.Settings.Model(""); m != nil && l.RealModel {
@@ -149,13 +155,11 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 
 // keepLimits merges an informant's limits into a draft, and revokes what they call for. The leader makes the cut (KeepCut).
 func (s *State) keepLimits(d *Draft, heard limits.Limits) {
-	// What an operator has set since the restore is the later word, even if the restore's clock was behind.
-	setSince := func(word limits.Stamp) bool { return word.Version > s.Restored && s.InEra(word.Epoch, word.Version) }
 	words := []catalog.Money{heard.Budget.Amount, cmp.Or(d.Change.Limits, &s.Limits).Budget.Amount}
-	if setSince(s.Limits.Budget.Stamp) {
+	if s.setSinceRestore(s.Limits.Budget.Stamp) {
 		heard.Budget = s.Limits.Budget
 	}
-	maps.DeleteFunc(heard.Tenants, func(name string, _ limits.Access) bool { return setSince(s.Limits.Tenants[name].Stamp) })
+	maps.DeleteFunc(heard.Tenants, func(name string, _ limits.Access) bool { return s.setSinceRestore(s.Limits.Tenants[name].Stamp) })
 
 	is := *cmp.Or(d.Change.Limits, &s.Limits)
 	is.Merge(heard)
@@ -163,6 +167,11 @@ func (s *State) keepLimits(d *Draft, heard limits.Limits) {
 		is.NoteFormer(higher)
 	}
 	s.setLimits(d, is)
+}
+
+// setSinceRestore reports whether an operator gave a word after the restore. It is then the later one, even if the restore's clock was behind.
+func (s *State) setSinceRestore(word limits.Stamp) bool {
+	return word.Version > s.Restored && s.InEra(word.Epoch, word.Version)
 }
 
 func (s *State) setLimits(d *Draft, is limits.Limits) {

@@ -100,7 +100,7 @@ func (s *State) InEra(epoch, version uint64) bool { return s.Eras.has(epoch, ver
 // Published returns what dispatchers get of the latest version. Its proof lets a later leader tell that they didn't make it up.
 func (s *State) Published() *config.Snapshot {
 	v := s.ConfigSnapshot()
-	v.Budget = new(s.Settings.Budget)
+	v.Budget, v.Tenants = new(s.Settings.Budget), s.admittedTenants()
 	v.Origins = Encode(s.legacy())
 	if s.Key != "" {
 		v.Proof = s.proof(s.describer.UsedOf(v))

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/serve/uplink"
 )
@@ -20,6 +22,8 @@ type restoration struct {
 	Version uint64 `json:"version"`
 	// Unheard says that the dispatchers haven't had their roll call yet.
 	Unheard bool `json:"unheard,omitempty"`
+	// Unconfirmed is set until the registrars or the operator have confirmed the restore (confirm.go).
+	Unconfirmed *unconfirmed `json:"unconfirmed,omitempty"`
 	// See consensus.Identity.
 	Restores []uint64 `json:"restores,omitempty"`
 	Replaces []string `json:"replaces,omitempty"` // once for each folder
@@ -35,7 +39,7 @@ type restoration struct {
 	// The versions after SureUpTo, up to UnsureUpTo, ended a log that was restored, and may never have been saved.
 	SureUpTo   uint64 `json:"sure_up_to,omitempty"`
 	UnsureUpTo uint64 `json:"unsure_up_to,omitempty"`
-	// Fallback lasts until it is used, or the roll call ends.
+	// Fallback lasts until it is used, or the restore is confirmed and its roll call has ended.
 	Fallback *fallback `json:"fallback,omitempty"`
 	// Unnamed says that none of those had a name for the default model.
 	Unnamed bool `json:"unnamed,omitempty"`
@@ -50,6 +54,9 @@ type restoration struct {
 type Restored struct {
 	Snapshot []byte
 	Version  Version
+	// Budget and Tenants are what the restore would put in force, as far as the source and the folder know.
+	Budget  catalog.Money
+	Tenants config.Tenants
 	// Kept names the cut and the revocations that the folder knew of, and the source didn't.
 	Kept []string
 	// OtherCluster says that the folder was another cluster's than the source.
@@ -79,6 +86,7 @@ func Restore(source, folder []byte, now time.Time) (r Restored, err error) {
 	}
 	err = s.SaveDraft(d)
 	r.Snapshot, r.Version, r.Kept = s.Snapshot(), s.Version, d.Notes
+	r.Budget, r.Tenants = min(s.Settings.Budget, s.Limits.Budget.Amount), s.Settings.Tenants
 	return r, err
 }
 
@@ -117,7 +125,7 @@ func (s *State) Renumber(version, id uint64) error {
 		Restores: append(slices.Clone(s.Restoration.Restores), id), Inherits: s.Restoration.Inherits,
 		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
 		SureUpTo: s.Restoration.SureUpTo, UnsureUpTo: s.Restoration.UnsureUpTo, Fallback: s.Restoration.Fallback,
-		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "",
+		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "", Unconfirmed: s.newUnconfirmed(),
 	}
 	s.Debts = s.owed()
 	for i, r := range s.Requests {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
@@ -9,7 +10,8 @@ import (
 )
 
 // An earlier release wrote nothing after a raise, so none of its folders may show that a last one was saved, however long ago that was.
-// A restore from such a log therefore keeps the raise, or a tenant's return, unless its informants speak against it.
+// A restore from such a log therefore keeps the raise, or a tenant's return, unless its informants speak against it. If none is left
+// to ask, the restore stays unconfirmed (confirm.go), so the raise buys nothing until the operator has seen it.
 
 // fallback has the limits that hold if the last entries of such a log weren't saved.
 type fallback struct {
@@ -26,8 +28,20 @@ func (s *State) fallBack(d *Draft, heard limits.Limits) {
 	s.EditRestoration(d).Fallback = nil
 	saved, is := f.Limits, *cmp.Or(d.Change.Limits, &s.Limits)
 	saved.Merge(heard)
+	if s.setSinceRestore(is.Budget.Stamp) {
+		saved.Budget = is.Budget
+	}
+	saved.Tenants = maps.Clone(saved.Tenants)
+	maps.DeleteFunc(saved.Tenants, func(name string, _ limits.Access) bool { return s.setSinceRestore(is.Tenants[name].Stamp) })
 	is.LoosenNothing(saved)
 	s.setLimits(d, is)
+}
+
+// DropFallback ends the search for informants against the source's last entries, if a draft leaves the restore confirmed.
+func (s *State) DropFallback(d *Draft) {
+	if r := s.restorationIn(d); r.Fallback != nil && r.Unconfirmed == nil {
+		s.EditRestoration(d).Fallback = nil
+	}
 }
 
 // HearOtherFolders is HearFolders for all but the restored one. A majority of the folders can show whether the source's last entries were saved.

@@ -21,7 +21,7 @@ import { drawTroubles, drawWorkers } from "./troubles.js";
  * @typedef {import("./models.js").Model} Model
  * @typedef {Limits & {version: number, hash: string, reason: string, machines: number}} Version
  * @typedef {Limits & import("./troubles.js").Troubles & {controller: {name: string, term: number}, version: number, policy: string,
- *   ledger_usd_per_hour: number, cut_pending: boolean, traffic: Sample, history?: Sample[], types: MachineType[],
+ *   ledger_usd_per_hour: number, cut_pending: boolean, restore_unconfirmed?: string, traffic: Sample, history?: Sample[], types: MachineType[],
  *   all_in: AllIn, zones?: Zone[],
  *   dispatchers: Dispatcher[], models?: Model[], memory?: import("./models.js").Memory,
  *   tenants?: Tenant[], versions?: Version[]} & import("./forecast.js").Outlook} Status
@@ -61,9 +61,10 @@ function drawCharts(status) {
   drawPanel("spend", ages, {
     figure: `${usd(status.usd_per_hour)} an hour`,
     note: `budget ${usd(status.budget_usd_per_hour)}${status.cut_pending ? " (cut pending)" : ""}; ` +
+      (status.restore_unconfirmed ? `the restore is unconfirmed: ${status.restore_unconfirmed}; ` : "") +
       `the cloud bills at most ${usd(status.ledger_usd_per_hour)}; ${usd(status.all_in.usd_per_hour)} all in, ` +
       `with ${usd(status.all_in.cores_usd_per_hour)} of cores and ${usd(status.all_in.traffic_usd_per_hour)} of traffic`,
-    alarm: status.ledger_usd_per_hour > status.budget_usd_per_hour,
+    alarm: status.ledger_usd_per_hour > status.budget_usd_per_hour || Boolean(status.restore_unconfirmed),
     series: [line("committed", "blue", (s) => s.usd_per_hour), line("budget", "limit", (s) => s.budget_usd_per_hour)],
   });
   const overloaded = overRating(status.models ?? []);

@@ -1,0 +1,139 @@
+package members_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
+)
+
+// disaster is a cluster whose nodes are all down. After its backup, the operator cut the budget from $10 to $3, and revoked one of two tenants.
+type disaster struct {
+	*cluster
+	backup []byte
+	// early has each registrar's keepsakes from before the backup.
+	early map[string]map[string][]byte
+}
+
+func newDisaster(t *testing.T) *disaster {
+	c := &disaster{cluster: newClusterWith(t, 1, 3, 1, newFolders(3)), early: map[string]map[string][]byte{}}
+	for name, disk := range c.folders {
+		c.early[name] = maps.Clone(disk.(*folder).keepsakes)
+	}
+	c.must(c.send(edits.Edit{Budget: new(10 * catalog.Dollar)}))
+	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "kept", Add: true, TokenHash: strings.Repeat("a", 64)}}))
+	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "revoked", Add: true, TokenHash: strings.Repeat("b", 64)}}))
+	c.backup = c.controllers[c.leader()].Snapshot()
+	c.must(c.send(edits.Edit{Budget: new(3 * catalog.Dollar)}))
+	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "revoked", Revoke: true}}))
+	c.RunFor(time.Second)
+	c.kill(slices.Concat(firstControllers, firstRegistrars, []string{"d0"})...)
+	return c
+}
+
+// restoreAndStart restores a backup onto empty disks, and starts the controllers and the dispatcher.
+func (c *disaster) restoreAndStart(backup []byte) {
+	c.kill(firstControllers...)
+	restored, err := store.Restore(backup, store.NewState().Snapshot(), time.Unix(1000, 0).Add(c.Now()))
+	c.must(err)
+	c.disks = map[string]*consensus.MemoryDisk{"c0": {}}
+	c.must(c.disks["c0"].Save(consensus.Refound(3, restored.Version.Number, restored.Snapshot)))
+	c.start("c0", "c1", "c2", "d0")
+}
+
+// expectTokens runs for 10 s, and checks whose tokens the dispatcher accepts at the end, and that it never accepts another's.
+func (c *disaster) expectTokens(want ...string) {
+	c.t.Helper()
+	accepted := func() (names []string) {
+		if v := c.dispatchers["d0"].snapshot; v != nil {
+			for _, t := range v.Tenants {
+				if t.TokenHash != "" || (t.Name == config.DefaultTenant && !t.Revoked) {
+					names = append(names, t.Name)
+				}
+			}
+		}
+		return names
+	}
+	c.RunUntil(c.Now()+10*time.Second, func() bool { return len(accepted()) > 0 && !slices.Equal(accepted(), want) })
+	waits := c.controllers[c.leader()].Status().Unconfirmed
+	if c.dispatchers["d0"].snapshot == nil || !slices.Equal(accepted(), want) || (waits == "") != (len(want) > 0) {
+		c.t.Fatalf("at %v the dispatcher accepts %v, and not %v. The status says %q", c.Now(), accepted(), want, waits)
+	}
+}
+
+func (c *disaster) expectUnconfirmed() {
+	c.t.Helper()
+	c.expectTokens()
+}
+
+func (c *disaster) expectConfirmed() {
+	c.t.Helper()
+	c.expectTokens(config.DefaultTenant, "kept")
+	if got := c.saved.Settings.Budget; got != 3*catalog.Dollar {
+		c.t.Fatalf("the budget is $%v", got.USD())
+	}
+}
+
+func TestRegistrarsThatStartFirstConfirmARestoreBeforeAnyDispatcherHearsOfIt(t *testing.T) {
+	c := newDisaster(t)
+	c.start("r0", "r1")
+	c.restoreAndStart(c.backup)
+	c.await("published", 10*time.Second, func() bool { return c.dispatchers["d0"].snapshot != nil })
+	if got := c.dispatchers["d0"].snapshot.Tenants; got[got.Index("kept")].TokenHash == "" {
+		t.Error("a good token was refused at first")
+	}
+	c.expectConfirmed()
+}
+
+func TestARestoreWaitsForAMajorityOfTheRegistrars(t *testing.T) {
+	for name, meanwhile := range map[string]func(*disaster){
+		"with one leader":          func(*disaster) {},
+		"through a restart":        func(c *disaster) { c.start(firstControllers...) },
+		"and a backup of the wait": func(c *disaster) { c.restoreAndStart(c.controllers[c.leader()].Snapshot()) },
+		"and a second restore":     func(c *disaster) { c.restoreAndStart(c.backup) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDisaster(t)
+			c.restoreAndStart(c.backup)
+			c.expectUnconfirmed()
+			c.start("r0")
+			c.expectUnconfirmed()
+			meanwhile(c)
+			c.expectUnconfirmed()
+			c.start("r1")
+			c.expectConfirmed()
+		})
+	}
+}
+
+// The restored leader leaves its own keepsake with each, which they show to the next.
+func TestRegistrarsThatKnowNothingSinceTheBackupConfirmNothing(t *testing.T) {
+	for _, folders := range []string{"blank", "older than the backup"} {
+		t.Run(folders, func(t *testing.T) {
+			c := newDisaster(t)
+			for _, name := range []string{"r0", "r1"} {
+				f := c.folders[name].(*folder)
+				f.keepsakes = c.early[name]
+				if folders == "blank" {
+					clear(f.keepsakes)
+				}
+			}
+			c.start(firstRegistrars...)
+			c.restoreAndStart(c.backup)
+			c.expectUnconfirmed()
+			c.start(slices.Concat(firstRegistrars, firstControllers)...)
+			c.expectUnconfirmed()
+			c.restoreAndStart(c.backup)
+			c.expectUnconfirmed()
+			c.must(c.send(edits.Edit{ConfirmRestore: true}))
+			c.expectConfirmed() // r2 alone has told of the cut and the revocation
+		})
+	}
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/limits"
+	"larkspur/internal/serve/uplink"
+)
+
+// A backup can't show whether the operator cut the budget or revoked a token after it was taken, and nor can a registrar that is down
+// or has a blank folder. So every restore begins unconfirmed: the leader rents nothing, and dispatchers aren't given the backup's tokens.
+// The machines that already run keep serving. Time never ends that wait. Either of these does:
+//
+//   - A majority of the registrars has each shown its keepsake (keepsake.go), and the restore has taken over the limits in it.
+//   - The operator says so, with `restore --confirm` or `confirm-restore`.
+//
+// The wait is saved state, so it outlasts leaders and restarts. journal/confirming-a-restore.md has the options that lost.
+
+// ConfirmationSetting names the operator's word on a restore among the settings that an edit can set.
+const ConfirmationSetting = "confirmation of the restore"
+
+// unconfirmed is the state of a restore that nobody has confirmed yet. It is never changed in place.
+type unconfirmed struct {
+	// Since is the backup's version. A registrar whose keepsake is older has missed versions, so it may have missed a later cut too.
+	Since uint64 `json:"since"`
+	// Tokens has the limits.Token of each of the backup's tenants, by name. The default tenant's is "".
+	Tokens map[string]string `json:"tokens,omitempty"`
+	// Witnesses has the addresses of the registrars that have confirmed the restore so far.
+	Witnesses []string `json:"witnesses,omitempty"`
+}
+
+// newUnconfirmed returns the wait for a restore of this state. If the state was itself waiting, the same registrars can end the new wait.
+func (s *State) newUnconfirmed() *unconfirmed {
+	u := &unconfirmed{Since: s.Version.Number, Tokens: map[string]string{}}
+	if earlier := s.Restoration.Unconfirmed; earlier != nil {
+		u.Since = earlier.Since
+	}
+	for _, t := range s.Settings.Tenants {
+		u.Tokens[t.Name] = limits.Token(t.TokenHash)
+	}
+	return u
+}
+
+// Unconfirmed reports whether a restore waits for the registrars or the operator to confirm it.
+func (s *State) Unconfirmed() bool { return s.Restoration.Unconfirmed != nil }
+
+// AwaitedConfirmation tells the operator what such a restore waits for, and how to end the wait. Otherwise it returns "".
+func (s *State) AwaitedConfirmation() string {
+	if !s.Unconfirmed() {
+		return ""
+	}
+	r := &s.Restoration
+	missing := slices.DeleteFunc(slices.Clone(r.Voters), func(addr string) bool { return slices.Contains(r.Unconfirmed.Witnesses, addr) })
+	return fmt.Sprintf("nothing is rented, and no tenant's token from the backup is accepted, until a majority of the registrars confirms that "+
+		"no later cut or revocation is missing. These are silent, or have no record as recent as the backup: %s. Start them on their old folders. "+
+		"If those are lost, check the budget and the tenants, repeat any later change, and run 'larkspur confirm-restore'", strings.Join(missing, ", "))
+}
+
+// admittedTenants returns the tenants as dispatchers get them: without the backup's tokens, while the restore is unconfirmed.
+// A token that the operator has issued since the restore is good at once.
+func (s *State) admittedTenants() config.Tenants {
+	if !s.Unconfirmed() {
+		return s.Settings.Tenants
+	}
+	tenants := slices.Clone(s.Settings.Tenants)
+	for i, t := range tenants {
+		if token, inBackup := s.Restoration.Unconfirmed.Tokens[t.Name]; inBackup && token == limits.Token(t.TokenHash) {
+			tenants[i].TokenHash, tenants[i].Revoked = "", t.Name == config.DefaultTenant
+		}
+	}
+	return tenants
+}
+
+// IsNewWitness reports whether the version in a registrar's keepsake lets that registrar confirm the restore, and it has yet to.
+//
+// An unconfirmed leader leaves keepsakes too, even with blank registrars. Such a keepsake counts only at a registrar that had
+// confirmed before it got it. Otherwise the next leader would take its predecessor's word for the registrars'.
+func (s *State) IsNewWitness(addr string, kept *uplink.Used) bool {
+	u := s.Restoration.Unconfirmed
+	if u == nil || kept == nil || kept.Version < u.Since || slices.Contains(u.Witnesses, addr) {
+		return false
+	}
+	left := LegacyOf(kept)
+	if left.Unconfirmed {
+		return slices.Contains(left.Witnesses, addr)
+	}
+	return slices.Contains(left.Registrars.Voters, addr) // one that was replaced has heard nothing since
+}
+
+// HearWitnesses writes into a draft which registrars confirm the restore, given their keepsakes by address, and ends the wait if they are
+// a majority. The draft must already have heard those keepsakes as informants.
+func (s *State) HearWitnesses(d *Draft, kept map[string]*uplink.Used) {
+	if !s.Unconfirmed() {
+		return
+	}
+	u := *s.Restoration.Unconfirmed
+	added := slices.DeleteFunc(sets.Sorted(kept), func(addr string) bool { return !s.IsNewWitness(addr, kept[addr]) })
+	u.Witnesses = slices.Concat(u.Witnesses, added)
+	voters := s.restorationIn(d).Voters
+	confirming := slices.DeleteFunc(slices.Clone(voters), func(addr string) bool { return !slices.Contains(u.Witnesses, addr) })
+	if 2*len(confirming) > len(voters) {
+		s.EditRestoration(d).Unconfirmed = nil
+		d.Note("the restore is confirmed by registrars %s", strings.Join(confirming, ", "))
+	} else if len(added) > 0 {
+		s.EditRestoration(d).Unconfirmed = &u
+		d.Note("the restore has heard registrar %s, and needs a majority", strings.Join(added, ", "))
+	}
+}
+
+// ConfirmRestore writes the operator's word into a draft. The registrars may have been quicker, so it is no error if nothing waits.
+func (s *State) ConfirmRestore(d *Draft) {
+	if !s.Unconfirmed() {
+		d.Note("no restore was waiting to be confirmed")
+		return
+	}
+	r := s.EditRestoration(d)
+	r.Unconfirmed = nil
+	if !r.Unheard {
+		r.Fallback = nil
+	}
+	d.Note("the restore is confirmed by the operator")
+}
+
+// Confirm adds the operator's word to a restore that has yet to start. It still keeps any cut or revocation that it hears of.
+func (r *Restored) Confirm() error {
+	s, err := Open(r.Snapshot)
+	if err != nil {
+		return err
+	}
+	d := NewDraft(&s.Config)
+	s.ConfirmRestore(d)
+	err = s.SaveDraft(d)
+	r.Snapshot, r.Version = s.Snapshot(), s.Version
+	return err
+}
