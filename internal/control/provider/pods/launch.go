@@ -181,7 +181,7 @@ func (p *Provider) makePod(ctx context.Context, draft *object, name string) (pod
 		stored, err = p.api.pods.Get(ctx, name, meta.GetOptions{})
 	case apierrors.IsForbidden(err) && strings.Contains(err.Error(), "exceeded quota"): // only the words tell it from other 403s
 		return pod{}, refusal{provider.ErrQuota, err}
-	case apierrors.IsForbidden(err), apierrors.IsInvalid(err), apierrors.IsBadRequest(err):
+	case isRefusal(err):
 		return pod{}, refusal{provider.ErrInvalid, err}
 	}
 	if err != nil {
@@ -195,6 +195,11 @@ func (p *Provider) makePod(ctx context.Context, draft *object, name string) (pod
 		return pod{}, errLate
 	}
 	return k, nil
+}
+
+// isRefusal reports whether the API server has answered that it won't store an object, so that the call has had no effect.
+func isRefusal(err error) bool {
+	return apierrors.IsForbidden(err) || apierrors.IsInvalid(err) || apierrors.IsBadRequest(err)
 }
 
 func (p *Provider) owns(o *object) bool { return o.GetLabels()[labelCluster] == p.opts.Owner }

@@ -29,6 +29,8 @@ const (
 	// pingTimeout is short, so that a leader that has lost the API server finds out before it must step down.
 	pingTimeout = 1400 * time.Millisecond
 	// listLag is how long after a leader began a launch its receipt may be written. A launch expires within 3 s.
+	// It is Terms.Doubt too: a request that has no receipt by then has lifted no gate, and no call that was begun for it will.
+	// So the ledger can free its money even if Kubernetes refuses the receipt of its withdrawal.
 	listLag = decideWithin + 3*time.Second
 )
 
@@ -96,7 +98,7 @@ func New(ctx context.Context, env node.Env, server *rest.Config, opts Options) (
 	}
 	return &Provider{
 		ctx: ctx, env: env, opts: opts, api: api, table: newTable(env), stopWatching: func() {},
-		terms:       provider.Terms{Tag: opts.Owner, ByInstanceType: true, Uncapped: true, Lag: listLag, Hold: opts.Hold},
+		terms:       provider.Terms{Tag: opts.Owner, ByInstanceType: true, Uncapped: true, Lag: listLag, Doubt: listLag, Hold: opts.Hold},
 		ownName:     regexp.MustCompile(`^` + opts.Owner + `-[0-9a-f]{12}-\d+$`),
 		tried:       map[string]string{},
 		launchLanes: newLanes(), releaseLanes: newLanes(), listLanes: newLanes(),

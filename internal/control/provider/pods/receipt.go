@@ -104,6 +104,9 @@ func (p *Provider) putReceipt(ctx context.Context, c *receipt, owner *object) (*
 	if apierrors.IsAlreadyExists(err) {
 		return p.getReceipt(ctx, c.Common.Token)
 	}
+	if isRefusal(err) { // as by a full quota of ConfigMaps. This call lifts no gate, so its Pods cost nothing until they are deleted as strays
+		return nil, fmt.Errorf("%w: its receipt was refused: %w", provider.ErrRejected, err)
+	}
 	if err != nil {
 		return nil, err
 	}
