@@ -49,7 +49,7 @@ func (u user) startEC2Renter(settings string, workerFlags ...string) (renter, *e
 		},
 	})
 	u.env = proxy.Env()
-	return u.startRenter(settings, "controller", "--ec2-cluster=shop-{id}", "--ec2-template", ec2proxy.Template, "--ec2-queue", proxy.Queue), proxy
+	return u.startRenter(settings, "controller", "--ec2-cluster=shop-{id}", "--first-cluster", "--ec2-template", ec2proxy.Template, "--ec2-queue", proxy.Queue), proxy
 }
 
 func (r renter) operate(args ...string) *command { return r.start(append(args, "--admin", r.admin)...) }

@@ -42,6 +42,9 @@ type controllerCommand struct {
 	// same, and would start again from its first budget. Turn it on for the first start only. See journal/lost-disks.md.
 	NewCluster      bool      `help:"Start a new cluster if every controller's folder is empty. Pass it at the first start only."`
 	NewClusterUntil time.Time `placeholder:"TIME" help:"Act as with --new-cluster if started before this time, such as 2030-01-31T12:00:00Z. It is safe to leave in place."`
+	// FirstCluster spares a founding one lag of the cloud's listings, which is 5 minutes on EC2. It is off because a cluster that was lost
+	// a moment ago may have machines that aren't listed yet. Turn it on if none has ever run under the tag. See journal/a-first-cluster.md.
+	FirstCluster bool `help:"With --new-cluster: rent at once, on your word that no earlier cluster has rented under this tag or its pattern. Otherwise a new cluster first waits until the cloud must have listed any such machines."`
 	memberZoneFlag
 	ec2Flags
 	podsFlags
@@ -64,6 +67,9 @@ type leaderLine struct {
 
 func (c *controllerCommand) Run(ctx context.Context) (err error) {
 	runtime.GOMAXPROCS(controllerCores())
+	if c.FirstCluster && !c.NewCluster { // flags that stay in place, as --new-cluster-until may, would give the word for a second founding too
+		return errors.New("--first-cluster goes only with --new-cluster, at the first start")
+	}
 	c.NewCluster = c.NewCluster || time.Now().Before(c.NewClusterUntil)
 	if err := checkDialable("--registrars", c.Registrars); err != nil {
 		return err
@@ -81,6 +87,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 	readable, _ := c.readSettings() // nil if it isn't
 	opts.RealOnly = c.realOnly(readable)
 	opts.NoInitial, opts.Secret, opts.Initial.Registrars = err, rand.Text(), c.Registrars
+	opts.FirstCluster = c.FirstCluster
 	disk, err := consensus.OpenDisk(c.Dir)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 
 // ec2Flags make a controller rent from EC2.
 type ec2Flags struct {
-	EC2Cluster         string        `name:"ec2-cluster" xor:"cloud" placeholder:"TAG" help:"Rent from EC2, and tag the instances with this. In it, {id} stands for the cluster's random name, and lets a new cluster rent at once."`
+	EC2Cluster         string        `name:"ec2-cluster" xor:"cloud" placeholder:"TAG" help:"Rent from EC2, and tag the instances with this. In it, {id} stands for the cluster's random name."`
 	EC2Template        string        `name:"ec2-template" placeholder:"NAME" help:"The launch template."`
 	EC2TemplateVersion string        `name:"ec2-template-version" default:"$$Default" placeholder:"N" help:"Its version. Default: the template's own default."`
 	EC2Subnets         []string      `name:"ec2-subnets" placeholder:"[ZONE=]ID" help:"The subnets to launch in, at most one in each zone. A type with zones needs ZONE=ID. Default: the template's."`

@@ -24,9 +24,12 @@ type Options struct {
 	Consensus consensus.Options
 	// Provider rents the machines. Without one, the cluster runs on the operator's own.
 	Provider provider.Provider
-	// NewTag says that the provider's tag has the cluster's random name in it. None of its machines can then be older than the
-	// founding, which spares that the wait for the listings unless an earlier cluster has left some.
+	// NewTag says that the provider's tag has the cluster's random name in it. A founding then looks for earlier clusters' machines
+	// under every tag of that pattern.
 	NewTag bool
+	// FirstCluster is the operator's word that no earlier cluster has machines, or launches under way, under the provider's tag or its
+	// pattern. A founding then rents after one listing, and doesn't wait for listings that lag.
+	FirstCluster bool
 	// Initial becomes version 1. It is ignored once there is one.
 	Initial store.Settings
 	// RealOnly says that the provider could start simulated machines, and nobody has asked for them. This controller then ends
@@ -171,7 +174,7 @@ func (c *Controller) Status() Status {
 	if l := c.leader; l != nil {
 		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.ledger.OrphansPrice()+l.ledger.Predecessors().Bill, l.ledger.Answers()
 		counted := c.state.Counted() || (c.state.Unconfirmed() && l.ledger.Counted()) // the proof is saved once the restore is confirmed
-		if mayRent := l.ledger.MayClaim() || (counted && l.ledger.Listed()); c.opts.Provider != nil && !mayRent {
+		if mayRent := counted && l.ledger.Listed(); c.opts.Provider != nil && !mayRent {
 			s.CountsIn = new(l.ledger.CountsIn())
 		}
 		s.Dispatchers = map[string]uint64{}

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,7 +19,6 @@ const testDoubt = 3 * time.Minute
 var (
 	errServer   = errors.New("InternalError")
 	errRejected = fmt.Errorf("%w: InvalidParameterValue", provider.ErrRejected)
-	errTaken    = fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrTokenReused)
 )
 
 // ec2Rig is a rig whose cloud has EC2's terms. Each function may fail a call before it reaches the cloud.
@@ -32,7 +30,6 @@ type ec2Rig struct {
 	// outcome may replace the reply to a launch that has reached the cloud.
 	outcome func(provider.Request, provider.Outcome) (provider.Outcome, error)
 	sent    []provider.Request
-	claim   string // the token of the request that has taken the shared one
 }
 
 func onEC2(t *testing.T, s store.Settings) *ec2Rig {
@@ -96,12 +93,6 @@ func (p ec2Like) Launch(r provider.Request, expires time.Duration, done rentDone
 	p.rig.sent = append(p.rig.sent, r)
 	if err := p.rig.launch(r); p.failed(err, func() { done(provider.Outcome{}, err) }) {
 		return
-	}
-	if r.Claim {
-		p.rig.claim = cmp.Or(p.rig.claim, r.Token)
-		if p.rig.claim != r.Token && p.failed(errTaken, func() { done(provider.Outcome{}, errTaken) }) {
-			return
-		}
 	}
 	p.Provider.Launch(r, expires, func(o provider.Outcome, err error) {
 		if err == nil {

@@ -18,8 +18,8 @@ func (k keeper) Saved() ledger.Saved {
 	return ledger.Saved{
 		Requests: c.Requests, Counted: c.Counted(), Rebuilding: c.Rebuilding, Whole: c.HoldsWholeBill(), NoOrphans: c.HoldsItsLaunches(),
 		Empty: c.Version.Machines == 0, Rated: c.Rating.LimitQPS > 0, Predecessors: c.Predecessors, Debts: c.Debts,
-		Founding: c.Founding, Unused: c.Founding && c.CountedEpoch == 0 && !c.Rebuilding && len(k.l.state.Eras) == 1,
-		Unseen: k.l.opts.NewTag && c.InStage(store.Booting)+c.InStage(store.Serving) == 0,
+		// After a restore or a majority's restart, the log may have lost what the cluster has rented.
+		Founding: c.Founding, First: k.l.opts.FirstCluster && c.Founding && c.CountedEpoch == 0 && !c.Rebuilding && len(k.l.state.Eras) == 1,
 	}
 }
 

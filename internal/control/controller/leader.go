@@ -202,7 +202,7 @@ func (l *leader) found(d *store.Draft) {
 	d.Change.Cluster = store.ClusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
 	d.Change.Epoch, d.Change.Key, d.Change.Tag = max(1, store.Millis(now)), l.newKey(), l.tag()
 	d.EditSettings().Members = members.Founded(d.Change.Epoch)
-	if l.opts.NewTag {
+	if l.opts.NewTag || l.opts.FirstCluster {
 		d.Change.Founding = new(true)
 	}
 	d.Note("first settings")

@@ -20,7 +20,7 @@ func (l *leader) addRequests(d *store.Draft) {
 		queued = append(queued, ledger.Queued{Machine: provider.Machine{Name: m.Name, Seat: m.Seat}, Type: m.Type, Price: m.Price})
 	}
 	uncounted := !d.Base.Counted() && d.Change.CountedEpoch == 0
-	if (uncounted && !l.ledger.MayClaim()) || (l.cutting() && d.Change.Set == nil) {
+	if uncounted || (l.cutting() && d.Change.Set == nil) {
 		return
 	}
 	if len(queued) == 0 {
@@ -33,10 +33,6 @@ func (l *leader) addRequests(d *store.Draft) {
 	ch := d.Change
 	ch.Put, ch.Remove = d.MachineChanges()
 	open := d.Base.RequestsAfter(&ch)
-	claims := l.ledger.OwesClaim(open)
-	if uncounted && !claims {
-		return
-	}
 	picked := l.ledger.Pick(queued, open, d.Spendable()+d.Stuck-d.Base.LiabilityAfter(&ch)) // which has the stuck machines too
 	for i, m := range picked {
 		if i == 0 || m.Type != picked[i-1].Type {
@@ -44,10 +40,6 @@ func (l *leader) addRequests(d *store.Draft) {
 		}
 		r := &d.Change.Requests[len(d.Change.Requests)-1]
 		r.Machines = append(r.Machines, m.Machine)
-	}
-	if len(picked) > 0 && claims {
-		d.Change.Requests = d.Change.Requests[:1]
-		d.Change.Requests[0].Claim, picked = true, picked[:len(d.Change.Requests[0].Machines)]
 	}
 	if len(picked) > 0 && d.Empty() {
 		d.Note("%d queued machines asked for", len(picked))

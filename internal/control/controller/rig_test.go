@@ -62,9 +62,11 @@ type rig struct {
 	nodes       [3]*virtual.Node
 	controllers [3]*Controller
 	disks       [3]consensus.MemoryDisk
-	// givenTag makes the first founding wait for the listings. Otherwise its tag is new, as the cloud is.
+	// givenTag makes the first founding wait for the listings. Otherwise its tag is new, and the operator says that it is the first.
 	givenTag bool
 	newTag   bool // the controllers say so, whatever the cloud has seen
+	// saysFirst has the operator say so of any founding.
+	saysFirst bool
 	// restoresCuts says that a backup may have a lower budget than the pool costs. With no informant, only a listing can show that.
 	restoresCuts bool
 	// unconfirmed says that the operator restores without --confirm.
@@ -130,10 +132,11 @@ func (r *rig) start(i int) {
 	if r.wrap != nil {
 		p = r.wrap(n, p)
 	}
+	isFirst := len(r.store.Entries) == 0 && !r.givenTag
 	c, err := New(slowed{n, r}, Options{
 		Consensus: consensus.Options{Peers: peers, Index: i, Disk: &r.disks[i], NewCluster: true},
 		Provider:  p,
-		Initial:   r.initial, Dispatchers: len(r.dispatchers), OnSaved: r.onSaved, NewTag: r.newTag || (len(r.store.Entries) == 0 && !r.givenTag),
+		Initial:   r.initial, Dispatchers: len(r.dispatchers), OnSaved: r.onSaved, NewTag: r.newTag || isFirst, FirstCluster: r.saysFirst || isFirst,
 		Clock: func() time.Time { return time.UnixMilli(r.dawn).Add(r.Now()) },
 	})
 	r.must(err)

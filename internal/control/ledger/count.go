@@ -11,8 +11,8 @@ import (
 // To a listing that lags, a first start looks just like one beside a cluster that was lost a moment ago. So an epoch rents
 // nothing until it has counted the cloud: until it has read a whole listing that began Terms.Lag after the epoch did.
 //
-// A founding under a tag that is new has no machines of its own. It needn't wait if its listings show no predecessor, and
-// the cloud takes its claim (claim.go). It goes on looking for one for as long.
+// Only the operator can know that a founding is a first start. On that word one whole listing is proof enough, unless it shows
+// another cluster's machines. The leader still looks for those for a lag, and counts any that it finds.
 
 // wait returns how long after the start of an epoch a listing shows all that is billed from before it.
 func (l *Ledger) wait() time.Duration {
@@ -28,12 +28,17 @@ func (l *Ledger) wait() time.Duration {
 func (l *Ledger) Waited() bool { return l.listed && l.listedFrom >= max(0, l.countingSince+l.wait()) }
 
 // Counted reports whether it has the proof. Its keeper then saves that, and it holds for later leaders.
-func (l *Ledger) Counted() bool { return l.Waited() || (l.seemsAlone() && l.holdsClaim()) }
+func (l *Ledger) Counted() bool { return l.Waited() || (l.isFirst() && l.listedFrom >= 0) }
+
+// isFirst reports whether the operator has declared that no cluster came before this one, and no listing has shown otherwise.
+func (l *Ledger) isFirst() bool {
+	saved := l.keeper.Saved()
+	return saved.First && len(l.foreigners.predecessors)+len(saved.Predecessors.Clusters) == 0
+}
 
 // CountsIn returns how long it is until a listing can give the proof. At 0, only the cloud's answer is lacking.
 func (l *Ledger) CountsIn() time.Duration {
-	saved := l.keeper.Saved()
-	if l.terms == nil || saved.Counted || (saved.Unused && len(saved.Predecessors.Clusters) == 0 && !l.claims.lost) {
+	if l.terms == nil || l.keeper.Saved().Counted || l.isFirst() {
 		return 0
 	}
 	return max(0, l.countingSince+l.wait()-l.env.Now())

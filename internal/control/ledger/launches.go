@@ -52,7 +52,6 @@ type attempt struct {
 	firstDoubt, lastDoubt time.Duration
 	failingSince          time.Duration // or Never
 	failsUntil            time.Duration // a cooldown after the latest call that failed since it was given up
-	takenBy               time.Duration // when a claim's token was first found to be taken, or Never
 	// givenUp says that its machines are to leave the pool. Their money is held until it is settled.
 	givenUp bool
 	listed  map[string]struct{} // the IDs that listings have shown with its token
@@ -63,7 +62,7 @@ type attempt struct {
 func (l *Ledger) attempt(r provider.Request) *attempt {
 	try := l.launches.attempts[r.Token]
 	if try == nil {
-		try = &attempt{firstDoubt: node.Never, failingSince: node.Never, takenBy: node.Never, listed: map[string]struct{}{}}
+		try = &attempt{firstDoubt: node.Never, failingSince: node.Never, listed: map[string]struct{}{}}
 		l.launches.attempts[r.Token] = try
 		if r.Version <= l.launches.inherited {
 			try.doubt(l.env.Now())
@@ -106,7 +105,7 @@ func (l *Ledger) callLaunches(now time.Duration) {
 		if !due || l.keeper.Cutting() {
 			continue
 		}
-		if try.spent() || (saved.Counted && l.listed) || (r.Claim && l.seemsAlone()) {
+		if try.spent() || (saved.Counted && l.listed) {
 			l.pursue(r, try, now)
 		}
 	}
@@ -190,11 +189,8 @@ func (l *Ledger) confirmed(desist, send func()) {
 func (l *Ledger) launched(r provider.Request, try *attempt, outcome provider.Outcome, err error) {
 	now, throttled := l.env.Now(), errors.Is(err, provider.ErrThrottled)
 	try.calling = false
-	claimRefused := r.Claim && l.claimed(r, try, err)
 	switch {
 	case l.end("launch", err):
-	case claimRefused:
-		outcome, err = provider.Outcome{Refusal: provider.ErrTokenReused}, nil
 	case !errors.Is(err, provider.ErrRejected):
 		try.doubt(now)
 	case try.firstDoubt == node.Never && throttled:

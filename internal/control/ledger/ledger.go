@@ -12,8 +12,8 @@ import (
 
 // CheckRequests returns why a version may not save new requests, or nil. The bill is the most that the cloud could bill with them.
 func CheckRequests(requests []provider.Request, counted bool, bill, budget catalog.Money) error {
-	if isClaim := len(requests) == 1 && requests[0].Claim; !counted && !isClaim {
-		return errors.New("nothing but a claim may be requested until the cloud has been counted")
+	if isOldClaim := len(requests) == 1 && requests[0].Claim; !counted && !isOldClaim { // which a log of format 7 may hold
+		return errors.New("nothing may be requested until the cloud has been counted")
 	}
 	if bill > budget {
 		return fmt.Errorf("with these requests the cloud could bill $%.2f an hour, on a budget of $%.2f", bill.USD(), budget.USD())
@@ -32,11 +32,11 @@ type Saved struct {
 	Empty, Rated bool
 	Predecessors Predecessors
 	Debts        []Debt
-	// Founding says that the cluster was founded under a tag that is new, and that no listing has begun a lag after that.
-	// Unused adds that it is in its first epoch and has yet to be counted, so that it has requested nothing but claims.
-	Founding, Unused bool
-	// Unseen says that its tag is its own, and that its pool has no instance by which a later cluster would find it.
-	Unseen bool
+	// Founding says that the cluster may rent before a listing has begun a lag after its founding, or has a tag that is new, and that
+	// no such listing has been read. Until then it looks for the machines of earlier clusters.
+	Founding bool
+	// First says that it has never rented, and that the operator has declared that no cluster came before it.
+	First bool
 }
 
 // Keeper is whoever saves the versions.
@@ -86,7 +86,6 @@ type Ledger struct {
 	releases   releases
 	foreigners foreigners
 	marks      marks
-	claims     claims
 	debts      map[string]*owing // by token
 	// countingSince is a time by which all was asked for that the saved epoch may not know of.
 	countingSince time.Duration

@@ -203,9 +203,6 @@ func (l *Ledger) readOwn(saved *Saved, got provider.Instance) {
 	switch {
 	case request >= 0:
 		l.attempt(saved.Requests[request]).listed[got.ID] = struct{}{}
-		if saved.Requests[request].Claim {
-			l.winClaim()
-		}
 		if l.keeper.Wants(saved.Requests[request]) {
 			return
 		}

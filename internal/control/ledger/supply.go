@@ -90,5 +90,5 @@ func (l *Ledger) Pick(queued []Queued, open []provider.Request, money catalog.Mo
 
 // WorthRequeuing reports whether a refusal says nothing against asking for the same machines under a new token.
 func WorthRequeuing(refusal provider.Error) bool {
-	return slices.Contains([]provider.Error{provider.ErrThrottled, provider.ErrWithdrawn, provider.ErrFault, provider.ErrTokenReused}, refusal)
+	return slices.Contains([]provider.Error{provider.ErrThrottled, provider.ErrWithdrawn, provider.ErrFault}, refusal)
 }

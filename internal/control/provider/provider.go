@@ -81,8 +81,7 @@ type Request struct {
 	Version uint64 `json:"version"`
 	// First is set only in requests of stored format 5. EC2 filed those under another token, which a repeat must use too.
 	First bool `json:"first,omitempty"`
-	// Claim has it sent under the token that all clusters share whose tags have one pattern. If another request has taken that,
-	// the call fails with ErrTokenReused. An outcome means that this one has.
+	// Claim is set only in requests of stored format 7. EC2 filed those under a token of the tag's pattern, which a repeat must use too.
 	Claim bool   `json:"claim,omitempty"`
 	Type  string `json:"type"`
 	// InstanceTypes and Zone are the type's, for a cloud that has no catalog of its own. See Terms.ByInstanceType.

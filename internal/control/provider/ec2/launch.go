@@ -106,8 +106,6 @@ func (p *Provider) createFleet(ctx context.Context, r provider.Request) (provide
 	switch {
 	case len(r.InstanceTypes) == 0:
 		return provider.Outcome{}, fmt.Errorf("%w: type %s has no instance_types at the saved price", provider.ErrRejected, r.Type)
-	case r.Spot && r.MaxPrice <= minSpotCap && r.Claim: // only EC2 may give a claim an outcome
-		return provider.Outcome{}, fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrPrice)
 	case r.Spot && r.MaxPrice <= minSpotCap:
 		return provider.Outcome{Refusal: provider.ErrPrice}, nil
 	}

@@ -85,7 +85,7 @@ func (p *Provider) view() view {
 		v.former = append(v.former, strings.ReplaceAll(tag, idWord, v.cluster))
 	}
 	v.anyForgotten = p.scope.Restored
-	if p.scope.Founding {
+	if p.scope.Founding && p.opts.TagsByName() {
 		v.pattern = regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(p.opts.Cluster), regexp.QuoteMeta(idWord), "[0-9a-f]{12}") + "$")
 	}
 	return v

@@ -8,7 +8,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/provider"
-	"larkspur/lab/known"
+	"larkspur/lab/cloud"
 )
 
 // foundBesideUnlisted loses the cluster, and founds another under a new tag before the cloud lists anything. The rig fails at a rent
@@ -34,10 +34,9 @@ func (e *ec2Rig) launchFromNothing() {
 
 func TestAFoundingUnderANewTagCountsALostClusterThatIsNotListedYet(t *testing.T) {
 	for name, before := range map[string]func(*ec2Rig){
-		"after its first launch":  func(*ec2Rig) {},
-		"with a claim in doubt":   func(e *ec2Rig) { e.outage(false) },
-		"after a forgotten claim": func(e *ec2Rig) { e.claim = ""; e.launchFromNothing() },
-		"after a second claim":    (*ec2Rig).launchFromNothing,
+		"after its first launch":     func(*ec2Rig) {},
+		"during an outage":           func(e *ec2Rig) { e.outage(false) },
+		"after it had an empty pool": (*ec2Rig).launchFromNothing,
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := onEC2(t, quick(10, 0))
@@ -47,7 +46,7 @@ func TestAFoundingUnderANewTagCountsALostClusterThatIsNotListedYet(t *testing.T)
 	}
 }
 
-func TestAServerErrorOnAClaimDoesNotStopTheRenting(t *testing.T) {
+func TestAServerErrorOnTheFirstLaunchIntoAnEmptyPoolDoesNotStopTheRenting(t *testing.T) {
 	e := onEC2(t, quick(10, 0))
 	e.launch = func(provider.Request) error {
 		e.heal()
@@ -56,9 +55,23 @@ func TestAServerErrorOnAClaimDoesNotStopTheRenting(t *testing.T) {
 	e.launchFromNothing()
 }
 
-func TestKnownIssueAFoundingCountsAnUnlistedClusterWhoseClaimIsForgotten(t *testing.T) {
-	known.Issue(t, "it rents at once if its first listing is empty and the shared token is free")
+func TestAFoundingWaitsOneLagUnlessTheOperatorSaysThatItIsTheFirst(t *testing.T) {
+	const lag = 30 * time.Second
+	for _, saysFirst := range []bool{false, true} {
+		for _, newTag := range []bool{false, true} {
+			r := newRigOn(t, 1, quick(10, 0), &cloud.Habits{ListLag: lag}, func(r *rig) { r.givenTag, r.newTag, r.saysFirst = true, newTag, saysFirst })
+			r.await("the first rent", 2*lag, func() bool { return r.billed > 0 })
+			r.expect((r.Now() < lag) == saysFirst, "with a new tag %v and the operator's word %v, it has rented", newTag, saysFirst)
+		}
+	}
+}
+
+// The rig fails at a rent over the budget.
+func TestAListingOutweighsTheOperatorsWordThatAClusterIsTheFirst(t *testing.T) {
 	e := onEC2(t, quick(10, 0))
-	e.claim = ""
-	e.foundBesideUnlisted()
+	e.saysFirst = true
+	e.foundAnew()
+	e.RunFor(20 * time.Second)
+	c := e.leader()
+	e.expect(c.Config().Predecessors.Bill == e.billed && !c.Config().Counted(), "it doesn't wait, and counts %+v", c.Config().Predecessors)
 }
