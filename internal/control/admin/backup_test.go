@@ -19,7 +19,7 @@ func (c *cluster) restore(file string) Restored {
 			c.dirs[i] = c.t.TempDir()
 		}
 	}
-	r := must(Restore(RestoreOptions{File: file, Dir: c.dirs[0], Force: true, Now: time.Now()}))
+	r := must(Restore(RestoreOptions{File: file, Dir: c.dirs[0], Force: true, Confirm: true, Now: time.Now()})) // it has no registrars
 	for i := range c.dirs {
 		c.start(i, false)
 	}

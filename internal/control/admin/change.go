@@ -23,11 +23,16 @@ func (s *Service) change(q request, done func(reply)) {
 		return
 	}
 	edit.ID, edit.Resent = c.id(), q.Resent
-	release, err := s.ticketsNow().take(q.Ticket)
+	issuedIn, release, err := s.ticketsNow().take(q.Ticket)
 	if err != nil {
 		done(s.failure(err))
 		return
 	}
+	// A caller gets its ticket just before it sends, so that dates a first try as a base does. A retry's is later than the change.
+	if edit.Base == nil && !q.TicketAdded && !q.Resent {
+		edit.Base = &issuedIn
+	}
+	edit.Unordered = edit.Base == nil && !c.DryRun
 	if edit.Members == nil { // which is vetted first. Any other is queued at once, and a list of versions waits for the queue
 		release()
 	}

@@ -38,6 +38,8 @@ type request struct {
 	Slowest telemetry.SlowFilter   `json:"slowest,omitzero"`
 	Resent  bool                   `json:"resent,omitempty"` // see resentHeader
 	Ticket  string                 `json:"ticket,omitempty"`
+	// TicketAdded says that the caller sent no ticket, and that the controller which took the request got this one.
+	TicketAdded bool `json:"ticket_added,omitempty"`
 	// callerErr, if set, returns an error once the caller has hung up.
 	callerErr func() error
 }
@@ -166,7 +168,7 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 		case q.Path == changesPath:
 			s.change(q, done)
 		case q.Path == ticketPath:
-			done(value(s.ticketsNow().issue(s.Member().Slack())))
+			done(value(s.ticketsNow().issue(s.Config().Version.Number, s.Member().Slack())))
 		case q.Path == basePath:
 			done(value(bases{s.Config().Version.Number, s.EditAges()}))
 		case q.Path == statusPath:

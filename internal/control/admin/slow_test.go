@@ -75,8 +75,8 @@ func TestAStuckControllerSaysSoOverPlainHTTP(t *testing.T) {
 		want   []int
 	}{
 		// A save of the controller's own may have got stuck first.
-		{`{"budget_usd_per_hour": 6}`, []int{http.StatusGatewayTimeout, http.StatusServiceUnavailable}},
-		{`{"budget_usd_per_hour": 7}`, []int{http.StatusServiceUnavailable}},
+		{`{"budget_usd_per_hour": 3}`, []int{http.StatusGatewayTimeout, http.StatusServiceUnavailable}},
+		{`{"budget_usd_per_hour": 2}`, []int{http.StatusServiceUnavailable}},
 	} {
 		err := c.client().send(ctx, c.admins[stuck], exchange{path: changesPath, body: []byte(step.change), reply: new(Result)})
 		if e, ok := errors.AsType[*Error](err); !ok || !slices.Contains(step.want, e.Code) || !strings.Contains(e.Message, "stuck") {
@@ -91,7 +91,7 @@ func TestAStuckControllerSaysSoOverPlainHTTP(t *testing.T) {
 			t.Fatal("it never came back")
 		}
 	}
-	if s := must(c.client().Status(ctx)); s.BudgetUSD == 7 {
+	if s := must(c.client().Status(ctx)); s.BudgetUSD == 2 {
 		t.Error("a change was saved after it had been refused")
 	}
 }

@@ -55,24 +55,24 @@ func (s *Service) ticketsNow() *tickets {
 	return s.tickets
 }
 
-// issue returns a new ticket. slack is how much longer than usual the controllers take.
-func (t *tickets) issue(slack time.Duration) ticket {
+// issue returns a new ticket, which carries the latest version. slack is how much longer than usual the controllers take.
+func (t *tickets) issue(version uint64, slack time.Duration) ticket {
 	t.last++
 	t.out = slices.DeleteFunc(t.out, func(o outTicket) bool { return o.until <= t.env.Now() })
 	t.out = append(t.out, outTicket{t.last, t.env.Now() + ticketGrace + slack})
-	return ticket{fmt.Sprintf("%x-%d", t.series, t.last)}
+	return ticket{fmt.Sprintf("%x-%d-%d", t.series, t.last, version)}
 }
 
-// take admits a change's ticket, unless it is void. Lists of versions then wait until release is called.
-func (t *tickets) take(text string) (release func(), err error) {
+// take admits a change's ticket, unless it is void, and returns the version in it. Lists of versions then wait until release is called.
+func (t *tickets) take(text string) (version uint64, release func(), err error) {
 	var series, number uint64
-	if _, err := fmt.Sscanf(text, "%x-%d", &series, &number); err != nil || series != t.series || number <= t.void || number > t.last {
-		return nil, errVoidTicket
+	if _, err := fmt.Sscanf(text, "%x-%d-%d", &series, &number, &version); err != nil || series != t.series || number <= t.void || number > t.last {
+		return 0, nil, errVoidTicket
 	}
 	release = func() { t.out = slices.DeleteFunc(t.out, func(o outTicket) bool { return o.number == number }) }
 	release()
 	t.out = append(t.out, outTicket{number, node.Never})
-	return release, nil
+	return version, release, nil
 }
 
 // settle calls done once each ticket that has been issued so far has come back or is void.
@@ -97,7 +97,7 @@ func (s *Service) passWithTicket(q request, done func(reply)) {
 		case q.callerErr != nil && q.callerErr() != nil:
 			done(s.failure(errVoidTicket))
 		case r.Error == nil && json.Unmarshal(r.Value, &t) == nil && t.Ticket != "":
-			q.Ticket = t.Ticket
+			q.Ticket, q.TicketAdded = t.Ticket, true
 			s.pass(q, done)
 		case r.Error != nil && r.Error.Code == http.StatusServiceUnavailable:
 			done(r)

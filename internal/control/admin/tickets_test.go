@@ -67,12 +67,12 @@ func TestAChangeWithoutATicketIsDroppedIfItsCallerHasHungUp(t *testing.T) {
 	world.RunFor(10 * time.Second)
 	for _, hangsUp := range []bool{true, false} {
 		ctx, hangUp := context.WithCancel(t.Context())
-		s.pass(request{Path: changesPath, Change: Change{BudgetUSD: new(9.0)}, callerErr: ctx.Err}, func(reply) {})
+		s.pass(request{Path: changesPath, Change: Change{BudgetUSD: new(3.0)}, callerErr: ctx.Err}, func(reply) {})
 		if hangsUp {
 			hangUp()
 		}
 		world.RunFor(10 * time.Second)
-		if saved := s.Config().Settings.Budget == 9*catalog.Dollar; saved == hangsUp {
+		if saved := s.Config().Settings.Budget == 3*catalog.Dollar; saved == hangsUp {
 			t.Errorf("hung up: %v, saved: %v", hangsUp, saved)
 		}
 		hangUp()
@@ -93,17 +93,17 @@ func TestACommandWhoseTicketIsVoidedSendsItsChangeAgain(t *testing.T) {
 func TestListingTheVersionsVoidsNoYoungTicket(t *testing.T) {
 	world := virtual.NewWorld(1)
 	all := &tickets{env: world.Start(node.Peer{Role: node.Controller, Name: "c"})}
-	prompt, late, settled := all.issue(0), all.issue(0), false
+	prompt, late, settled := all.issue(1, 0), all.issue(1, 0), false
 	all.settle(func() { settled = true })
 	world.RunFor(ticketGrace / 2)
-	release, err := all.take(prompt.Ticket)
+	_, release, err := all.take(prompt.Ticket)
 	world.RunFor(time.Minute)
 	if err != nil || settled {
 		t.Fatalf("the prompt ticket gave %v, and the list went ahead of its change: %v", err, settled)
 	}
 	release()
 	world.RunFor(time.Second)
-	if _, err := all.take(late.Ticket); !settled || !errors.Is(err, errVoidTicket) {
+	if _, _, err := all.take(late.Ticket); !settled || !errors.Is(err, errVoidTicket) {
 		t.Errorf("the late ticket gave %v, and the list was given: %v", err, settled)
 	}
 }
@@ -154,11 +154,11 @@ func TestAChangeThatAFollowerHoldsUpIsNotSavedAfterTheVersionsLackedIt(t *testin
 
 func TestATicketEndsWithItsTerm(t *testing.T) {
 	world, first, second := inVirtualTime()
-	held := first.ticketsNow().issue(0)
+	held := first.ticketsNow().issue(1, 0)
 	for _, leader := range []*Service{second, first} {
 		leader.Member().AskToLead()
 		world.RunFor(5 * time.Second)
-		leader.ticketsNow().issue(0) // which has the same number
+		leader.ticketsNow().issue(1, 0) // which has the same number
 		var outcome reply
 		leader.pass(request{Path: changesPath, Change: Change{BudgetUSD: new(9.0)}, Ticket: held.Ticket}, func(r reply) { outcome = r })
 		world.RunFor(5 * time.Second)

@@ -226,7 +226,7 @@ func (l *leader) conclude(d *store.Draft, r *request, p plan.Plan) {
 	if l.fleet.AwaitsMachines() && d.Settings().Budget < d.Base.Settings.Budget {
 		ch.CutUnmet, ch.CutFrom = true, d.Base.Settings.Budget
 	}
-	loosens := loosensLimits(d)
+	loosens := d.LoosensLimits()
 	l.propose(ch, func(result any, err error) {
 		l.endRound()
 		if loosens && err == nil {

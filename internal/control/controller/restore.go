@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
-	"strings"
 	"time"
 
 	"larkspur/internal/control/consensus"
@@ -66,15 +65,6 @@ func (l *leader) rebuildPool(d *store.Draft) {
 	if d.Base.Rebuilding && rebuild.Step(d, l.ledger, l.presence, l.fleet, l.env.Now()) {
 		l.adopted = true
 	}
-}
-
-// loosensLimits reports whether a draft raises the budget, or lets a revoked tenant in again.
-func loosensLimits(d *store.Draft) bool {
-	raises := d.Base.Version.Number > 0 && d.Settings().Budget > d.Base.Settings.Budget
-	return raises || slices.ContainsFunc(d.Change.Set, func(setting string) bool {
-		name, isTenant := strings.CutPrefix(setting, store.TenantSetting)
-		return isTenant && d.Base.Limits.Tenants[name].Revoked
-	})
 }
 
 // recordCommit has the folders show that the latest version was saved, which store.Witness needs of one that loosens the limits.

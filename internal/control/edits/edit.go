@@ -21,6 +21,8 @@ type Edit struct {
 	// Base is the latest version at the time that the edit was sent. The edit fails with ErrConflict if an operator has
 	// set any of the same settings since. Without a base it is saved whenever it arrives.
 	Base *uint64 `json:"base,omitempty"`
+	// Unordered says that it came over the network without a base, so it may be of any age (unordered.go).
+	Unordered bool `json:"-"`
 	// Apply stands for all the edits that a file calls for. It goes with no other change.
 	Apply *ApplyEdit `json:"apply,omitempty"`
 	// Budget 0 releases every machine.

@@ -83,12 +83,24 @@ func (c *Cluster) command(args ...string) bool {
 	return err == nil
 }
 
+// lastSaved returns the version that a controller has reported last, which is what an operator would read from it.
+func (n *Node) lastSaved() (version uint64) {
+	n.cluster.note(func(e *judge.Evidence) {
+		for _, s := range e.Saved {
+			if s.Node == n.Name {
+				version = s.Version
+			}
+		}
+	})
+	return version
+}
+
 // TryBudget asks one controller for a budget, and reports whether it was acknowledged. A case should ask for each amount
 // once only, so that the judge can tell which request a version came from.
 func (n *Node) TryBudget(usd float64) bool {
 	c := n.cluster
 	f := judge.Fault{Kind: "budget", At: c.now(), Amount: micros(usd)}
-	status := n.post(map[string]any{"budget_usd_per_hour": float64(f.Amount) / 1e6})
+	status := n.post(map[string]any{"budget_usd_per_hour": float64(f.Amount) / 1e6, "base_version": n.lastSaved()})
 	f.Until, f.Unsure = c.now(), status == 0 || status == http.StatusGatewayTimeout
 	f.Unsaved = status != http.StatusOK && !f.Unsure
 	c.note(func(e *judge.Evidence) { e.Faults = append(e.Faults, f) })
