@@ -49,6 +49,7 @@ func renumber(data []byte, version uint64) ([]byte, error) {
 	s, err := store.Open(data)
 	if err == nil {
 		err = s.Renumber(version, version)
+		s.Restoration.Unconfirmed = nil // the rig has no registrars to confirm it
 	}
 	return s.Snapshot(), err
 }
