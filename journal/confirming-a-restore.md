@@ -35,6 +35,12 @@ The restored leader leaves its own keepsake with each registrar, blank ones too.
 | Leave one only with registrars that have confirmed | Needs a keepsake for each connection, and loses the blank ones as witnesses of later changes |
 | **Save who has confirmed, and put that list in the keepsake** | Built. A registrar's keepsake is replaced only after the version that lists it has been saved. An unconfirmed keepsake counts only at a registrar that it lists |
 
+## Old disks
+
+Controllers that return together on old disks had the same gap: with the registrars stopped and the dispatchers restarted, they led with old tokens until a registrar came up and halted them.
+They now wait too. But every power cut looks like that, and registrars without folders would then need the operator each time. So here any answer counts, and so does a dispatcher that has kept running.
+What is left is old disks beside registrars that know nothing, which no node can tell from a power cut.
+
 ## Costs
 
 - After the loss of the registrars' folders, tenants get `unauthenticated` and no machine is replaced until `confirm-restore`.

@@ -52,7 +52,7 @@ func (s *Service) change(q request, done func(reply)) {
 		repeat := o.Report != nil && o.Report.Repeat
 		done(value(Result{
 			Saved: !c.DryRun && !repeat, Fields: o.Report, Version: brief(o.Version), Before: before, After: Pool{limits, o.Plan.Pool},
-			Token: token, Short: o.Plan.Short, NoCloud: s.noCloud, CutPending: !c.DryRun && s.cutPending(),
+			Token: token, Short: o.Plan.Short, NoCloud: s.noCloud, CutPending: !c.DryRun && s.CutPending(),
 		}))
 	})
 }

@@ -20,13 +20,6 @@ func (s *Service) self() telemetry.Controller {
 	return telemetry.Controller{Name: s.env.Self().Name, Term: m.Term, Leading: m.Leading, Recovering: m.Recovering, Leaderless: m.Leader == consensus.NoLeader}
 }
 
-// cutPending reports whether the cloud may still bill more than the budget: for the pool and its requests, or for instances outside it.
-func (s *Service) cutPending() bool {
-	c := s.Config()
-	outsidePool := c.Rebuilding || c.Orphaned
-	return c.CutPending() || (outsidePool && s.Status().LedgerRate > c.Version.Budget)
-}
-
 func (s *Service) status(withHistory bool) telemetry.Status {
 	s.meter.Advance(s.env.Now())
 	c, live, history := s.Config(), s.Status(), s.meter.History(s.env.Now())
@@ -36,7 +29,7 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 	status := telemetry.Status{
 		Controller: s.self(), Version: c.Version.Number, Hash: c.Version.Hash, Policy: c.Settings.Policy, Ready: live.Ready,
 		BudgetUSD: c.Version.Budget.USD(), CommittedUSD: c.Version.Spend.USD(),
-		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers, CutPending: s.cutPending(), RestoreUnconfirmed: live.Unconfirmed,
+		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers, CutPending: s.CutPending(), RestoreUnconfirmed: live.Unconfirmed,
 		PredecessorsUSD: c.Predecessors.Bill.USD(), Predecessors: c.Predecessors.Clusters,
 		DemandQPS: c.Settings.Demand(), AutoDemand: c.Settings.Auto, RatedQPS: c.Rating.QPS, Workloads: workloads(&c.Settings),
 		Reserve: describeReserve(&c.Settings), Protocol: c.Settings.Protocol.String(), MachinesRatedQPS: c.Rating.MachinesQPS,

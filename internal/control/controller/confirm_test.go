@@ -53,6 +53,18 @@ func TestSilenceConfirmsNoRestore(t *testing.T) {
 	r.change(edits.Edit{ConfirmRestore: true}) // which does no harm
 }
 
+func TestARestoreWithNoInformantShowsItsCutBeforeTheListing(t *testing.T) {
+	r := newRigOn(t, 1, quick(5, 0), &cloud.Habits{ListLag: 20 * time.Second})
+	r.await("the first pool", time.Minute, r.steady)
+	backup := r.leader().Snapshot()
+	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
+	r.RunFor(5 * time.Second)
+	r.restoresCuts = true
+	r.restoreWith(noInformant, backup)
+	r.await("the cut to be shown as met", 2*time.Minute, func() bool { return !r.leader().CutPending() })
+	r.expect(r.billed <= 5*catalog.Dollar, "the cloud still bills %d", r.billed)
+}
+
 func TestTheOperatorCanRepeatLostChangesBeforeConfirmingARestore(t *testing.T) {
 	r := restoredWithNoWitness(t)
 	rented := r.count(cloud.Rented)

@@ -53,6 +53,14 @@ func (c *Controller) sign() {
 	}
 }
 
+// CutPending reports whether the cloud may still bill more than the budget: for the pool and its requests, or for instances outside it.
+// A restore that nothing has told what ran can't rule that out until it has counted the cloud.
+func (c *Controller) CutPending() bool {
+	s, live := &c.state, c.Status()
+	billUnknown := s.Rebuilding && !s.KnowsWhatRan() && live.CountsIn != nil
+	return s.CutPending() || billUnknown || ((s.Rebuilding || s.Orphaned) && live.LedgerRate > s.Version.Budget)
+}
+
 // saveCount writes into a draft the proof, once the ledger has it, and the predecessors' bill. It reports whether that bill
 // has risen, which is as urgent as a cut.
 func (l *leader) saveCount(d *store.Draft) bool {

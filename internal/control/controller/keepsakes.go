@@ -38,6 +38,13 @@ func (l *leader) vetKeepsake(addr string, data []byte) bool {
 	return false
 }
 
+// confirmRestart ends the wait of controllers that have restarted together, once most registrars have shown all that they know.
+func (l *leader) confirmRestart(d *store.Draft) {
+	if l.state.AwaitsRegistrars() && l.members.MostVetted() {
+		l.state.ConfirmRestart(d)
+	}
+}
+
 // atARegistrar sorts a keepsake after any dispatcher that has its version, which knows more.
 const atARegistrar = " at a registrar"
 

@@ -23,17 +23,6 @@ func TestKnownIssueARestoreWithNoInformantKeepsTheTypeOfTheOperatorsWorkers(t *t
 	r.expect(r.saved().Catalog.Type("cheap") != nil, "dispatchers would turn the worker away")
 }
 
-// The rig fails at a version that hides a cut.
-func TestKnownIssueARestoreWithNoInformantShowsItsCutBeforeTheListing(t *testing.T) {
-	known.Issue(t, "only an informant or a listing tells of the bill")
-	r := ready(t, quick(5, 0))
-	backup := r.leader().Snapshot()
-	r.change(edits.Edit{Budget: new(10 * catalog.Dollar)})
-	r.RunFor(10 * time.Second)
-	r.restoreWith(noInformant, backup)
-	r.RunFor(10 * time.Second)
-}
-
 func TestKnownIssueAVersionCanBeKeptAfterARestoreFromBeforeTheFirstRollout(t *testing.T) {
 	known.Issue(t, "such a backup lists no versions, so the machines of a later one are only strays")
 	r := foundedFrom(t, plainFile.with("boot: 4s", "boot: 20s", "boot: 3s", "boot: 20s"))

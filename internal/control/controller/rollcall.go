@@ -182,6 +182,9 @@ func (r *rollCall) conclude(silent []string) {
 	if !r.inEpoch && s.Version.Number > 0 {
 		r.beginEpoch(d, silent)
 		s.DoubtFirstVersion(d)
+		if !s.Restoration.Unheard && !r.vouched && !r.trail.MostAnswered(s.Settings.MemberLists()) {
+			s.AwaitRegistrars(d)
+		}
 	}
 	for _, hash := range sets.Sorted(r.informants) {
 		s.HearInformant(d, r.informants[hash])

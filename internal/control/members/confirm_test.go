@@ -17,7 +17,10 @@ import (
 // disaster is a cluster whose nodes are all down. After its backup, the operator cut the budget from $10 to $3, and revoked one of two tenants.
 type disaster struct {
 	*cluster
-	backup []byte
+	backup   []byte
+	confirms bool // the operator restores with --confirm
+	// putBackDisks gives the controllers their disks as they were at the backup.
+	putBackDisks func()
 	// early has each registrar's keepsakes from before the backup.
 	early map[string]map[string][]byte
 }
@@ -31,6 +34,7 @@ func newDisaster(t *testing.T) *disaster {
 	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "kept", Add: true, TokenHash: strings.Repeat("a", 64)}}))
 	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "revoked", Add: true, TokenHash: strings.Repeat("b", 64)}}))
 	c.backup = c.controllers[c.leader()].Snapshot()
+	c.putBackDisks = c.copyDisks(firstControllers...)
 	c.must(c.send(edits.Edit{Budget: new(3 * catalog.Dollar)}))
 	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "revoked", Revoke: true}}))
 	c.RunFor(time.Second)
@@ -43,6 +47,9 @@ func (c *disaster) restoreAndStart(backup []byte) {
 	c.kill(firstControllers...)
 	restored, err := store.Restore(backup, store.NewState().Snapshot(), time.Unix(1000, 0).Add(c.Now()))
 	c.must(err)
+	if c.confirms {
+		c.must(restored.Confirm())
+	}
 	c.disks = map[string]*consensus.MemoryDisk{"c0": {}}
 	c.must(c.disks["c0"].Save(consensus.Refound(3, restored.Version.Number, restored.Snapshot)))
 	c.start("c0", "c1", "c2", "d0")
@@ -92,6 +99,17 @@ func TestRegistrarsThatStartFirstConfirmARestoreBeforeAnyDispatcherHearsOfIt(t *
 	c.expectConfirmed()
 }
 
+func TestARestoreThatTheOperatorHasConfirmedWaitsForNoRegistrar(t *testing.T) {
+	c := newDisaster(t)
+	c.confirms = true
+	c.restoreAndStart(c.backup)
+	c.RunFor(5 * time.Second)
+	c.expectTokens(config.DefaultTenant, "kept", "revoked")
+	c.start("r0")
+	c.RunFor(5 * time.Second)
+	c.expectConfirmed()
+}
+
 func TestARestoreWaitsForAMajorityOfTheRegistrars(t *testing.T) {
 	for name, meanwhile := range map[string]func(*disaster){
 		"with one leader":          func(*disaster) {},
@@ -111,6 +129,33 @@ func TestARestoreWaitsForAMajorityOfTheRegistrars(t *testing.T) {
 			c.expectConfirmed()
 		})
 	}
+}
+
+// The disks are from before the cut and the revocation, so to the controllers this looks just like a power cut.
+func TestControllersOnOldDisksAcceptNoTokenBeforeTheRegistrarsAnswer(t *testing.T) {
+	c := newDisaster(t)
+	c.putBackDisks()
+	for range 2 {
+		c.start("c0", "c1", "c2", "d0")
+		c.expectUnconfirmed()
+	}
+	c.start(firstRegistrars...)
+	c.RunFor(10 * time.Second)
+	if why := c.controllers["c0"].Status().Recovering; !strings.Contains(why, "saved versions were lost") {
+		t.Errorf("the controllers say %q", why)
+	}
+	if tenants := c.dispatchers["d0"].snapshot.Tenants; tenants[tenants.Index("revoked")].TokenHash != "" {
+		t.Error("the revoked token is good again")
+	}
+}
+
+func TestAPowerCutNeedsNoOperatorThoughTheRegistrarsComeLastAndBlank(t *testing.T) {
+	c := newDisaster(t)
+	c.folders = nil
+	c.start("c0", "c1", "c2", "d0", "r0")
+	c.expectUnconfirmed()
+	c.start("r1")
+	c.expectConfirmed()
 }
 
 // The restored leader leaves its own keepsake with each, which they show to the next.

@@ -18,6 +18,10 @@ import (
 //   - A majority of the registrars has each shown its keepsake (keepsake.go), and the restore has taken over the limits in it.
 //   - The operator says so, with `restore --confirm` or `confirm-restore`.
 //
+// Controllers that have restarted together may be on old disks, which is a restore that nobody has announced. If neither a running
+// dispatcher nor most registrars can be asked, they wait in the same way, until most registrars have answered. Even a blank one counts
+// then, since a power cut must need no operator. One that knows of a lost version halts the controllers.
+//
 // The wait is saved state, so it outlasts leaders and restarts. journal/confirming-a-restore.md has the options that lost.
 
 // ConfirmationSetting names the operator's word on a restore among the settings that an edit can set.
@@ -31,6 +35,8 @@ type unconfirmed struct {
 	Tokens map[string]string `json:"tokens,omitempty"`
 	// Witnesses has the addresses of the registrars that have confirmed the restore so far.
 	Witnesses []string `json:"witnesses,omitempty"`
+	// AfterRestart says that no restore began the wait, but a restart of most controllers.
+	AfterRestart bool `json:"after_restart,omitempty"`
 }
 
 // newUnconfirmed returns the wait for a restore of this state. If the state was itself waiting, the same registrars can end the new wait.
@@ -54,6 +60,10 @@ func (s *State) AwaitedConfirmation() string {
 		return ""
 	}
 	r := &s.Restoration
+	if r.Unconfirmed.AfterRestart {
+		return "the controllers have restarted together, and may be on old disks. Nothing is rented, and no tenant's token is accepted, " +
+			"until a majority of the registrars answers. Start them. If they can't be started, check the budget and the tenants, and run 'larkspur confirm-restore'"
+	}
 	missing := slices.DeleteFunc(slices.Clone(r.Voters), func(addr string) bool { return slices.Contains(r.Unconfirmed.Witnesses, addr) })
 	return fmt.Sprintf("nothing is rented, and no tenant's token from the backup is accepted, until a majority of the registrars confirms that "+
 		"no later cut or revocation is missing. These are silent, or have no record as recent as the backup: %s. Start them on their old folders. "+
@@ -81,7 +91,7 @@ func (s *State) admittedTenants() config.Tenants {
 // confirmed before it got it. Otherwise the next leader would take its predecessor's word for the registrars'.
 func (s *State) IsNewWitness(addr string, kept *uplink.Used) bool {
 	u := s.Restoration.Unconfirmed
-	if u == nil || kept == nil || kept.Version < u.Since || slices.Contains(u.Witnesses, addr) {
+	if u == nil || u.AfterRestart || kept.Version < u.Since || slices.Contains(u.Witnesses, addr) {
 		return false
 	}
 	left := LegacyOf(kept)
@@ -94,7 +104,7 @@ func (s *State) IsNewWitness(addr string, kept *uplink.Used) bool {
 // HearWitnesses writes into a draft which registrars confirm the restore, given their keepsakes by address, and ends the wait if they are
 // a majority. The draft must already have heard those keepsakes as informants.
 func (s *State) HearWitnesses(d *Draft, kept map[string]*uplink.Used) {
-	if !s.Unconfirmed() {
+	if !s.Unconfirmed() || s.AwaitsRegistrars() {
 		return
 	}
 	u := *s.Restoration.Unconfirmed
@@ -109,6 +119,26 @@ func (s *State) HearWitnesses(d *Draft, kept map[string]*uplink.Used) {
 		s.EditRestoration(d).Unconfirmed = &u
 		d.Note("the restore has heard registrar %s, and needs a majority", strings.Join(added, ", "))
 	}
+}
+
+// AwaitRegistrars writes into a draft the wait of controllers that have restarted together, unless a restore waits already.
+func (s *State) AwaitRegistrars(d *Draft) {
+	if !s.Unconfirmed() {
+		u := s.newUnconfirmed()
+		u.AfterRestart, s.EditRestoration(d).Unconfirmed = true, u
+		d.Note("nothing is rented, and no tenant's token is accepted, until most registrars answer")
+	}
+}
+
+// AwaitsRegistrars reports whether that wait is on.
+func (s *State) AwaitsRegistrars() bool {
+	return s.Unconfirmed() && s.Restoration.Unconfirmed.AfterRestart
+}
+
+// ConfirmRestart writes the end of that wait into a draft.
+func (s *State) ConfirmRestart(d *Draft) {
+	s.EditRestoration(d).Unconfirmed = nil
+	d.Note("most registrars have answered, and know of no lost version")
 }
 
 // ConfirmRestore writes the operator's word into a draft. The registrars may have been quicker, so it is no error if nothing waits.
