@@ -2,7 +2,9 @@
 //
 // Its invariant is that it is no kinder than Triton. A call names a model and never a version, the version_policy picks only the newest
 // version unless it says otherwise, one version that fails makes the whole load fail, calls on one model wait for each other, and
-// an unload is answered before the memory is free.
+// an unload is answered before the memory is free. A model's versions share its configuration. A load does nothing unless a file
+// has changed since the last one, or it brings a configuration. An ensemble loads its steps, and is unloaded with any of them.
+// Options.Dialect gives it KServe's or MLServer's habits instead.
 //
 // A repository is a folder with MODEL/VERSION/model.json for each version, and perhaps MODEL/config.json. So a server in a
 // process of its own can serve it too.
@@ -11,18 +13,12 @@ package mocktriton
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 )
-
-// unloadTakes is how long a version keeps its memory after it has been unloaded.
-const unloadTakes = 100 * time.Millisecond
 
 // Weights is one version's file.
 type Weights struct {
@@ -61,6 +57,32 @@ type Config struct {
 	Policy  Policy `json:"version_policy"`
 	// Bias is added to each score. It stands for the settings that change a model's answers, and that a client may know nothing of.
 	Bias float32 `json:"bias,omitempty"`
+	// Instances stands for the settings that change no answer.
+	Instances int       `json:"instance_group,omitempty"`
+	Ensemble  *Ensemble `json:"ensemble_scheduling,omitempty"`
+}
+
+// Ensemble lists the models that an ensemble needs. Its scores come from its own Weights.
+type Ensemble struct {
+	Steps []Step `json:"step"`
+}
+
+// Step is one of those.
+type Step struct {
+	Model string `json:"model_name"`
+}
+
+func (c Config) steps() (models []string) {
+	if c.Ensemble != nil {
+		for _, step := range c.Ensemble.Steps {
+			models = append(models, step.Model)
+		}
+	}
+	return models
+}
+
+func (c Config) sameButForPolicy(other Config) bool {
+	return c.Backend == other.Backend && c.Bias == other.Bias && slices.Equal(c.steps(), other.steps())
 }
 
 // Repository is the path of a repository's folder.
@@ -103,111 +125,14 @@ func (r Repository) pick(model string, p Policy) (versions []int) {
 	return versions
 }
 
-// model is what a server has loaded of one model.
-type model struct {
-	turn      sync.Mutex // held through a load or an unload
-	config    Config
-	ready     map[int]Weights
-	unloading map[int]time.Time // until when
-}
-
-var errNoControl = errors.New("explicit model load / unload is not allowed")
-
-func (s *Server) model(name string) *model {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.models[name] == nil {
-		s.models[name] = &model{unloading: map[int]time.Time{}}
-	}
-	return s.models[name]
-}
-
-// Load loads a model as a client's call does. Unless override is empty, it takes the place of the whole configuration.
-func (s *Server) Load(name, override string) error {
-	m, config := s.model(name), Config{}
-	m.turn.Lock()
-	defer m.turn.Unlock()
-	if override == "" {
-		_ = s.Repository.read(&config, name, "config.json") // a model needs none
-		config.Backend = "mock"
-	} else if json.Unmarshal([]byte(override), &config) != nil || config.Backend == "" {
-		return errors.New("invalid config override")
-	}
-	ready := map[int]Weights{}
-	for _, version := range s.Repository.pick(name, config.Policy) {
-		w := Weights{}
-		if err := s.Repository.read(&w, name, strconv.Itoa(version), "model.json"); err != nil {
-			return err
-		}
-		if w.Fault == CrashesInLoad {
-			s.crash()
-		}
-		if w.Fault == HangsInLoad || w.Fault == CrashesInLoad {
-			<-s.closed
-		}
-		if w.Fault == FailsToLoad {
-			return fmt.Errorf("version %d is at UNAVAILABLE state: its file is damaged", version)
-		}
-		ready[version] = w
-	}
-	if len(ready) == 0 {
-		return fmt.Errorf("at least one version must be available under the version policy of model '%s'", name)
-	}
-	s.replace(m, config, ready)
-	return nil
-}
-
-// Unload unloads every version of a model, as a client's call does.
-func (s *Server) Unload(name string) {
-	m := s.model(name)
-	m.turn.Lock()
-	defer m.turn.Unlock()
-	s.replace(m, Config{}, nil)
-}
-
-func (s *Server) replace(m *model, config Config, ready map[int]Weights) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for version := range m.ready {
-		if _, stays := ready[version]; !stays {
-			m.unloading[version] = time.Now().Add(unloadTakes)
+// contents returns all of a model's files as one text, which stands for the times at which they were changed.
+func (r Repository) contents(model string) (all string) {
+	for _, pattern := range []string{"config.json", "*/model.json"} {
+		paths, _ := filepath.Glob(filepath.Join(string(r), model, pattern)) // the patterns are well formed
+		for _, path := range paths {
+			text, _ := os.ReadFile(path) // a load reports that
+			all += path + string(text)
 		}
 	}
-	m.config, m.ready = config, ready
-}
-
-// control carries out a client's load or unload.
-func (s *Server) control(load bool, name, override string) error {
-	switch {
-	case s.Fixed:
-		return errNoControl
-	case load:
-		return s.Load(name, override)
-	}
-	s.Unload(name)
-	return nil
-}
-
-// Entry is one line of the repository's index.
-type Entry struct {
-	Name    string `json:"name"`
-	Version string `json:"version"`
-	State   string `json:"state"`
-}
-
-// Index lists the versions that take memory, in order.
-func (s *Server) Index() (index []Entry) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(s.models)) {
-		for _, version := range slices.Sorted(maps.Keys(s.models[name].ready)) {
-			index = append(index, Entry{name, strconv.Itoa(version), "READY"})
-		}
-		for version, until := range s.models[name].unloading {
-			if time.Now().Before(until) {
-				index = append(index, Entry{name, strconv.Itoa(version), "UNLOADING"})
-			}
-		}
-	}
-	return index
+	return all
 }

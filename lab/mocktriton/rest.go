@@ -13,13 +13,20 @@ type object = map[string]any
 func (s *Server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v2", func(w http.ResponseWriter, _ *http.Request) {
-		answer(w, object{"name": "triton", "extensions": extensions}, nil)
+		answer(w, object{"name": s.Dialect.name(), "extensions": extensions[s.Dialect]}, nil)
 	})
-	mux.HandleFunc("POST /v2/repository/index", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.Index(), nil) })
+	if s.Dialect != KServe {
+		mux.HandleFunc("POST /v2/repository/index", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.Index(), nil) })
+	}
 	mux.HandleFunc("POST /v2/repository/models/{model}/{action}", func(w http.ResponseWriter, r *http.Request) {
-		var request struct{ Parameters struct{ Config string } }
+		var request struct {
+			Parameters struct {
+				Config string
+				Steps  bool `json:"unload_dependents"`
+			}
+		}
 		_ = json.NewDecoder(r.Body).Decode(&request) // the body may be empty
-		answer(w, nil, s.control(r.PathValue("action") == "load", r.PathValue("model"), request.Parameters.Config))
+		answer(w, nil, s.control(order{r.PathValue("action") == "load", r.PathValue("model"), request.Parameters.Config, request.Parameters.Steps}))
 	})
 	onModel := func(method, suffix string, handle func(http.ResponseWriter, *http.Request, *served)) {
 		for _, path := range []string{"/v2/models/{model}", "/v2/models/{model}/versions/{version}"} {
@@ -34,9 +41,14 @@ func (s *Server) routes() http.Handler {
 	}
 	onModel(http.MethodGet, "", func(w http.ResponseWriter, _ *http.Request, v *served) { answer(w, v.metadata(), nil) })
 	onModel(http.MethodGet, "/ready", func(http.ResponseWriter, *http.Request, *served) {})
-	onModel(http.MethodGet, "/config", func(w http.ResponseWriter, _ *http.Request, v *served) { answer(w, v.config, nil) })
+	if s.Dialect == Triton {
+		onModel(http.MethodGet, "/config", func(w http.ResponseWriter, _ *http.Request, v *served) { answer(w, v.config, nil) })
+	}
 	onModel(http.MethodPost, "/infer", s.inferREST)
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.awaitThread()
+		mux.ServeHTTP(w, r)
+	})
 }
 
 // answer gives every error the status 400, as Triton long did.

@@ -20,11 +20,35 @@ import (
 	"larkspur/lab/loopback"
 )
 
-var extensions = []string{"model_repository", "model_configuration", "binary_tensor_data"}
+// Dialect says whose habits a server has.
+type Dialect string
+
+// The dialects. Only Triton states configurations, and goes on unloading after it has answered.
+const (
+	Triton Dialect = ""
+	// KServe serves no index, and its gRPC load and unload have the model in field 1. Both raise an error once they have worked.
+	KServe Dialect = "kserve"
+	// MLServer loads every version in a model's folder, again at each load, and lists no extensions.
+	MLServer Dialect = "mlserver"
+)
+
+var extensions = map[Dialect][]string{
+	Triton: {"model_repository", "model_configuration", "binary_tensor_data"},
+	KServe: {"model_repository_extension"},
+}
+
+func (d Dialect) name() string { return cmp.Or(string(d), "triton") }
 
 // Options describe a server.
 type Options struct {
 	Repository Repository
+	Dialect    Dialect
+	// Blocks makes every call wait while a model loads, as on a server that loads on its only thread.
+	Blocks bool
+	// Download, if it is set, is called as each version is read. It may take its time, or fail the load.
+	Download func(model string, version int) error
+	// UnloadTakes is how long a version keeps its memory after its unload has been answered.
+	UnloadTakes time.Duration
 	// Fixed refuses its clients' loads and unloads, as Triton does without --model-control-mode=explicit.
 	Fixed bool
 	// Crash is what a fault does to the server. By default the server closes.
@@ -41,8 +65,11 @@ type Server struct {
 	closed chan struct{}
 	dying  atomic.Bool
 
+	thread sync.Mutex // see Blocks
+
 	mu     sync.Mutex
 	models map[string]*model
+	peak   int
 }
 
 // Start runs a server.
@@ -74,6 +101,12 @@ func Start(o Options) (*Server, error) {
 // Closed is closed once the server has ended.
 func (s *Server) Closed() <-chan struct{} { return s.closed }
 
+// awaitThread returns once no load blocks the server.
+func (s *Server) awaitThread() {
+	s.thread.Lock()
+	defer s.thread.Unlock()
+}
+
 func (s *Server) crash() {
 	if s.Crash != nil {
 		s.Crash()
@@ -96,7 +129,8 @@ func (s *Server) find(name, version string) (served, error) {
 	m := s.model(name)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	found := served{name: name, config: m.config}
+	found := served{name: name, config: m.given}
+	found.config.Backend = "mock" // it completes the configuration
 	for _, n := range slices.Sorted(maps.Keys(m.ready)) {
 		if v := strconv.Itoa(n); version == "" || version == v {
 			found.Weights, found.version, found.versions = m.ready[n], v, append(found.versions, v)
