@@ -44,7 +44,15 @@ type Wanted struct {
 	Tilt float64 `json:"tilt,omitempty"`
 	// Debut matters only on a machine with Holdings.OneServer.
 	Debut Debut `json:"debut,omitempty"`
+	// Config is the digest of the configuration that the version must have on the machine's server. It is empty if any will do.
+	Config string `json:"config,omitempty"`
+	// ConfigSaved says that the controllers have saved Config as this version's own. Until then a copy whose server states a
+	// configuration is loaded, and listed in Holdings.Configs, but isn't held.
+	ConfigSaved bool `json:"config_saved,omitempty"`
 }
+
+// ModelScope is the Holdings.ConfigScope of a server on which all of a model's versions have one configuration.
+const ModelScope = "model"
 
 // StandbyShare is the Share of a copy that should get queries only if its cell has others of its version, or no other cell has any.
 const StandbyShare = 1e-6
@@ -85,6 +93,11 @@ type Holdings struct {
 	// Costs and Tilts have what this machine has measured for each held version, by NAME/VERSION. Simulated machines report none.
 	Costs map[string]float64 `json:"costs,omitempty"`
 	Tilts map[string]float64 `json:"tilts,omitempty"`
+	// Configs has the digest of each loaded version's configuration, by NAME/VERSION, if its server states one.
+	Configs map[string]string `json:"configs,omitempty"`
+	// ConfigScope is the same on all the machines whose Configs must agree. A GPU and a CPU may need different configurations
+	// for one version, so it names the machine's type, unless it is ModelScope.
+	ConfigScope string `json:"config_scope,omitempty"`
 	// Failed lists the order's versions that didn't load, or that broke later. One is tried again only after an order has left it out.
 	Failed []LoadFailure `json:"failed,omitempty"`
 }

@@ -48,6 +48,7 @@ type Tracker struct {
 	divided     []place.Version // as of the latest Orders
 	usable      float64
 	realGB      map[sizedType]float64 // see RealMemory
+	configs     map[string]Configs    // see SetConfigs
 }
 
 type machine struct {
@@ -379,6 +380,7 @@ func (t *Tracker) list(m *machine, copies []place.Copy, shares map[string]float6
 		id, v := catalog.ParseModelID(c.ID), t.versions[c.ID]
 		w := wire.Wanted{Name: id.Model, Version: id.Version, MemoryGB: v.MemoryGB, Cost: t.speeds[c.ID].Cost, Tilt: t.speeds[c.ID].Tilt}
 		w.Debut = t.debutOn(m, c.ID)
+		w.Config, w.ConfigSaved = t.configOn(m, v)
 		w.Share = max(1, math.Floor(shares[c.ID]/leastShare)) / (1 / leastShare)
 		if _, useful := shares[c.ID]; !useful && t.usable > 0 {
 			w.Share = wire.StandbyShare

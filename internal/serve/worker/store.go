@@ -46,11 +46,17 @@ type loaded struct {
 	key        uint64 // as in wire.Batch.Version
 	model      wire.Model
 	cost, tilt float64 // as measured here, or 0
+
+	config string // as in wire.Holdings.Configs
+	// It takes no new job while its config is unconfirmed, or while it is paused. See configs.go.
+	unconfirmed, paused bool
 }
+
+func (v *loaded) serves() bool { return !v.unconfirmed && !v.paused }
 
 // find returns the version that a batch names.
 func (s *store) find(key uint64) (wire.Model, error) {
-	if v := s.holding(key); v != nil {
+	if v := s.holding(key); v != nil && v.serves() {
 		return v.model, nil
 	}
 	return wire.Model{}, errNotHeld
@@ -61,7 +67,9 @@ func (s *store) holdings() (h wire.Holdings) {
 		return h
 	}
 	for _, v := range s.held {
-		h.Held = append(h.Held, v.model)
+		if v.serves() {
+			h.Held = append(h.Held, v.model)
+		}
 		if v.cost == 0 {
 			continue
 		}
@@ -70,6 +78,7 @@ func (s *store) holdings() (h wire.Holdings) {
 		}
 		h.Costs[v.String()], h.Tilts[v.String()] = v.cost, v.tilt
 	}
+	h.Configs, h.ConfigScope = s.configs()
 	h.OneServer, h.MemoryGB = s.oneServer, s.memoryGB
 	h.Order, h.Loading, h.Overdue, h.Failed = s.order, s.loading, slices.Clone(s.overdue), s.failed
 	return h
@@ -95,6 +104,7 @@ func (s *store) follow(o wire.Order) {
 			s.retire(v)
 		}
 	}
+	s.checkConfigs()
 	s.advanceAndReport()
 }
 
@@ -206,7 +216,8 @@ func (s *store) loadNext() {
 			return
 		}
 	}
-	s.warm = s.warm || (s.order.Number > 0 && len(s.overdue) == 0)
+	awaitsWord := slices.ContainsFunc(s.held, func(v loaded) bool { return v.unconfirmed })
+	s.warm = s.warm || (s.order.Number > 0 && len(s.overdue) == 0 && !awaitsWord)
 }
 
 // Warm reports whether the machine has loaded what it was first to hold, so that the next one may be restarted.
@@ -230,7 +241,8 @@ func (s *store) loadEnded(wanted wire.Wanted, m wire.Model, err error) {
 	case s.order.Find(v.key) == nil:
 		s.retire(v)
 	default:
-		s.held = append(s.held, v)
+		s.held = append(s.held, s.withConfig(v))
+		s.checkConfigs()
 	}
 	s.advanceAndReport()
 }

@@ -2,22 +2,30 @@ package modelclient
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/emptypb"
 )
 
-// These are the numbers of the fields in Triton's messages. Each holds text or another message.
+// These are the numbers of the fields in Triton's messages.
 const (
-	controlModelField = 2 // of RepositoryModelLoadRequest and RepositoryModelUnloadRequest
-	indexModelsField  = 1 // of RepositoryIndexResponse
+	// These are of RepositoryModelLoadRequest and RepositoryModelUnloadRequest. KServe's messages of those names have only the model.
+	controlModelField, controlParametersField = 2, 3
+	kservesModelField                         = 1
+
+	mapKeyField, mapValueField = 1, 2
+	boolParameterField         = 1 // of ModelRepositoryParameter
+	indexModelsField           = 1 // of RepositoryIndexResponse
 
 	entryNameField, entryVersionField, entryStateField = 1, 2, 3
 
-	configNameField    = 1 // of ModelConfigRequest
-	configField        = 1 // of ModelConfigResponse
-	versionPolicyField = 3 // of ModelConfig
-	policyAllField     = 2 // of ModelVersionPolicy
+	configNameField, configVersionField = 1, 2  // of ModelConfigRequest
+	configField                         = 1     // of ModelConfigResponse
+	versionPolicyField, ensembleField   = 3, 15 // of ModelConfig
+	stepField                           = 1     // of ModelEnsembling
+	stepModelField                      = 1     // of its Step
+	policyAllField                      = 2     // of ModelVersionPolicy
 )
 
 func (ch *channel) index(ctx context.Context) (index []indexEntry, err error) {
@@ -28,29 +36,41 @@ func (ch *channel) index(ctx context.Context) (index []indexEntry, err error) {
 	return index, err
 }
 
-func (ch *channel) load(ctx context.Context) error {
-	_, err := ch.invoke(ctx, "RepositoryModelLoad", textField(controlModelField, ch.model))
-	return err
+func (ch *channel) setup(ctx context.Context, model, version string) (Setup, error) {
+	answer, err := ch.invoke(ctx, "ModelConfig", append(textField(configNameField, model), textField(configVersionField, version)...))
+	return setupFromProto(answer.get(configField)), err
 }
 
-func (ch *channel) unload(ctx context.Context) error {
-	_, err := ch.invoke(ctx, "RepositoryModelUnload", textField(controlModelField, ch.model))
+func (ch *channel) load(ctx context.Context) error {
+	return ch.control(ctx, "RepositoryModelLoad", ch.model, nil)
+}
+
+func (ch *channel) unload(ctx context.Context, model string, steps bool) error {
+	var parameters encoded
+	if steps {
+		yes := protowire.AppendVarint(protowire.AppendTag(nil, boolParameterField, protowire.VarintType), 1)
+		parameters = textField(controlParametersField, string(append(textField(mapKeyField, unloadSteps), textField(mapValueField, string(yes))...)))
+	}
+	return ch.control(ctx, "RepositoryModelUnload", model, parameters)
+}
+
+// control makes a load or an unload. Triton and MLServer would take KServe's field for the name of a repository.
+func (ch *channel) control(ctx context.Context, method, model string, parameters encoded) error {
+	server, err := ch.greet(ctx)
+	if err != nil && !isUnknownCall(err) {
+		return err
+	}
+	request := append(textField(controlModelField, model), parameters...)
+	if slices.Contains(server.Extensions, kservesExtension) {
+		request = textField(kservesModelField, model)
+	}
+	_, err = ch.invoke(ctx, method, request)
 	return err
 }
 
 // pin can't be done by gRPC, which gives a configuration as a message and takes one only as JSON. A field that this program
 // didn't know would be lost on the way, and might change the model's scores.
-func (*channel) pin(context.Context, []string) error { return errCannotPin }
-
-func (ch *channel) keepsAllVersions(ctx context.Context) (bool, error) {
-	answer, err := ch.invoke(ctx, "ModelConfig", textField(configNameField, ch.model))
-	return policyIsAll(answer), err
-}
-
-func policyIsAll(configResponse encoded) bool {
-	policy := configResponse.get(configField).get(versionPolicyField)
-	return len(policy.all(policyAllField)) > 0
-}
+func (*channel) pin(context.Context, Setup, []string) error { return errCannotPin }
 
 // invoke makes a call with encoded messages. An empty message keeps whatever fields it is given.
 func (ch *channel) invoke(ctx context.Context, method string, request encoded) (encoded, error) {
@@ -90,4 +110,19 @@ func (m encoded) get(field protowire.Number) encoded {
 		return values[len(values)-1]
 	}
 	return nil
+}
+
+// without returns a copy of the message that lacks a field, as far as the message is well formed.
+func (m encoded) without(field protowire.Number) (rest encoded) {
+	for len(m) > 0 {
+		number, _, size := protowire.ConsumeField(m)
+		if size < 0 {
+			break
+		}
+		if number != field {
+			rest = append(rest, m[:size]...)
+		}
+		m = m[size:]
+	}
+	return rest
 }

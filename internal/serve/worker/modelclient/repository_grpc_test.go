@@ -13,7 +13,7 @@ func TestTritonsOwnVersionPoliciesAreRead(t *testing.T) {
 		"specific": "0a0b0a01611a061a040a020102",
 	} {
 		answer, err := hex.DecodeString(text)
-		if got := policyIsAll(answer); err != nil || got != (policy == "all") {
+		if got := setupFromProto(encoded(answer).get(configField)).keepsAll; err != nil || got != (policy == "all") {
 			t.Errorf("the policy %s keeps all versions: %v, %v", policy, got, err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -19,15 +20,28 @@ func (r *rest) index(ctx context.Context) (index []indexEntry, err error) {
 	return index, err
 }
 
-func (r *rest) load(ctx context.Context) error   { return r.control(ctx, "load", object{}) }
-func (r *rest) unload(ctx context.Context) error { return r.control(ctx, "unload", object{}) }
+func (r *rest) setup(ctx context.Context, model, version string) (Setup, error) {
+	path := r.root + "/models/" + url.PathEscape(model)
+	if version != "" {
+		path += "/versions/" + url.PathEscape(version)
+	}
+	body, err := r.get(ctx, path+"/config")
+	return setupFromJSON(body), err
+}
 
-// pin loads the model with the configuration that it has, and another version_policy. Triton takes only a whole configuration.
-func (r *rest) pin(ctx context.Context, versions []string) error {
-	var config map[string]json.RawMessage
-	if err := r.getJSON(ctx, r.configPath(), &config); err != nil && !isRefusal(err) {
-		return fmt.Errorf("reading the model's configuration: %w", err)
-	} else if config == nil {
+func (r *rest) load(ctx context.Context) error { return r.control(ctx, r.model, "load", object{}) }
+
+func (r *rest) unload(ctx context.Context, model string, steps bool) error {
+	request := object{}
+	if steps {
+		request["parameters"] = object{unloadSteps: true}
+	}
+	return r.control(ctx, model, "unload", request)
+}
+
+// pin sends the configuration back with another version_policy. Triton takes only a whole one.
+func (r *rest) pin(ctx context.Context, with Setup, versions []string) error {
+	if with.whole == nil {
 		return errCannotPin
 	}
 	numbers := make([]int64, len(versions))
@@ -38,23 +52,13 @@ func (r *rest) pin(ctx context.Context, versions []string) error {
 		}
 		numbers[i] = n
 	}
+	config := maps.Clone(with.whole)
 	config["version_policy"] = mustJSON(object{"specific": object{"versions": numbers}})
-	return r.control(ctx, "load", object{"parameters": object{"config": string(mustJSON(config))}})
+	return r.control(ctx, r.model, "load", object{"parameters": object{"config": string(mustJSON(config))}})
 }
 
-func (r *rest) keepsAllVersions(ctx context.Context) (bool, error) {
-	var config struct {
-		Policy struct{ All *struct{} } `json:"version_policy"`
-	}
-	err := r.getJSON(ctx, r.configPath(), &config)
-	return config.Policy.All != nil, err
-}
-
-// configPath names no version, since the client's own may not be loaded.
-func (r *rest) configPath() string { return r.root + "/models/" + url.PathEscape(r.model) + "/config" }
-
-func (r *rest) control(ctx context.Context, action string, request object) error {
-	_, err := r.post(ctx, r.root+"/repository/models/"+url.PathEscape(r.model)+"/"+action, request)
+func (r *rest) control(ctx context.Context, model, action string, request object) error {
+	_, err := r.post(ctx, r.root+"/repository/models/"+url.PathEscape(model)+"/"+action, request)
 	return err
 }
 

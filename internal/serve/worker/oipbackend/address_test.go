@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/serve/worker/modelclient"
 )
 
 func TestNoVersionIsGivenAURLAtWhichAnotherAnswers(t *testing.T) {
@@ -28,14 +29,14 @@ func TestNoVersionIsGivenAURLAtWhichAnotherAnswers(t *testing.T) {
 			kind.ModelURL = url
 		}
 		s := &processes{life: t.Context(), profile: &kind, log: io.Discard}
-		if _, err := s.load(t.Context(), one, new(Names), func(error) {}); err != nil {
+		if _, err := s.load(t.Context(), one, new(Names), modelclient.LoadOptions{}, func(error) {}); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := s.load(t.Context(), two, new(Names), func(error) {}); err == nil {
+		if _, err := s.load(t.Context(), two, new(Names), modelclient.LoadOptions{}, func(error) {}); err == nil {
 			t.Errorf("printed: %v. The second version is loaded at the first's URL", printed)
 		}
 		neighbour := &processes{life: t.Context(), profile: &kind, log: io.Discard}
-		if _, err := neighbour.load(t.Context(), two, new(Names), func(error) {}); err == nil && !printed {
+		if _, err := neighbour.load(t.Context(), two, new(Names), modelclient.LoadOptions{}, func(error) {}); err == nil && !printed {
 			t.Error("another machine of the host has loaded the second version at the first's URL")
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/serve/worker/modelclient"
 )
 
 // A server that says it is ready gets qualifyTries tries at its trial batches, since the first may only warm it up.
@@ -15,33 +16,52 @@ const qualifyTries = 3
 type loadResult struct {
 	backend *backend
 	cost    costMeter
+	setup   modelclient.Setup
 	err     error
 }
 
+// loadTask is one load, while it runs off the node's goroutine.
+type loadTask struct {
+	id      catalog.ModelID
+	known   lineage
+	exited  func(error) // as in source.load
+	options modelclient.LoadOptions
+	turn    turn
+	paused  []pausedSibling
+}
+
 // load has the source load a version, and then tests it as a machine with one model does before it joins. It blocks.
-func (l *loader) load(id catalog.ModelID, known lineage, exited func(error)) loadResult {
+func (l *loader) load(t *loadTask) loadResult {
 	limit := l.machine.Type.LoadLimit()
 	ctx, cancel := context.WithTimeoutCause(l.stay, limit, fmt.Errorf("it wasn't ready within the load_timeout of %v", limit))
 	defer cancel()
-	b, err := l.open(ctx, id, known, exited)
+	t.options.Pause = func(ctx context.Context) error { return l.pauseSiblings(ctx, t) }
+	defer func() { l.checkSiblings(t, ctx.Err() == nil) }()
+	t.turn.take(ctx, limit)
+	b, err := l.open(ctx, t)
+	var setup modelclient.Setup
+	if err == nil {
+		setup, err = b.setupWith(ctx, t.options.Digest)
+	}
 	if err != nil {
-		return loadResult{err: cmp.Or(context.Cause(ctx), err)}
+		return loadResult{backend: b, err: cmp.Or(context.Cause(ctx), explainConfig(err, &t.options))}
 	}
 	if b.quickestTrial <= timedFor { // a slower one is timed beside the others' batches, since the dispatcher takes the slots to be free
 		b.slots = l.slots
 	}
 	cost, err := measure(ctx, b.profile.Curve, b.time)
 	b.slots = l.slots
-	return loadResult{b, cost, err}
+	return loadResult{b, cost, setup, err}
 }
 
-func (l *loader) open(ctx context.Context, id catalog.ModelID, known lineage, exited func(error)) (*backend, error) {
+func (l *loader) open(ctx context.Context, t *loadTask) (*backend, error) {
+	id := t.id
 	// The name comes from the network, and goes into a command or a URL.
 	if err := id.Check(); err != nil {
 		return nil, err
 	}
 	names := l.machine.Names.For(id, l.source.template())
-	url, err := l.source.load(ctx, id, &names, exited)
+	url, err := l.source.load(ctx, id, &names, t.options, t.exited)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +75,7 @@ func (l *loader) open(ctx context.Context, id catalog.ModelID, known lineage, ex
 		return nil, err
 	}
 	for try := 1; ; try++ {
-		b, err := qualify(ctx, model, l.machine.Type, &trial, known)
+		b, err := qualify(ctx, model, l.machine.Type, &trial, t.known)
 		if err == nil && idOf(b.Model()) != id {
 			b.model.Close()
 			return nil, fmt.Errorf("the server answers as %v", b.Model())

@@ -17,7 +17,7 @@ import (
 const (
 	// A load is overdue after this share of the time that it may take.
 	overdueShare = 10
-	// unloadWait is how long the next load waits for a version's memory.
+	// unloadWait is the least time that a server gets to accept an unload.
 	unloadWait = 5 * time.Second
 	// watchEvery spaces out the checks of a machine's versions, so that a hundred idle ones take little of its time.
 	watchEvery = 100 * time.Millisecond
@@ -39,6 +39,8 @@ type loader struct {
 	// over says that the source has gone, or the stay has ended. The worker's calls then get no answer, so no version fails for it.
 	over bool
 
+	turns map[string]chan struct{} // see turnOf
+
 	// These are for blame.go.
 	untested []*worker.Job // of untested versions, waiting for their turn
 	trying   *replica      // whose turn it was last
@@ -53,6 +55,7 @@ type replica struct {
 	cost      costMeter
 	calling   bool // its load has reached a server that was well
 	crashed   bool // its server went down, or hung, under one of its jobs
+	paused    bool // for another version's load, so its server may not have it
 	watchedAt time.Duration
 }
 
@@ -62,7 +65,7 @@ func (r *replica) model() wire.Model { return wire.Model{Name: r.id.Model, Versi
 
 func newLoader(stay context.Context, machine *Shared, from source) *loader {
 	l := &loader{machine: machine, env: machine.env, stay: stay, source: from, slots: newSlots(machine.Type.Slots)}
-	l.replicas = map[catalog.ModelID]*replica{}
+	l.replicas, l.turns = map[catalog.ModelID]*replica{}, map[string]chan struct{}{}
 	l.poll = l.env.NewTimer(l.watchNext)
 	options := machine.Worker
 	options.Backend, options.Loader, options.OneServer = l, l, l.hasOneServer()
@@ -97,11 +100,13 @@ func (l *loader) Load(v wire.Wanted, done func(wire.Model, error)) {
 		overdue := l.env.NewTimer(func() { l.worker.Overtake(v) })
 		overdue.Set(l.env.Now() + l.machine.Type.LoadLimit()/overdueShare)
 		var result loadResult
-		known := r.lineage
-		exited := func(cause error) { l.env.Post(func() { l.processExited(r, cause) }) }
-		background(l.env, func() { result = l.load(id, known, exited) }, func() {
+		task := loadTask{id: id, known: r.lineage, options: l.loadOptions(r, v), turn: l.turnOf(id)}
+		task.exited = func(cause error) { l.env.Post(func() { l.processExited(r, cause) }) }
+		background(l.env, func() { result = l.load(&task) }, func() {
 			overdue.Set(node.Never)
+			l.resumeSiblings(&task)
 			l.loadEnded(r, result, done)
+			task.turn.give()
 		})
 	})
 }
@@ -138,7 +143,7 @@ func (l *loader) loadEnded(r *replica, result loadResult, done func(wire.Model, 
 	b.begin(l.env, &r.lineage)
 	b.ended = func(j *worker.Job, took time.Duration, err error) { l.jobEnded(r, j, took, err) }
 	b.broken = func(cause error) { l.broke(r, cause) }
-	r.cost = result.cost
+	r.cost, r.setup = result.cost, result.setup
 	b.disturbs = func() bool { return l.env.Now() < l.inUseUntil && r.cost.quickest() > timedFor } // the dispatcher takes the slot to be free
 	done(b.Model(), nil)
 	l.reportCost(r)
@@ -157,9 +162,12 @@ func (l *loader) Unload(m wire.Model, done func()) {
 	r := l.replicas[idOf(m)]
 	r.close()
 	delete(l.replicas, r.id)
+	turn := l.turnOf(r.id)
 	background(l.env, func() {
-		ctx, cancel := context.WithTimeout(l.stay, unloadWait)
+		ctx, cancel := context.WithTimeout(l.stay, max(unloadWait, l.machine.Type.LoadLimit()))
 		defer cancel()
+		defer turn.give()
+		turn.take(ctx, unloadWait) // a load that hangs mustn't keep the machine from its other work
 		if err := l.source.unload(ctx, r.id); err != nil {
 			l.env.Log().Info("the server may keep a version that is no longer used", "version", r.id, "cause", err)
 		}
@@ -199,14 +207,14 @@ func (l *loader) watchNext() {
 	l.poll.Set(l.env.Now() + watchEvery)
 	var oldest *replica
 	for _, r := range l.replicas {
-		well := r.backend != nil && r.backend.cause == nil
+		well := r.backend != nil && r.backend.cause == nil && !r.paused
 		if well && (oldest == nil || r.watchedAt < oldest.watchedAt) {
 			oldest = r
 		}
 	}
 	if oldest != nil && oldest.watchedAt <= l.env.Now()-pollEvery {
 		oldest.watchedAt = node.Never
-		oldest.backend.watch(func() { oldest.watchedAt = l.env.Now() })
+		oldest.backend.watch(func() { l.watchConfig(oldest, func() { oldest.watchedAt = l.env.Now() }) })
 	}
 }
 

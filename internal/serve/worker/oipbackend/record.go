@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/worker/modelclient"
 )
 
 // crashMemory is how long a crash counts against a version that was busy in it.
@@ -15,6 +16,7 @@ type record struct {
 	scored    int  // batches of queries
 	proven    bool // its order has said so
 	crashedAt time.Duration
+	setup     modelclient.Setup // the configuration that it last loaded with
 }
 
 // tested reports whether the version has scored enough queries not to be the first suspect in a crash.

@@ -139,7 +139,7 @@ func (s *Shared) awaitSource(stay context.Context, exited func(error)) (_ source
 			return nil, err
 		}
 	}
-	server, err := newRepository(url)
+	server, err := newRepository(url, s.Type.LoadLimit())
 	for complaint := ""; err == nil; err = pause(stay, readyEvery) {
 		why := server.alive(stay)
 		if why == nil {

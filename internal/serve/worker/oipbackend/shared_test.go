@@ -30,7 +30,7 @@ type sharedBox struct {
 	cluster *tiny.Cluster
 	client  patientClient
 	name    string
-	orders  uint64
+	leader  standIn
 	queries atomic.Int64
 	report  atomic.Pointer[wire.Holdings]
 }
@@ -54,6 +54,7 @@ func startSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options, s
 	b.cluster = tiny.Start(t, tiny.Options{RealModel: true, Shared: models, Deadline: patience, ServerSlots: slots, Summarized: func(s *config.Summary) {
 		for _, h := range s.Holdings {
 			b.report.Store(&h.Holdings)
+			b.confirm(&h.Holdings)
 		}
 	}})
 	address := map[string]string{"http": b.HTTP, "grpc": b.GRPC}[scheme]
@@ -84,16 +85,18 @@ func (b *sharedBox) put(model string, version int, w mocktriton.Weights) {
 }
 
 func (b *sharedBox) order(ids ...string) {
-	b.orders++
-	o := wire.Order{Number: b.orders}
-	for _, text := range ids {
-		id := catalog.ParseModelID(text)
-		o.Versions = append(o.Versions, wire.Wanted{Name: id.Model, Version: id.Version})
-	}
+	first := b.leader.next(ids).Number
 	tiny.Eventually(b, "the order is in force", func() bool {
-		b.cluster.Order(b.name, o)
-		return b.report.Load().Order.Number == o.Number
+		b.cluster.Order(b.name, b.leader.latest())
+		return b.report.Load().Order.Number >= first
 	})
+}
+
+// confirm answers a report as the leader does, once it has saved the configurations in it.
+func (b *sharedBox) confirm(h *wire.Holdings) {
+	if b.leader.save(h.Configs) {
+		go b.cluster.Order(b.name, b.leader.latest())
+	}
 }
 
 // answers reports whether a version answers a query. Wrong scores fail the test.
@@ -158,6 +161,12 @@ func TestAVersionServesWhileTheNextLoadsAndLeavesNoMemoryBehind(t *testing.T) {
 			b.put("a", 2, mocktriton.Weights{Offset: -bias})
 			b.order("a/1")
 			b.awaitAnswers("a/1")
+			if c[1] == numbered { // the machine that reads a new version's configuration pauses the old one, and later ones don't
+				b.order("a/1", "a/2")
+				b.awaitAnswers("a/2", "a/1")
+				b.order("a/1")
+				tiny.Eventually(t, "the server has one version", func() bool { return len(b.Index()) == 1 })
+			}
 			stopFirst := b.keepAsking("a/1")
 			b.order("a/1", "a/2")
 			b.awaitAnswers("a/2")

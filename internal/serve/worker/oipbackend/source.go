@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +24,7 @@ const readyEvery = 50 * time.Millisecond
 type source interface {
 	// load returns the URL of a version once its server says that it is ready. If the version has a process of its own, and that
 	// ends before unload, exited is told why. It notes in names what it knows of a printed URL.
-	load(ctx context.Context, id catalog.ModelID, names *Names, exited func(error)) (url string, err error)
+	load(ctx context.Context, id catalog.ModelID, names *Names, o modelclient.LoadOptions, exited func(error)) (url string, err error)
 	// unload frees whatever load took, also after an error.
 	unload(ctx context.Context, id catalog.ModelID) error
 	// sweep unloads the order's Others.
@@ -42,7 +44,7 @@ type processes struct {
 	addresses sync.Map // by URL: the catalog.ModelID whose process has it
 }
 
-func (s *processes) load(ctx context.Context, id catalog.ModelID, names *Names, exited func(error)) (string, error) {
+func (s *processes) load(ctx context.Context, id catalog.ModelID, names *Names, _ modelclient.LoadOptions, exited func(error)) (string, error) {
 	t := s.profile.Running(id)
 	if t.ModelURL != "" { // before the process can take another's socket over
 		if err := cmp.Or(s.claim(id, t.ModelURL), checkVacant(ctx, t.ModelURL)); err != nil {
@@ -106,13 +108,16 @@ func (s *processes) template() string          { return s.profile.ModelURL }
 
 // repository is one server that holds all the versions. It loads those that it lacks by Triton's repository calls.
 type repository struct {
-	url string // with places for a model and a version
+	url       string        // with places for a model and a version
+	callLimit time.Duration // as in modelclient.UnloadOptions
 
 	mu     sync.Mutex
 	loaded map[catalog.ModelID]*modelclient.Client
+	// steps are the versions that the machine is done with, and that stay loaded while an ensemble needs them.
+	steps map[catalog.ModelID]bool
 }
 
-func newRepository(url string) (*repository, error) {
+func newRepository(url string, loadLimit time.Duration) (*repository, error) {
 	if err := (&catalog.Type{ModelURL: url}).CheckSharedServer(); err != nil {
 		return nil, err
 	}
@@ -121,21 +126,23 @@ func newRepository(url string) (*repository, error) {
 		return nil, err
 	}
 	client.Close()
-	return &repository{url: url, loaded: map[catalog.ModelID]*modelclient.Client{}}, nil
+	r := &repository{url: url, callLimit: max(unloadWait, loadLimit/overdueShare)}
+	r.loaded, r.steps = map[catalog.ModelID]*modelclient.Client{}, map[catalog.ModelID]bool{}
+	return r, nil
 }
 
-func (r *repository) load(ctx context.Context, id catalog.ModelID, _ *Names, _ func(error)) (string, error) {
+func (r *repository) load(ctx context.Context, id catalog.ModelID, _ *Names, o modelclient.LoadOptions, _ func(error)) (string, error) {
 	url := id.Expand(r.url)
 	client, err := modelclient.Open(url)
 	if err != nil {
 		return "", err
 	}
-	siblings, err := r.add(id, client)
+	o.InUse, err = r.add(id, client)
 	if err != nil {
 		client.Close()
 		return "", err
 	}
-	switch err := client.Load(ctx, siblings); {
+	switch err := client.Load(ctx, o); {
 	case errors.Is(err, modelclient.ErrFixedModels):
 		return "", worker.ErrAbsent
 	case errors.Is(err, io.ErrUnexpectedEOF):
@@ -160,6 +167,7 @@ func (r *repository) add(id catalog.ModelID, client *modelclient.Client) (siblin
 	}
 	siblings = r.versionsOf(client.Name)
 	r.loaded[id] = client
+	delete(r.steps, id)
 	return siblings, nil
 }
 
@@ -183,7 +191,43 @@ func (r *repository) unload(ctx context.Context, id catalog.ModelID) error {
 	siblings := r.versionsOf(client.Name)
 	r.mu.Unlock()
 	defer client.Close()
-	return client.Unload(ctx, siblings)
+	return errors.Join(r.free(ctx, id, client, siblings), r.freeSteps(ctx))
+}
+
+// free unloads a version, or notes that an ensemble still needs it.
+func (r *repository) free(ctx context.Context, id catalog.ModelID, client *modelclient.Client, inUse []string) error {
+	serves := func(name string) bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return len(r.versionsOf(name)) > 0
+	}
+	err := client.Unload(ctx, modelclient.UnloadOptions{InUse: inUse, Serves: serves, CallLimit: r.callLimit})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.steps, id)
+	if errors.Is(err, modelclient.ErrIsStep) {
+		r.steps[id] = true
+	}
+	return err
+}
+
+// freeSteps unloads the steps that no ensemble needs any longer. A step may be an ensemble too, so it goes on until it frees none.
+func (r *repository) freeSteps(ctx context.Context) error {
+	r.mu.Lock()
+	steps := slices.Collect(maps.Keys(r.steps))
+	r.mu.Unlock()
+	for _, id := range steps {
+		err := r.with(id, func(c *modelclient.Client) error {
+			r.mu.Lock()
+			inUse := r.versionsOf(c.Name)
+			r.mu.Unlock()
+			return r.free(ctx, id, c, inUse)
+		})
+		if !errors.Is(err, modelclient.ErrIsStep) {
+			return errors.Join(err, r.freeSteps(ctx))
+		}
+	}
+	return nil
 }
 
 func (r *repository) alive(ctx context.Context) error {

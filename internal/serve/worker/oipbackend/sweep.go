@@ -17,7 +17,7 @@ import (
 // Sweep implements worker.Sweeper.
 func (l *loader) Sweep(o wire.Order, done func()) {
 	background(l.env, func() {
-		ctx, cancel := context.WithTimeout(l.stay, l.machine.Type.LoadLimit()/overdueShare)
+		ctx, cancel := context.WithTimeout(l.stay, l.machine.Type.LoadLimit())
 		defer cancel()
 		if err := l.source.sweep(ctx, o); err != nil {
 			l.env.Log().Info("the server may keep versions that this machine doesn't serve", "cause", err)
@@ -27,34 +27,24 @@ func (l *loader) Sweep(o wire.Order, done func()) {
 
 func (*processes) sweep(context.Context, wire.Order) error { return nil }
 
-func (r *repository) sweep(ctx context.Context, o wire.Order) error {
-	var ready map[string][]string
-	err := r.with(catalog.FirstModel, func(c *modelclient.Client) (err error) {
-		ready, err = c.ReadyVersions(ctx)
-		return err
-	})
-	if len(ready) == 0 {
-		return err
-	}
-	isReady := func(c *modelclient.Client) bool {
-		return slices.ContainsFunc(ready[c.Name], func(version string) bool { return c.Version == "" || c.Version == version })
-	}
+// sweep asks for each version by name, since KServe has no index.
+func (r *repository) sweep(ctx context.Context, o wire.Order) (err error) {
 	kept := map[string][]string{}
 	for _, w := range o.Versions {
 		err = errors.Join(err, r.with(catalog.ModelID{Model: w.Name, Version: w.Version}, func(c *modelclient.Client) error {
-			if isReady(c) {
+			if c.Ready(ctx) == nil {
 				kept[c.Name] = append(kept[c.Name], c.Version)
 			}
 			return nil
 		}))
 	}
-	for _, id := range o.Others {
-		err = errors.Join(err, r.with(catalog.ParseModelID(id), func(c *modelclient.Client) error {
-			if !isReady(c) || slices.Contains(kept[c.Name], c.Version) {
+	for _, text := range o.Others {
+		id := catalog.ParseModelID(text)
+		err = errors.Join(err, r.with(id, func(c *modelclient.Client) error {
+			if slices.Contains(kept[c.Name], c.Version) || c.Ready(ctx) != nil {
 				return nil
 			}
-			delete(ready, c.Name) // one call unloads all of a model's versions but those
-			return c.Unload(ctx, kept[c.Name])
+			return r.free(ctx, id, c, kept[c.Name])
 		}))
 	}
 	return err

@@ -1,0 +1,28 @@
+package controller
+
+import (
+	"maps"
+
+	"larkspur/internal/control/holdings"
+	"larkspur/internal/control/store"
+)
+
+// followConfigs saves the configuration that each version was first loaded with. Orders name only those that are saved already,
+// since a draft may be thrown away.
+func (l *leader) followConfigs(d *store.Draft) {
+	saved := map[string]holdings.Configs{}
+	d.Base.Settings.EachVersion(func(_ *store.Model, v *store.ModelVersion) {
+		if len(v.Configs) > 0 {
+			saved[v.Tag] = v.Configs
+		}
+	})
+	l.holdings.SetConfigs(saved)
+	unsaved := l.holdings.UnsavedConfigs()
+	d.Settings().EachVersion(func(m *store.Model, v *store.ModelVersion) {
+		if all := unsaved[v.Tag]; all != nil && !v.Retired {
+			maps.Copy(all, v.Configs)
+			d.EditModel(m.Name).Version(v.Version).Configs = all
+			d.Note("%s keeps the configuration that it was first loaded with", v.Tag)
+		}
+	})
+}

@@ -1,0 +1,54 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/control/edits"
+	"larkspur/internal/control/rollout"
+)
+
+// reportConfigs has every machine report the digest in the file for each copy that it holds.
+func (r *rig) reportConfigs(file *string) {
+	r.edit = func(s *config.Summary) {
+		for i := range s.Holdings {
+			h := &s.Holdings[i]
+			h.ConfigScope, h.Configs = wire.ModelScope, map[string]string{}
+			for _, held := range h.Held {
+				h.Configs[held.String()] = *file
+			}
+		}
+	}
+}
+
+// ordersName reports whether some order lists a version, and all that do name a digest as its own.
+func (r *rig) ordersName(id, digest string) (listed bool) {
+	for _, h := range r.holdings {
+		for _, w := range h.Order.Versions {
+			if w.String() == id && (w.Config != digest || !w.ConfigSaved) {
+				return false
+			}
+			listed = listed || w.String() == id
+		}
+	}
+	return listed
+}
+
+func TestAVersionKeepsItsFirstConfigurationThroughANewLeaderAndARollback(t *testing.T) {
+	r, file := sharing(t, 2, 500), "first"
+	r.reportConfigs(&file)
+	r.await("orders that name it", 5*time.Second, func() bool { return r.ordersName("m0/1", "first") })
+	r.change(rolloutOf("m0/2"))
+	r.await("the old version's end", 30*time.Second, func() bool { return r.model("m0").Rollout.Phase == rollout.Done && r.copiesOf("m0/1") == 0 })
+	r.RunFor(5 * time.Second)
+
+	file = "changed"
+	old := r.leading()
+	r.nodes[old].Kill()
+	r.await("a new leader", 5*time.Second, func() bool { return r.leading() >= 0 && r.leading() != old })
+	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
+	r.await("the old version's copies", 10*time.Second, func() bool { return r.copiesOf("m0/1") > 0 })
+	r.expect(r.ordersName("m0/1", "first"), "the orders are %+v", r.holdings)
+}

@@ -1,0 +1,122 @@
+package oipbackend_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"larkspur/internal/base/wire"
+	"larkspur/lab/mocktriton"
+	"larkspur/lab/tiny"
+)
+
+// In these tests a query that is scored with the other configuration fails the test, in sharedBox.answers.
+const otherBias = 0.5
+
+var keepAll = mocktriton.Policy{All: new(struct{})}
+
+func (b *sharedBox) configure(model string, c mocktriton.Config) {
+	b.must(b.Repository.Configure(model, c))
+}
+
+// awaitFailed waits until a version has failed, whatever others have.
+func (b *sharedBox) awaitFailed(id string) {
+	b.Helper()
+	tiny.Eventually(b, id+" fails", func() bool {
+		return slices.ContainsFunc(b.report.Load().Failed, func(f wire.LoadFailure) bool { return f.String() == id })
+	})
+}
+
+func TestANewVersionWithAnotherConfigurationIsRefusedWhereVersionsShareOne(t *testing.T) {
+	for name, policy := range map[string]mocktriton.Policy{"latest": {}, "all": keepAll} {
+		t.Run(name, func(t *testing.T) {
+			b := newSharedBox(t, "http", numbered, mocktriton.Options{})
+			b.configure("a", mocktriton.Config{Policy: policy})
+			b.order("a/1")
+			b.awaitAnswers("a/1")
+			b.keepAsking("a/1")
+			b.keepAsking("a/2")
+			b.put("a", 2, mocktriton.Weights{})
+			b.configure("a", mocktriton.Config{Policy: policy, Bias: otherBias})
+			for range 2 { // the second time, the model has been pinned since its file changed
+				b.order("a/1", "a/2")
+				b.awaitFailure("a/2", "{model}-{version}")
+				b.awaitAnswers("a/1")
+				b.order("a/1")
+			}
+
+			b.configure("a", mocktriton.Config{Policy: policy, Instances: 2})
+			b.order("a/1", "a/2")
+			b.awaitAnswers("a/2", "a/1")
+		})
+	}
+}
+
+// By gRPC nothing can give the old version its configuration back, so that copy is lost too.
+func TestALoadByGRPCNeverLetsTheOldVersionAnswerWithTheNewConfiguration(t *testing.T) {
+	b := newSharedBox(t, "grpc", numbered, mocktriton.Options{})
+	b.configure("a", mocktriton.Config{Policy: keepAll})
+	b.order("a/1")
+	b.awaitAnswers("a/1")
+	b.keepAsking("a/1")
+	b.keepAsking("a/2")
+	b.put("a", 2, mocktriton.Weights{})
+	b.configure("a", mocktriton.Config{Policy: keepAll, Bias: otherBias})
+	b.order("a/1", "a/2")
+	b.awaitFailed("a/2")
+	b.awaitFailed("a/1")
+
+	b.configure("a", mocktriton.Config{Policy: keepAll})
+	b.order()
+	b.order("a/1", "a/2")
+	b.awaitAnswers("a/1", "a/2")
+}
+
+// A machine forgets a version that it is done with, so it is then like one that has just started.
+func TestAMachineThatIsNewToAVersionRefusesAConfigurationThatHasChanged(t *testing.T) {
+	for _, c := range [][3]string{{"http", numbered, "a"}, {"grpc", numbered, "a"}, {"http", apart, "a-1"}, {"grpc", apart, "a-1"}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			b := newSharedBox(t, c[0], c[1], mocktriton.Options{})
+			b.order("a/1")
+			b.awaitAnswers("a/1")
+			b.order("b/1")
+			b.awaitAnswers("b/1")
+			b.configure(c[2], mocktriton.Config{Bias: otherBias})
+			b.keepAsking("a/1")
+			b.order("a/1")
+			b.awaitFailure("a/1", "first loaded with")
+		})
+	}
+}
+
+func TestARestartedServerGivesAVersionTheConfigurationThatItHad(t *testing.T) {
+	b := newSharedBox(t, "http", numbered, mocktriton.Options{})
+	b.order("a/1")
+	b.awaitAnswers("a/1")
+	b.configure("a", mocktriton.Config{Bias: otherBias})
+	b.Close()
+	b.startServer(b.Options)
+	b.awaitAnswers("a/1")
+}
+
+func TestAConfigurationThatChangesBehindTheWorkerIsUndone(t *testing.T) {
+	b := newSharedBox(t, "http", numbered, mocktriton.Options{})
+	b.order("a/1")
+	b.awaitAnswers("a/1")
+	b.configure("a", mocktriton.Config{Bias: otherBias})
+	b.must(b.Load("a", ""))
+	tiny.Eventually(t, "the server has the old configuration", func() bool { return b.Running("a") == mocktriton.Config{Backend: "mock"} })
+	b.awaitAnswers("a/1")
+}
+
+func TestTheFirstPinLoadsNoSecondCopyOfAVersion(t *testing.T) {
+	b := newSharedBox(t, "http", numbered, mocktriton.Options{})
+	b.order("a/1")
+	b.awaitAnswers("a/1")
+	b.put("a", 2, mocktriton.Weights{})
+	b.order("a/1", "a/2")
+	b.awaitAnswers("a/2", "a/1")
+	if b.Peak() != 2 {
+		t.Errorf("two versions took the memory of %d", b.Peak())
+	}
+}
