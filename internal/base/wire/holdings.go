@@ -112,4 +112,16 @@ type LoadFailure struct {
 	InLoad bool `json:"in_load,omitempty"`
 	// Absent says that nothing was tried, since the machine's server has a fixed set of models. Another machine may have this one.
 	Absent bool `json:"absent,omitempty"`
+	// Retry says where another try might end well.
+	Retry Retry `json:"retry,omitempty"`
 }
+
+// Retry says where a load that has failed is worth trying again before its version is blamed.
+type Retry string
+
+// These are its values.
+const (
+	NoRetry       Retry = ""
+	RetryHere     Retry = "here" // it took too long, and may hold up any server that it is given to
+	RetryAnywhere Retry = "anywhere"
+)

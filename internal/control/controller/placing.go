@@ -169,7 +169,7 @@ func (l *leader) advanceInPlace(d *store.Draft) {
 // rollBackIfFailed ends the rollout of a version that some machine couldn't load, or lost. It returns the draft's model.
 func (l *leader) rollBackIfFailed(d *store.Draft, m *store.Model) *store.Model {
 	v := m.Version(m.Rollout.Version)
-	if v == nil || l.holdings.Failure(v.Tag) == "" {
+	if v == nil || l.holdings.Blame(v.Tag) == "" {
 		return m
 	}
 	// With no canary a rollout is done before its version's first query, and the model would be left with none that serves.
@@ -181,7 +181,7 @@ func (l *leader) rollBackIfFailed(d *store.Draft, m *store.Model) *store.Model {
 	if back.RollBack(false, nil) != nil { // it is on its way back already
 		return m
 	}
-	back.Rollout.Cause = l.holdings.Failure(v.Tag)
+	back.Rollout.Cause = l.holdings.Blame(v.Tag)
 	d.Note("%s is being rolled back: %s", v.Tag, back.Rollout.Cause)
 	*d.EditModel(m.Name) = *back
 	return back

@@ -39,6 +39,7 @@ type Tracker struct {
 	machines    map[string]*machine
 	versions    map[string]*version
 	crashes     map[string]crash
+	retries     map[string]retry
 	debuts      map[string]debut
 	speeds      map[string]Speed
 	speedsAt    time.Duration // when one last changed
@@ -59,7 +60,8 @@ type machine struct {
 	report                    wire.Holdings
 	order                     wire.Order // the latest, which the report may not show yet
 	arrived, sentAt, failedAt time.Duration
-	losses                    map[string]loss // by version
+	losses                    map[string]loss  // by version
+	retries                   map[string]retry // by version, for its failed copies that are to be tried again soon
 	vacateUntil               time.Duration
 	joinedLate                bool // the pool was serving by then
 	stocked                   bool // it has had all of some order loaded
@@ -73,6 +75,7 @@ type version struct {
 	unloadAt   time.Duration // Never while it is wanted
 	ready      float64
 	failure    string
+	retried    bool       // the failure doesn't count yet, since its load is to be tried again
 	absences   int        // machines that have no way to load it
 	model      wire.Model // as some machine that holds it has described it
 
@@ -83,7 +86,7 @@ type version struct {
 func New() *Tracker {
 	return &Tracker{
 		machines: map[string]*machine{}, versions: map[string]*version{}, crashes: map[string]crash{}, debuts: map[string]debut{}, dispatchers: map[string]spell{},
-		realGB: map[sizedType]float64{},
+		realGB: map[sizedType]float64{}, retries: map[string]retry{},
 	}
 }
 
@@ -116,6 +119,7 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 		m.noteLosses(&h.Holdings, now)
 		t.noteProofs(&h)
 		t.noteCrashes(&m.report, &h, now)
+		t.noteTries(m, &h.Holdings, now)
 		m.report = h.Holdings
 		if h.Order.Number >= m.order.Number {
 			m.order = h.Order
@@ -227,6 +231,14 @@ func (t *Tracker) Failure(id string) string {
 	return ""
 }
 
+// Blame is Failure, but is empty while the version's load is still to be tried again.
+func (t *Tracker) Blame(id string) string {
+	if v := t.versions[id]; v != nil && !v.retried {
+		return v.failure
+	}
+	return ""
+}
+
 // Describe gives a machine's zone, memory and capacity, and whether it is leaving. It reports false for one that doesn't serve.
 type Describe func(name, machineType string) (place.Machine, bool)
 
@@ -236,10 +248,12 @@ func (t *Tracker) Place(wanted []place.Version, describe Describe, idOf func(cat
 	t.due, t.placed = node.Never, nil
 	realGB := map[sizedType]float64{}
 	versions := t.withLingering(wanted, now)
+	maps.DeleteFunc(t.retries, func(id string, _ retry) bool { return t.versions[id] == nil })
 	t.barCrashers(versions, now)
 	for _, name := range slices.Sorted(maps.Keys(t.machines)) {
 		m := t.machines[name]
 		described, serves := describe(name, m.machineType)
+		described.Blocks = m.report.OneServer
 		m.releasable = !serves
 		if !serves {
 			continue
@@ -305,11 +319,13 @@ func (t *Tracker) copies(name string, now time.Duration) (copies []place.Copy) {
 		failure := slices.IndexFunc(m.report.Failed, func(f wire.LoadFailure) bool { return f.Name == w.Name && f.Version == w.Version })
 		held := slices.IndexFunc(m.report.Held, func(h wire.Model) bool { return h.Name == w.Name && h.Version == w.Version })
 		if failure >= 0 {
-			c.State, c.Absent = place.Failed, m.report.Failed[failure].Absent
-			if v := t.versions[c.ID]; v != nil && c.Absent {
+			f := &m.report.Failed[failure]
+			r, retried := m.retries[c.ID]
+			c.State, c.Absent = place.Failed, f.Absent || (retried && t.triesElsewhere(r, now))
+			if v := t.versions[c.ID]; v != nil && f.Absent {
 				v.absences++
-			} else if v != nil {
-				v.failure = "it failed on " + name + ": " + m.report.Failed[failure].Reason
+			} else if v != nil && (!retried || v.failure == "") {
+				v.failure, v.retried = "it failed on "+name+": "+f.Reason, retried
 			}
 			t.wakeAt(t.retryAt(m, c.ID))
 		} else if held >= 0 {

@@ -56,6 +56,9 @@ func (m *machine) noteLoss(id string, l loss) {
 
 // retryAt returns when a machine's failed copy of a version is due for another try.
 func (t *Tracker) retryAt(m *machine, id string) time.Duration {
+	if r, retried := m.retries[id]; retried {
+		return r.here
+	}
 	if l, lost := m.losses[id]; lost && l.wait > 0 && (l.reloaded || !t.held(id)) {
 		return l.at + l.wait
 	}

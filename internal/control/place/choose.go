@@ -353,6 +353,9 @@ func (g *group) addCopyOn(r right, allowed func(*machine) bool) bool {
 // needs at once. It gets no more, or it would be slow for the minute in which it is needed most. Among the others, a version that has
 // never loaded is tried on one alone.
 func (m *machine) mayLoad(g *group) bool {
+	if m.wouldSilence() && (g.version.listed > 0 || g.Load == 0) {
+		return false
+	}
 	if m.cell.founding || g.version.listed == 0 {
 		return true
 	}

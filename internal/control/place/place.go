@@ -34,7 +34,9 @@ type Machine struct {
 	Batches
 	// Leaving says that it will soon go. It keeps its copies and serves, but they meet no need.
 	Leaving bool
-	Copies  []Copy // as it was last ordered
+	// Blocks says that a load may stop its other copies until it ends, since they share a server with it.
+	Blocks bool
+	Copies []Copy // as it was last ordered
 }
 
 // Batches describes how a machine scores.

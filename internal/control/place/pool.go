@@ -77,11 +77,12 @@ type version struct {
 	*Version
 	model      *model
 	groups     []*group
-	leaving    group // stands for its copies on leaving machines, which count for nothing
-	listed     int   // its copies on the machines that stay
-	heldInZone []int // those of them that are loaded
-	proven     bool  // some machine holds it
-	failed     bool  // some machine couldn't
+	holders    []*machine // that list it, or did earlier in this call
+	leaving    group      // stands for its copies on leaving machines, which count for nothing
+	listed     int        // its copies on the machines that stay
+	heldInZone []int      // those of them that are loaded
+	proven     bool       // some machine holds it
+	failed     bool       // some machine couldn't
 }
 
 // group is a version's copies in one cell.
@@ -215,7 +216,7 @@ func (m *machine) has(g *group) bool {
 }
 
 func (m *machine) add(r replica) {
-	m.copies = append(m.copies, r)
+	m.copies, r.holders = append(m.copies, r), append(r.holders, m)
 	m.count(r, 1)
 }
 

@@ -45,7 +45,7 @@ func (w *worker) state(now time.Duration, retired bool) config.MachineState {
 	switch {
 	case w.left:
 		return config.Gone
-	case now >= w.silentAt() || w.ejected():
+	case (now >= w.silentAt() && !w.blockedByLoad(now)) || w.ejected():
 		return config.Silent
 	case retired && len(w.batches) == 0:
 		return config.Drained

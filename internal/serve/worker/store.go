@@ -20,6 +20,12 @@ var ErrCrashedServer = errors.New("the models' server went down while it was wor
 // ErrAbsent marks the failure of a version that the machine has no way to load.
 var ErrAbsent = errors.New("the models' server doesn't have it, and loads none on request")
 
+// ErrLoadTimeout marks the failure of a version whose load took too long.
+var ErrLoadTimeout = errors.New("it wasn't ready within the load_timeout")
+
+// ErrUnfit marks the failure of a load that no further try would mend.
+var ErrUnfit = errors.New("the version can't be loaded as its files are")
+
 var errNotHeld = errors.New("this machine doesn't hold the batch's model version")
 
 // store has the versions that a machine holds, and makes them match its order. A job runs only on the version that its batch
@@ -159,7 +165,16 @@ func (s *store) fail(v wire.Wanted, cause error) {
 	if !known && s.order.Find(v.Key()) != nil {
 		f := wire.LoadFailure{Wanted: v, Reason: wire.ErrorText(cause.Error())}
 		f.Crashed, f.Absent = errors.Is(cause, ErrCrashedServer), errors.Is(cause, ErrAbsent)
-		f.InLoad = f.Crashed && (s.loading.Key() == v.Key() || slices.ContainsFunc(s.overdue, func(o wire.Wanted) bool { return o.Key() == v.Key() }))
+		inLoad := s.loading.Key() == v.Key() || slices.ContainsFunc(s.overdue, func(o wire.Wanted) bool { return o.Key() == v.Key() })
+		switch {
+		case !inLoad || f.Absent || errors.Is(cause, ErrUnfit):
+		case f.Crashed:
+			f.InLoad = true
+		case errors.Is(cause, ErrLoadTimeout):
+			f.Retry = wire.RetryHere
+		default:
+			f.Retry = wire.RetryAnywhere
+		}
 		s.failed = append(s.failed, f)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/worker"
 	"larkspur/internal/serve/worker/modelclient"
 )
 
@@ -63,16 +64,13 @@ func (b *backend) setupWith(ctx context.Context, digest string) (modelclient.Set
 	return setup, err
 }
 
-// configError is a modelclient.ErrOtherConfig in words that say what to do.
+// configError says what to do about a configuration that differs. Each try may pause another version, so none follows at once.
 type configError string
 
 func (e configError) Error() string { return string(e) }
-func (configError) Unwrap() error   { return modelclient.ErrOtherConfig }
+func (configError) Unwrap() error   { return worker.ErrUnfit }
 
 func explainConfig(err error, o *modelclient.LoadOptions) error {
-	if explained, is := errors.AsType[configError](err); is {
-		return explained
-	}
 	switch {
 	case !errors.Is(err, modelclient.ErrOtherConfig):
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/serve/worker"
 	"larkspur/internal/serve/worker/modelclient"
 )
 
@@ -33,7 +34,7 @@ type loadTask struct {
 // load has the source load a version, and then tests it as a machine with one model does before it joins. It blocks.
 func (l *loader) load(t *loadTask) loadResult {
 	limit := l.machine.Type.LoadLimit()
-	ctx, cancel := context.WithTimeoutCause(l.stay, limit, fmt.Errorf("it wasn't ready within the load_timeout of %v", limit))
+	ctx, cancel := context.WithTimeoutCause(l.stay, limit, fmt.Errorf("%w of %v", worker.ErrLoadTimeout, limit))
 	defer cancel()
 	t.options.Pause = func(ctx context.Context) error { return l.pauseSiblings(ctx, t) }
 	defer func() { l.checkSiblings(t, ctx.Err() == nil) }()

@@ -39,7 +39,8 @@ type loader struct {
 	// over says that the source has gone, or the stay has ended. The worker's calls then get no answer, so no version fails for it.
 	over bool
 
-	turns map[string]chan struct{} // see turnOf
+	turns    map[string]chan struct{} // see turnOf
+	blockage blockage
 
 	// These are for blame.go.
 	untested []*worker.Job // of untested versions, waiting for their turn
@@ -102,7 +103,9 @@ func (l *loader) Load(v wire.Wanted, done func(wire.Model, error)) {
 		var result loadResult
 		task := loadTask{id: id, known: r.lineage, options: l.loadOptions(r, v), turn: l.turnOf(id)}
 		task.exited = func(cause error) { l.env.Post(func() { l.processExited(r, cause) }) }
+		endCall := l.beginCall()
 		background(l.env, func() { result = l.load(&task) }, func() {
+			endCall()
 			overdue.Set(node.Never)
 			l.resumeSiblings(&task)
 			l.loadEnded(r, result, done)
@@ -114,7 +117,12 @@ func (l *loader) Load(v wire.Wanted, done func(wire.Model, error)) {
 // ifAlive calls next once the source has shown that it is still there.
 func (l *loader) ifAlive(next func()) {
 	var err error
+	began := l.env.Now()
 	background(l.env, func() { err = l.source.alive(l.stay) }, func() {
+		if l.heldUp(err, began) && !l.over {
+			l.ifAlive(next)
+			return
+		}
 		if err != nil {
 			l.sourceLost(err)
 		}
@@ -142,10 +150,17 @@ func (l *loader) loadEnded(r *replica, result loadResult, done func(wire.Model, 
 	r.backend, r.calling, r.watchedAt = b, false, l.env.Now()
 	b.begin(l.env, &r.lineage)
 	b.ended = func(j *worker.Job, took time.Duration, err error) { l.jobEnded(r, j, took, err) }
-	b.broken = func(cause error) { l.broke(r, cause) }
+	b.broken = func(cause error) {
+		if l.heldUp(cause, l.env.Now()) && !r.crashed && !l.over {
+			b.cause = nil // it goes on
+			return
+		}
+		l.broke(r, cause)
+	}
 	r.cost, r.setup = result.cost, result.setup
 	b.disturbs = func() bool { return l.env.Now() < l.inUseUntil && r.cost.quickest() > timedFor } // the dispatcher takes the slot to be free
 	done(b.Model(), nil)
+	l.reportPaused(r)
 	l.reportCost(r)
 }
 
@@ -162,7 +177,7 @@ func (l *loader) Unload(m wire.Model, done func()) {
 	r := l.replicas[idOf(m)]
 	r.close()
 	delete(l.replicas, r.id)
-	turn := l.turnOf(r.id)
+	turn, endCall := l.turnOf(r.id), l.beginCall()
 	background(l.env, func() {
 		ctx, cancel := context.WithTimeout(l.stay, max(unloadWait, l.machine.Type.LoadLimit()))
 		defer cancel()
@@ -172,6 +187,7 @@ func (l *loader) Unload(m wire.Model, done func()) {
 			l.env.Log().Info("the server may keep a version that is no longer used", "version", r.id, "cause", err)
 		}
 	}, func() {
+		endCall()
 		l.forgetUnordered()
 		done()
 	})
@@ -207,7 +223,7 @@ func (l *loader) watchNext() {
 	l.poll.Set(l.env.Now() + watchEvery)
 	var oldest *replica
 	for _, r := range l.replicas {
-		well := r.backend != nil && r.backend.cause == nil && !r.paused
+		well := r.backend != nil && r.backend.cause == nil && !l.isPaused(r)
 		if well && (oldest == nil || r.watchedAt < oldest.watchedAt) {
 			oldest = r
 		}
@@ -220,6 +236,9 @@ func (l *loader) watchNext() {
 
 func (l *loader) jobEnded(r *replica, j *worker.Job, took time.Duration, err error) {
 	defer l.startUntested()
+	if l.excuse(j, err) {
+		return
+	}
 	if err != nil {
 		if end := worker.FailureOf(err).End; end == wire.Crashed || end == wire.Stalled {
 			r.crashed = true

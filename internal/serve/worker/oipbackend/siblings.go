@@ -49,7 +49,7 @@ func (l *loader) pauseSiblings(ctx context.Context, t *loadTask) error {
 			}
 			for _, r := range all {
 				r.paused = true
-				l.worker.SetPaused(r.model(), true)
+				l.reportPaused(r)
 				busy = busy || l.worker.HasJobs(r.model()) || r.watchedAt == node.Never
 				siblings = append(siblings, pausedSibling{replica: r, backend: r.backend, digest: r.setup.Digest})
 			}
@@ -91,7 +91,7 @@ func (l *loader) resumeSiblings(t *loadTask) {
 		case l.over || l.replicas[s.id] != s.replica:
 		case s.intact:
 			s.paused = false
-			l.worker.SetPaused(s.model(), false)
+			l.reportPaused(s.replica)
 		default:
 			l.worker.Reload(s.model())
 		}

@@ -1,0 +1,16 @@
+package dispatch
+
+import (
+	"time"
+
+	"larkspur/internal/base/wire"
+)
+
+// blockedByLoad reports whether the machine's worker answers, and has paused all of its versions while its one server loads. A batch
+// that it still owes is waiting behind that load. If the machine counted as silent for that, the leader would give it up, and block
+// the next machine with the same load.
+func (w *worker) blockedByLoad(now time.Duration) bool {
+	loads := w.reported.Loading != wire.Wanted{} || len(w.reported.Overdue) > 0
+	answers := !w.unanswered || now < w.heartbeatAt+w.path.link.Transit()+w.share(silentAfter)
+	return w.reported.OneServer && loads && len(w.held) == 0 && answers
+}
