@@ -84,14 +84,14 @@ func (l *loader) isPaused(r *replica) bool { return r.paused || l.blockage.block
 
 func (l *loader) reportPaused(r *replica) { l.worker.SetPaused(r.model(), l.isPaused(r)) }
 
-// heldUp reports whether a call that began then may have failed only because a load blocked the server.
-func (l *loader) heldUp(err error, began time.Duration) bool {
-	return began < l.blockage.until && errors.Is(err, context.DeadlineExceeded)
+// heldUp reports whether a call that has just failed may have done so only because a load blocked the server.
+func (l *loader) heldUp(err error) bool {
+	return l.env.Now() < l.blockage.until && errors.Is(err, context.DeadlineExceeded)
 }
 
-// excuse reports whether a job was held up, and if so has its dispatcher send its queries elsewhere, with no suspicion on them.
-func (l *loader) excuse(j *worker.Job, err error) bool {
-	if !l.heldUp(err, j.Started) {
+// excuse reports whether a job that has failed was held up, and if so has its dispatcher send its queries elsewhere, with no suspicion on them.
+func (l *loader) excuse(err error) bool {
+	if !l.heldUp(err) {
 		return false
 	}
 	worker.FailureOf(err).End = wire.Unsent

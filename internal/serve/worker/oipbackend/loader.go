@@ -117,9 +117,8 @@ func (l *loader) Load(v wire.Wanted, done func(wire.Model, error)) {
 // ifAlive calls next once the source has shown that it is still there.
 func (l *loader) ifAlive(next func()) {
 	var err error
-	began := l.env.Now()
 	background(l.env, func() { err = l.source.alive(l.stay) }, func() {
-		if l.heldUp(err, began) && !l.over {
+		if l.heldUp(err) && !l.over {
 			l.ifAlive(next)
 			return
 		}
@@ -151,7 +150,7 @@ func (l *loader) loadEnded(r *replica, result loadResult, done func(wire.Model, 
 	b.begin(l.env, &r.lineage)
 	b.ended = func(j *worker.Job, took time.Duration, err error) { l.jobEnded(r, j, took, err) }
 	b.broken = func(cause error) {
-		if l.heldUp(cause, l.env.Now()) && !r.crashed && !l.over {
+		if l.heldUp(cause) && !r.crashed && !l.over {
 			b.cause = nil // it goes on
 			return
 		}
@@ -236,7 +235,7 @@ func (l *loader) watchNext() {
 
 func (l *loader) jobEnded(r *replica, j *worker.Job, took time.Duration, err error) {
 	defer l.startUntested()
-	if l.excuse(j, err) {
+	if l.excuse(err) {
 		return
 	}
 	if err != nil {
