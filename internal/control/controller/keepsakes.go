@@ -1,7 +1,10 @@
 package controller
 
 import (
+	"slices"
+
 	"larkspur/internal/base/sets"
+	"larkspur/internal/control/members"
 	"larkspur/internal/control/store"
 )
 
@@ -10,6 +13,26 @@ func (l *leader) leaveKeepsake() {
 	l.members.LeaveKeepsake(l.state.Version.Number, l.state.Keepsake)
 	if l.members.HasKeepsakes() {
 		l.env.Post(func() { l.members.VetKeepsakes(l.vetKeepsake) }) // which may end the term, so not within a round
+	}
+	l.askFormerRegistrars()
+}
+
+// askFormerRegistrars keeps asking those that could confirm a restore, and that it has replaced. The leader has no other contact with them.
+func (l *leader) askFormerRegistrars() {
+	former := slices.DeleteFunc(l.state.MissingWitnesses(), func(addr string) bool { return slices.Contains(l.state.Settings.Registrars, addr) })
+	if len(former) == 0 {
+		return
+	}
+	if l.formerRegistrars == nil {
+		l.formerRegistrars = new(members.NewTrail(l.env, l.state.KeepsakeName(), func() {}))
+	}
+	kept := l.formerRegistrars.KeepsakesAt(former)
+	for _, addr := range sets.Sorted(kept) {
+		l.env.Post(func() {
+			if !l.resigned {
+				l.vetKeepsake(addr, kept[addr])
+			}
+		})
 	}
 }
 

@@ -68,6 +68,7 @@ type leader struct {
 	planner                   *pool.Planner
 	holdings                  *holdings.Tracker // nil in a dry run
 	adopted                   bool              // machines have joined a restored pool in this term
+	formerRegistrars          *members.Trail    // see askFormerRegistrars
 }
 
 func newLeader(c *Controller, term uint64) *leader {

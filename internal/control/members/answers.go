@@ -26,3 +26,15 @@ func mostOrNone(addrs []string, passes func(addr string) bool) bool {
 	}
 	return len(addrs) == 0 || 2*passed > len(addrs)
 }
+
+// KeepsakesAt asks some registrars about once a second, and returns the keepsakes that they have shown so far, by address.
+func (t Trail) KeepsakesAt(addrs []string) map[string][]byte {
+	t.registrars.ask(addrs)
+	kept := map[string][]byte{}
+	for _, addr := range addrs {
+		if k := t.registrars.replies[addr].Keepsake; k != nil {
+			kept[addr] = k.Data
+		}
+	}
+	return kept
+}

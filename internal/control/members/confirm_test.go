@@ -131,6 +131,17 @@ func TestARestoreWaitsForAMajorityOfTheRegistrars(t *testing.T) {
 	}
 }
 
+func TestTheRegistrarsThatARestoreHasReplacedCanStillConfirmIt(t *testing.T) {
+	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
+	c := newDisaster(t)
+	firstRegistrars = []string{"r3", "r4", "r5"}
+	c.start(firstRegistrars...)
+	c.restoreAndStart(c.backup)
+	c.expectUnconfirmed()
+	c.start("r0", "r1")
+	c.expectConfirmed()
+}
+
 // The disks are from before the cut and the revocation, so to the controllers this looks just like a power cut.
 func TestControllersOnOldDisksAcceptNoTokenBeforeTheRegistrarsAnswer(t *testing.T) {
 	c := newDisaster(t)

@@ -59,15 +59,23 @@ func (s *State) AwaitedConfirmation() string {
 	if !s.Unconfirmed() {
 		return ""
 	}
-	r := &s.Restoration
-	if r.Unconfirmed.AfterRestart {
+	if s.AwaitsRegistrars() {
 		return "the controllers have restarted together, and may be on old disks. Nothing is rented, and no tenant's token is accepted, " +
 			"until a majority of the registrars answers. Start them. If they can't be started, check the budget and the tenants, and run 'larkspur confirm-restore'"
 	}
-	missing := slices.DeleteFunc(slices.Clone(r.Voters), func(addr string) bool { return slices.Contains(r.Unconfirmed.Witnesses, addr) })
 	return fmt.Sprintf("nothing is rented, and no tenant's token from the backup is accepted, until a majority of the registrars confirms that "+
 		"no later cut or revocation is missing. These are silent, or have no record as recent as the backup: %s. Start them on their old folders. "+
-		"If those are lost, check the budget and the tenants, repeat any later change, and run 'larkspur confirm-restore'", strings.Join(missing, ", "))
+		"If those are lost, check the budget and the tenants, repeat any later change, and run 'larkspur confirm-restore'",
+		strings.Join(s.MissingWitnesses(), ", "))
+}
+
+// MissingWitnesses returns the registrars that could yet confirm a restore. They are the latest from before it, even if it has named others.
+func (s *State) MissingWitnesses() []string {
+	r := &s.Restoration
+	if !s.Unconfirmed() || s.AwaitsRegistrars() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.Voters), func(addr string) bool { return slices.Contains(r.Unconfirmed.Witnesses, addr) })
 }
 
 // admittedTenants returns the tenants as dispatchers get them: without the backup's tokens, while the restore is unconfirmed.
