@@ -178,7 +178,7 @@ func (c *Controller) Status() Status {
 			s.CountsIn = new(l.ledger.CountsIn())
 		}
 		s.Dispatchers = map[string]uint64{}
-		s.Ready = c.state.Ready() && !c.state.Unconfirmed()
+		s.Ready = c.state.Ready()
 		for _, link := range l.links {
 			if link.version > 0 && l.presence.Reporting(link.join.Name, c.env.Now()) {
 				s.Dispatchers[link.join.Name] = link.version
