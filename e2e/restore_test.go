@@ -39,3 +39,8 @@ func TestARestoreWithNoRegistrarLeftWaitsForTheOperatorsWord(t *testing.T) {
 		t.Errorf("it waits in spite of --confirm, and said %s", said)
 	}
 }
+
+func TestTheWordThatAClusterIsTheFirstCannotBeLeftInPlace(t *testing.T) {
+	newUser(t).expectExit(1, "use --new-cluster", "controller", "--controllers=127.0.0.1:1", "--index=0", "--dir=unused", "--registrars=127.0.0.1:2",
+		"--settings=unused", "--first-cluster", "--new-cluster-until=2030-01-31T12:00:00Z")
+}

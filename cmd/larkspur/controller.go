@@ -67,8 +67,8 @@ type leaderLine struct {
 
 func (c *controllerCommand) Run(ctx context.Context) (err error) {
 	runtime.GOMAXPROCS(controllerCores())
-	if c.FirstCluster && !c.NewCluster { // flags that stay in place, as --new-cluster-until may, would give the word for a second founding too
-		return errors.New("--first-cluster goes only with --new-cluster, at the first start")
+	if c.FirstCluster && !c.NewClusterUntil.IsZero() {
+		return errors.New("--first-cluster can't go with --new-cluster-until, which stays in place, and would say it of a second founding too: use --new-cluster")
 	}
 	c.NewCluster = c.NewCluster || time.Now().Before(c.NewClusterUntil)
 	if err := checkDialable("--registrars", c.Registrars); err != nil {
