@@ -23,14 +23,23 @@ func (c *Credentials) Listen(addr string) (l net.Listener, config *tls.Config, e
 	if err != nil {
 		return nil, nil, fmt.Errorf("listen on %q: %w", addr, err)
 	}
-	if !IsLoopback(tcp) {
-		if !c.HasCertificate() {
-			return nil, nil, fmt.Errorf("listening on %q, off loopback, needs credentials; make them with `larkspur certs`", addr)
-		}
-		config = c.ServerTLS()
+	config, err = c.ListenerTLS(tcp)
+	if err != nil {
+		return nil, nil, err
 	}
 	l, err = burst.ListenConfig().Listen(context.Background(), "tcp", tcp.String())
 	return l, config, err
+}
+
+// ListenerTLS returns the config that Listen would for an address.
+func (c *Credentials) ListenerTLS(addr *net.TCPAddr) (*tls.Config, error) {
+	switch {
+	case IsLoopback(addr):
+		return nil, nil
+	case !c.HasCertificate():
+		return nil, fmt.Errorf("listening on %q, off loopback, needs credentials; make them with `larkspur certs`", addr)
+	}
+	return c.ServerTLS(), nil
 }
 
 // ServerTLS returns the settings of a server that shows its role's newest certificate. It needs HasCertificate.

@@ -306,7 +306,7 @@ func (c *Conn) Close() {
 	}
 	c.closed = true
 	c.raw.Close()
-	delete(c.server.conns, c)
+	c.server.conns.Remove(c)
 	c.setHeavy(false)
 	if c.parser != nil && !c.parsing {
 		c.resume() // its read fails
@@ -316,5 +316,5 @@ func (c *Conn) Close() {
 	c.handler.Closed()
 }
 
-// FD returns the socket's descriptor, to ask for its options, or -1 once it is closed.
-func (c *Conn) FD() int { return c.raw.FD() }
+// Socket returns the connection's socket, to ask about its state.
+func (c *Conn) Socket() Socket { return c.raw }

@@ -3,6 +3,7 @@ package httploop
 import (
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -98,15 +99,30 @@ func (h *http2Conn) lastByte() {
 	if !h.idle() && !h.failed {
 		h.ping()
 	}
-	for _, x := range h.streams {
+	for x := range h.inOrder {
 		if !x.received {
 			h.reset(x.id, http2.ErrCodeCancel)
 		}
 	}
 }
 
+// inOrder yields the open streams, oldest first, and skips those that end meanwhile. Whatever writes must use it, since a map's order
+// would make a simulation unrepeatable.
+func (h *http2Conn) inOrder(yield func(*Exchange) bool) {
+	if len(h.streams) == 0 {
+		return
+	}
+	ids := slices.AppendSeq(make([]uint32, 0, len(h.streams)), maps.Keys(h.streams))
+	slices.Sort(ids)
+	for _, id := range ids {
+		if x := h.streams[id]; x != nil && !yield(x) {
+			return
+		}
+	}
+}
+
 func (h *http2Conn) abort() {
-	for _, x := range h.streams {
+	for x := range h.inOrder {
 		h.remove(x)
 	}
 }
@@ -373,7 +389,7 @@ func (h *http2Conn) forgetUnblocked() {
 
 func (h *http2Conn) sweep() {
 	now := h.server.now
-	for _, x := range h.streams {
+	for x := range h.inOrder {
 		// After the client's last byte, no window will be renewed.
 		blockedForGood := h.ended && len(x.queue) > 0 && min(h.sendWindow, h.streamWindow+x.credit) <= 0
 		switch deaf := x.deaf() || blockedForGood; {

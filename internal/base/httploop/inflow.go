@@ -101,7 +101,7 @@ func (h *http2Conn) ration() {
 	}
 	h.setFirstRoom(rationBytes)
 	h.knownFirstRoom = rationBytes
-	for _, open := range h.streams { // the setting takes room from them, which is given back
+	for open := range h.inOrder { // the setting takes room from them, which is given back
 		room := open.room
 		open.room, open.firstRoom = room-(open.firstRoom-rationBytes), rationBytes
 		open.renew(room)

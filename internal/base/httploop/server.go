@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 )
 
 // sweepEvery is how often timeouts are checked, and so how late they may be.
@@ -52,7 +53,7 @@ type Handler interface {
 type Server struct {
 	loop       Loop
 	limits     Limits
-	conns      map[*Conn]struct{}
+	conns      sets.Ordered[*Conn]
 	unsent     []*Conn // those with bytes that the host has not taken
 	parsers    []*parser
 	heavy      []*Conn       // see weigh
@@ -92,7 +93,7 @@ func (p *pause) arrival(stamp time.Duration) time.Duration {
 
 // New returns a server with no connections. Its EachTurn hook writes, so add those that answer first.
 func New(loop Loop, limits Limits) *Server {
-	s := &Server{loop: loop, limits: limits, turn: 1, conns: map[*Conn]struct{}{}}
+	s := &Server{loop: loop, limits: limits, turn: 1}
 	s.sweeps = loop.NewTimer(s.sweep)
 	loop.EachTurn(s.flush)
 	return s
@@ -101,7 +102,7 @@ func New(loop Loop, limits Limits) *Server {
 // Serve starts to serve a connection, which its client has had for that long at most. The result must be given its bytes.
 func (s *Server) Serve(raw Socket, http2 bool, age time.Duration, h Handler) *Conn {
 	s.now = s.loop.Now()
-	if len(s.conns) == 0 {
+	if s.conns.Len() == 0 {
 		s.pause.awake = s.now // the loop has only slept
 		s.prepareSweep()
 	}
@@ -109,7 +110,7 @@ func (s *Server) Serve(raw Socket, http2 bool, age time.Duration, h Handler) *Co
 	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now, inArrears: inArrears{pauseSeen: s.pause.ended}}
 	c.delivery = delivery{advanced: s.now, looked: s.now, retriesFor: longestPartition}
 	c.earliest = Earliest{Written: s.now - age, Sent: s.now - age, Likely: s.now - age}
-	s.conns[c] = struct{}{}
+	s.conns.Add(c)
 	raw.RetryFor(longestPartition)
 	if http2 {
 		c.protocol = newHTTP2(c)
@@ -122,7 +123,7 @@ func (s *Server) Serve(raw Socket, http2 bool, age time.Duration, h Handler) *Co
 // Retire has each HTTP/1.1 connection that is open now end with an answer, from a moment within that time. Call it ahead of Drain.
 // HTTP/1.1 can announce an end only in an answer, so a request that crosses Drain's close of an idle connection is lost.
 func (s *Server) Retire(within time.Duration) {
-	for c := range s.conns {
+	for c := range s.conns.All {
 		if h, ok := c.protocol.(*http1); ok {
 			age := s.loop.Now() - h.earliest.Sent
 			h.lifetime = min(h.lifetime, age+time.Duration(s.loop.Rand().Float64()*float64(within)))
@@ -132,7 +133,7 @@ func (s *Server) Retire(within time.Duration) {
 
 // Drain has every connection close once it has answered its open requests.
 func (s *Server) Drain() {
-	for c := range s.conns {
+	for c := range s.conns.All {
 		c.dismissed = true
 		c.Drain()
 	}
@@ -140,7 +141,7 @@ func (s *Server) Drain() {
 
 // Close drops every connection.
 func (s *Server) Close() {
-	for c := range s.conns {
+	for c := range s.conns.All {
 		c.Close()
 	}
 	for _, p := range s.parsers {
@@ -151,16 +152,16 @@ func (s *Server) Close() {
 
 func (s *Server) sweep() {
 	s.wake()
-	if len(s.conns) > 0 { // or else the loop is left asleep
+	if s.conns.Len() > 0 { // or else the loop is left asleep
 		s.prepareSweep()
 	}
-	for c := range s.conns {
+	for c := range s.conns.All {
 		c.sweep()
 	}
 }
 
 func (s *Server) prepareSweep() {
-	s.date = time.Now().UTC().Format(http.TimeFormat)
+	s.date = time.Unix(0, int64(s.loop.WallClock())).UTC().Format(http.TimeFormat)
 	s.sweeps.Set(s.now + sweepEvery)
 }
 

@@ -1,10 +1,8 @@
 package httploop
 
 import (
-	"time"
-
 	"larkspur/internal/base/node"
-	"larkspur/internal/base/payload"
+	"larkspur/internal/base/process"
 )
 
 // Loop is a netloop.Loop, or a node in virtual time.
@@ -13,20 +11,5 @@ type Loop interface {
 	Hurry()
 }
 
-// Socket is a netloop.Raw, which describes these methods, or its like in virtual time.
-type Socket interface {
-	Write(b []byte) (int, error)
-	WriteRef(ref payload.Ref, part []byte)
-	Flush() (pending int)
-	Flooded() bool
-	Unread() bool
-	Sent() int64
-	Unacknowledged() int
-	StopReading()
-	CloseWrite()
-	ResetOnClose(on bool)
-	RetryFor(longest time.Duration)
-	Abort()
-	Close()
-	FD() int
-}
+// Socket is a netloop.Raw, or its like in virtual time.
+type Socket = process.Socket

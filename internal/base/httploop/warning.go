@@ -15,7 +15,7 @@ const settleWithin = time.Second
 // Drain, which would lose them.
 func (s *Server) Warn() {
 	s.now = s.loop.Now()
-	for c := range s.conns {
+	for c := range s.conns.All {
 		switch h := c.protocol.(type) {
 		case *http1:
 			h.lifetime, h.warned = -1, true
@@ -32,7 +32,7 @@ func (s *Server) Warn() {
 // Heeded reports whether no more requests are to be expected on the connections that Warn has warned.
 func (s *Server) Heeded() bool {
 	now := s.loop.Now()
-	for c := range s.conns {
+	for c := range s.conns.All {
 		switch h := c.protocol.(type) {
 		case *http1:
 			if h.warned && !h.draining && h.idle() && now-s.warnedUsed < settleWithin {

@@ -207,5 +207,17 @@ func (r Raw) Abort() {
 // Close writes what can be written without waiting, and closes.
 func (r Raw) Close() { r.c.Close() }
 
+// Closed reports whether the socket is closed.
+func (r Raw) Closed() bool { return r.FD() < 0 }
+
+// QuickestTrip returns the shortest round trip that TCP has timed, or false once the socket is closed.
+func (r Raw) QuickestTrip() (time.Duration, bool) {
+	info, err := unix.GetsockoptTCPInfo(r.FD(), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, false
+	}
+	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, true
+}
+
 // FD returns the socket's descriptor, to set or ask for its options, or -1 once it is closed.
 func (r Raw) FD() int { return r.c.link.fd }

@@ -10,6 +10,7 @@ import (
 
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/payload"
+	"larkspur/internal/base/process"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/route"
@@ -76,7 +77,7 @@ func (j *Job) refuseAfterAll(cause []byte) {
 	}
 	j.withdraw()
 	j.result = route.LocalResult(0, wire.Overloaded, cause)
-	if time.Since(j.arrived) > j.Query.Deadline {
+	if j.conn.front.g.since(j.arrived) > j.Query.Deadline {
 		j.result.Outcome = wire.DeadlineExceeded
 	}
 	j.request.caller.answer(j)
@@ -125,7 +126,7 @@ func (c *inferCall) sendLarge(j *Job, r *oip.Response, encode func([]byte) []byt
 		}
 		message = encode(make([]byte, prefixBytes, room))
 	}, func() {
-		if message == nil || j.stale(time.Now()) {
+		if message == nil || j.stale(c.conn.front.g.now()) {
 			j.refuseAfterAll(cause)
 			return
 		}
@@ -155,14 +156,15 @@ type largeAnswer struct {
 	call  *restCall
 	job   *Job
 	began time.Time
-	left  chan bool // whether the exchange is still open, after each piece
-	begun bool      // its headers have been written
-	stuck bool      // the rest of its text got no encoder
-	owed  int       // bytes of its body that the exchange has yet to be given
+	left  process.Signal // raised after the headers, and after each piece
+	open  bool           // the exchange still was by then
+	begun bool           // its headers have been written
+	stuck bool           // the rest of its text got no encoder
+	owed  int            // bytes of its body that the exchange has yet to be given
 }
 
 func (c *restCall) respondLarge(j *Job, r *oip.Response) {
-	a := &largeAnswer{call: c, job: j, began: time.Now(), left: make(chan bool, 1)}
+	a := &largeAnswer{call: c, job: j, began: c.conn.front.g.now(), left: c.conn.front.loop.NewSignal()}
 	j.request.meter.force(len(j.result.Body) + 2*answerPieceBytes)
 	c.conn.front.loop.Go(func() { a.write(r) }, func() {
 		if !a.begun {
@@ -214,7 +216,7 @@ func (a *largeAnswer) write(r *oip.Response) {
 
 // paced has each piece encoded in an encoder's turn. The answer has begun, so those that haven't must wait.
 func (a *largeAnswer) paced(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
-	encoders, t, until := a.call.conn.front.encoders, &turn{granted: make(chan struct{}, 1)}, a.began.Add(longestAnswer)
+	encoders, t, until := a.call.conn.front.encoders, new(turn), a.began.Add(longestAnswer)
 	return func(yield func([]byte) bool) {
 		a.stuck = !encoders.take(t, until)
 		if a.stuck {
@@ -243,18 +245,18 @@ func (a *largeAnswer) measure(text iter.Seq[[]byte], tensorBytes int) (again ite
 		return nil, 0
 	}
 	var kept [][]byte
-	keeps, resumed, took := true, time.Now(), time.Duration(0)
+	keeps, resumed, took := true, a.now(), time.Duration(0)
 	for piece := range text {
 		length += len(piece)
 		keeps = keeps && length <= keptTextBytes && j.request.meter.spare(len(piece))
 		if keeps {
 			kept = append(kept, slices.Clone(piece))
 		}
-		took += time.Since(resumed)
+		took += a.now().Sub(resumed)
 		if !encoders.keep(t, j.lastChance()) {
 			return nil, 0
 		}
-		resumed = time.Now()
+		resumed = a.now()
 	}
 	encoders.give()
 	if tensorBytes > largeAnswerBytes {
@@ -268,12 +270,13 @@ func (a *largeAnswer) measure(text iter.Seq[[]byte], tensorBytes int) (again ite
 
 // begin runs on the front. It sends the headers, unless the answer has become too late.
 func (a *largeAnswer) begin(header http.Header, length int) {
-	a.begun, a.owed = !a.job.stale(time.Now()), length
+	a.begun, a.owed = !a.job.stale(a.now()), length
 	if a.begun {
 		maps.Copy(a.call.Header(), header)
 		a.call.announce(http.StatusOK, length)
 	}
-	a.left <- a.begun
+	a.open = a.begun
+	a.left.Raise()
 }
 
 // send returns once the piece has left, and reports whether more may follow.
@@ -293,13 +296,13 @@ func (a *largeAnswer) lend(piece []byte) {
 }
 
 func (a *largeAnswer) await() bool {
-	select {
-	case open := <-a.left:
-		return open && time.Since(a.began) < longestAnswer
-	case <-a.call.conn.front.loop.Done():
-		return false
-	}
+	return a.left.Wait(process.Forever) && a.open && a.now().Sub(a.began) < longestAnswer
 }
 
+func (a *largeAnswer) now() time.Time { return a.call.conn.front.g.now() }
+
 // Left implements httploop.Waiter.
-func (a *largeAnswer) Left() { a.left <- !a.call.exchange.Answered() }
+func (a *largeAnswer) Left() {
+	a.open = !a.call.exchange.Answered()
+	a.left.Raise()
+}

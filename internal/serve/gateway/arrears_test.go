@@ -8,7 +8,7 @@ import (
 
 // HAProxy ends each of its health checks with a reset. The kernel still hands such a connection over, with no peer's address.
 func TestCallersThatResetDuringAPauseAreSkipped(t *testing.T) {
-	l, err := listen(nil, "127.0.0.1:0", 10)
+	l, err := newGateway(Options{}).listen("127.0.0.1:0", 10)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +32,7 @@ func TestCallersThatResetDuringAPauseAreSkipped(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer c.close()
-		if from := c.socket.RemoteAddr(); from == nil || from.String() != client.LocalAddr().String() {
+		if from := c.remote; from.String() != client.LocalAddr().String() {
 			t.Fatalf("it took a connection from %v, and not the one from %v", from, client.LocalAddr())
 		}
 	}
@@ -40,7 +40,7 @@ func TestCallersThatResetDuringAPauseAreSkipped(t *testing.T) {
 
 // Callers that give up after two deadlines and retry keep a queue standing. Served in order, every one of them is late.
 func TestOnceConnectionsHaveWaitedTheNewestGoFirst(t *testing.T) {
-	l, err := listen(nil, "127.0.0.1:0", 100)
+	l, err := newGateway(Options{}).listen("127.0.0.1:0", 100)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +59,7 @@ func TestOnceConnectionsHaveWaitedTheNewestGoFirst(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer c.close()
-		return c.socket.RemoteAddr().String()
+		return c.remote.String()
 	}
 	const waiting = 20
 	for range waiting {

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"net"
-	"net/netip"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -38,11 +36,4 @@ func (c *conn) Cancelled() {
 
 func (c *conn) noteSuccess() { c.cancels.succeeded, c.cancels.pending = c.front.loop.Now(), false }
 
-func (c *conn) hostBits() uint64 {
-	return xds.HostBits(ipOf(c.socket.RemoteAddr()), ipOf(c.socket.LocalAddr()))
-}
-
-func ipOf(addr net.Addr) netip.Addr {
-	tcp, _ := addr.(*net.TCPAddr)
-	return tcp.AddrPort().Addr().Unmap()
-}
+func (c *conn) hostBits() uint64 { return xds.HostBits(c.remote.Addr(), c.socket.Local().Addr()) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/httploop"
+	"larkspur/internal/base/process"
 )
 
 // Every query gets a time before which it can't have been sent, as its Query.Sent. The query is unavailable if that is
@@ -50,7 +51,7 @@ func (s *sending) readDate(header string) *failure {
 }
 
 // addDate takes the date in the job's body, which may be zero. It fails if the job's date is too far ahead.
-func (j *Job) addDate(date time.Time) *failure {
+func (j *Job) addDate(date time.Time, p process.Process) *failure {
 	s := &j.sending
 	if !date.IsZero() && (s.date.IsZero() || date.Before(s.date)) {
 		s.date = date
@@ -58,7 +59,7 @@ func (j *Job) addDate(date time.Time) *failure {
 	if s.date.IsZero() {
 		return nil
 	}
-	if ahead := time.Until(s.date); ahead > maxAhead {
+	if ahead := s.date.Sub(p.Now()); ahead > maxAhead {
 		return unavailable.because(fmt.Sprintf("its date is %v ahead of this server's clock, and may be %v ahead at most", ahead.Round(time.Millisecond), maxAhead))
 	}
 	return nil
@@ -67,14 +68,14 @@ func (j *Job) addDate(date time.Time) *failure {
 // after returns the earliest that a request can have been sent, if its front's clock began at origin. A date covers the wait in
 // the caller's own library. It counts as maxAhead earlier, since a first attempt may have been accepted so long before its date.
 // The slow proof counts only while the registrars' memory is deep, since that makes up for what it leaves open.
-func (s *sending) after(origin time.Time, deep bool) time.Time {
+func (s *sending) after(p process.Process, origin time.Time, deep bool) time.Time {
 	if s.date.IsZero() && deep {
 		return origin.Add(s.earliest.Likely)
 	}
 	if s.date.IsZero() {
 		return origin.Add(s.earliest.Sent)
 	}
-	now := time.Now()
+	now := p.Now()
 	return now.Add(-max(now.Sub(origin)-s.earliest.Written, now.Sub(s.date)+maxAhead))
 }
 

@@ -27,14 +27,14 @@ func (f *front) decodeHere(j *Job, encoding string, since time.Time) bool {
 	most := time.Duration(len(body)) * slowestDecoding
 	if encoding != "" {
 		most += size * slowestInflation
-		j.request.inflation = min(time.Since(since), most)
+		j.request.inflation = min(f.g.since(since), most)
 	}
 	if light {
 		j.decode(body, nil)
 	}
 	if !light || j.request.failure != nil || j.Shed != nil {
 		j.request.inflation = 0
-		j.conn.spend(min(time.Since(since), most))
+		j.conn.spend(min(f.g.since(since), most))
 	}
 	return light
 }
@@ -45,7 +45,7 @@ func (f *front) decodeElsewhere(j *Job, encoding string, since time.Time) {
 	j.tenant.undecoded.Add(1)
 	f.loop.Go(func() {
 		f.g.decodeLarge(j, encoding)
-		j.decoding = time.Since(since)
+		j.decoding = f.g.since(since)
 		j.tenant.undecoded.Add(-1)
 		if j.request.failure == nil && j.Shed == nil {
 			j.tenant.decodedLate.Store(j.decoding > j.Query.Deadline/burstDivisor)
@@ -58,7 +58,7 @@ const causeNoDecoder = "too many large requests wait to be decoded"
 func (f *front) refuseUndecoded(j *Job, encoding, cause string, since time.Time) {
 	j.tenant.refused.Add(1)
 	j.decode(startOf(j.request.meter.first, encoding), unavailable.because(cause))
-	j.conn.spend(min(time.Since(since), lightCompressedBytes*slowestInflation))
+	j.conn.spend(min(f.g.since(since), lightCompressedBytes*slowestInflation))
 }
 
 // lightBody returns a body, decompressed, unless decoding it could take long enough to make other queries late. It is valid
@@ -90,7 +90,7 @@ const maxDecoderWait = 2 * time.Second
 
 // decodeLarge runs on a goroutine of its own. A compressed body takes two turns, since only the first shows its size.
 func (g *Gateway) decodeLarge(j *Job, encoding string) {
-	m, until := &j.request.meter, time.Now().Add(maxDecoderWait)
+	m, until := &j.request.meter, g.now().Add(maxDecoderWait)
 	size, f := int(m.length), unavailable.because(causeNoDecoder)
 	if encoding == "" {
 		if !g.decoders.run(j.tenant, size, until, func() { j.decode(m.assemble("")) }) {

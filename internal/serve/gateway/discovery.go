@@ -26,25 +26,25 @@ func newDiscoveryCall(call grpcCall) (*discoveryCall, error) {
 			return nil, f.status()
 		}
 	}
-	l, fd := call.conn.listener, call.conn.served.FD()
+	l := call.conn.listener
 	caller := xds.Caller{Trusted: l.tls == nil || call.denied == nil, Key: l.creds.DiscoveryKey()}
-	caller.Reached, caller.Host = ipOf(call.conn.socket.LocalAddr()), call.conn.hostBits()
+	caller.Reached, caller.Host = call.conn.socket.Local().Addr(), call.conn.hostBits()
 	session, err := front.g.steering.server.Open(caller)
 	if err != nil {
-		if front.g.steering.sendOn(fd) {
+		if front.g.steering.sendOn(call.conn.remote.Addr(), front.g.now()) {
 			call.conn.served.Drain()
 		}
 		return nil, err
 	}
 	c := &discoveryCall{grpcCall: call, session: session}
-	front.streams[c] = struct{}{}
+	front.streams.Add(c)
 	call.conn.served.KeepForListener()
 	return c, nil
 }
 
 func (c *discoveryCall) Body(b []byte) {
 	c.split(b, c)
-	c.conn.spend(c.poll(time.Now()))
+	c.conn.spend(c.poll(c.conn.front.g.now()))
 }
 
 func (*discoveryCall) takes() bool      { return true }
@@ -97,7 +97,7 @@ func (f *front) pollDiscoveries() {
 	if len(d.unpolled) > 0 {
 		return
 	}
-	for s := range f.streams {
+	for s := range f.streams.All {
 		if c, ok := s.(*discoveryCall); ok {
 			d.unpolled = append(d.unpolled, c)
 		}
@@ -106,7 +106,7 @@ func (f *front) pollDiscoveries() {
 }
 
 func (f *front) pollSome() {
-	d, now := &f.discoveries, time.Now()
+	d, now := &f.discoveries, f.g.now()
 	for work := time.Duration(0); len(d.unpolled) > 0; d.unpolled = d.unpolled[1:] {
 		if work > 2*frontPace {
 			d.next.Set(f.loop.Now() + frontPace/2)
@@ -157,7 +157,7 @@ func (c *discoveryCall) drain() {
 }
 
 func (c *discoveryCall) Done() {
-	delete(c.conn.front.streams, c)
+	c.conn.front.streams.Remove(c)
 	c.session.Close()
 	c.call.Done()
 }

@@ -24,4 +24,7 @@
 //
 // A Job has one owner at a time: its front, a decoder or the backend's loop. So it has no lock. What the fronts share,
 // such as the State and the counts of memory, is in Gateway, and is safe on any goroutine.
+//
+// The gateway takes its clock, loops, goroutines and sockets from a process.Process, so the simulator runs this same code in virtual
+// time. Don't use time.Now, a go statement or a blocking channel operation here, and don't let a map's order decide what is written.
 package gateway

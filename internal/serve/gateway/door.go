@@ -3,11 +3,11 @@ package gateway
 import (
 	"fmt"
 	"math"
+	"net/netip"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sys/unix"
 )
 
 // An HTTP/1.1 client closes a connection whose answer is late, and opens another. That costs the gateway several times what a
@@ -72,15 +72,7 @@ func (d *door) admits(hosts uint64, waited time.Duration, ended bool) bool {
 	return true
 }
 
-func hostGroup(fd int) uint64 {
-	switch addr, _ := unix.Getpeername(fd); addr := addr.(type) {
-	case *unix.SockaddrInet4:
-		return xxhash.Sum64(addr.Addr[:]) % senderGroups
-	case *unix.SockaddrInet6:
-		return xxhash.Sum64(addr.Addr[:]) % senderGroups
-	}
-	return 0
-}
+func hostGroup(host netip.Addr) uint64 { return xxhash.Sum64(host.AsSlice()) % senderGroups }
 
 // served notes a connection that its front has taken, after such a wait.
 func (d *door) served(wait time.Duration) {
@@ -156,16 +148,8 @@ func shareOut(total int, asked []int) int {
 	return max(total/max(heavy, 1), 2)
 }
 
+// turnedAway answers a plain REST connection, whose request is never parsed.
 var turnedAway = func() []byte {
 	body := fmt.Sprintf("{\"error\":%q}\n", unavailable.because(string(causeNoCPU)).Error())
 	return fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 }()
-
-// discarded is never written: TCP drops the bytes that are read with MSG_TRUNC.
-var discarded [64 << 10]byte
-
-// turnAway answers a plain REST connection without parsing it. Unread bytes would have its close reset it.
-func turnAway(fd int) {
-	_, _, _ = unix.Recvfrom(fd, discarded[:], unix.MSG_TRUNC|unix.MSG_DONTWAIT)
-	_ = unix.Send(fd, turnedAway, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL|unix.MSG_MORE) // it leaves in one packet with the close
-}

@@ -94,7 +94,7 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 	switch {
 	case q.Returned():
 		j.turnAway(wire.Duplicate, []byte(route.CauseReturned))
-	case dated && time.Since(j.sending.date)+maxAhead > registrar.MaxAge:
+	case dated && j.arrived.Add(age).Sub(j.sending.date)+maxAhead > registrar.MaxAge:
 		j.turnAway(wire.Unavailable, causeDateTooOld)
 	default:
 		f.accept(j)

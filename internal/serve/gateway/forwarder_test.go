@@ -88,7 +88,8 @@ func (c *refusing) startRegistrars() (addrs []string) {
 
 func (c *refusing) startForwarder(name string, ejected func() bool, publish func(State)) (*virtual.Node, *forwarder) {
 	n := c.Start(node.Peer{Role: node.Dispatcher, Name: name})
-	f := newForwarder(n, newPool(n, Dispatcher{Addr: c.addr, ConfigSnapshot: func() *config.Snapshot { return &c.snapshot }, Ejected: ejected}), publish)
+	env := struct{ node.Env }{n} // it can't be hurried, because a test's pace stands for how long a turn takes
+	f := newForwarder(env, newPool(env, Dispatcher{Addr: c.addr, ConfigSnapshot: func() *config.Snapshot { return &c.snapshot }, Ejected: ejected}), publish)
 	c.RunFor(time.Second)
 	return n, f
 }

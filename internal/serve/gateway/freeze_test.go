@@ -7,7 +7,7 @@ func (g *Gateway) FreezeFronts() (thaw func()) {
 	apart := make(chan struct{})
 	g.env.Post(func() { // each front keeps a thread of its own from now on
 		g.threads.set(len(g.fronts))
-		g.threads.loops = g.threads.loops[:1]
+		g.threads.fronts = nil
 		close(apart)
 	})
 	<-apart

@@ -2,16 +2,15 @@ package gateway
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net/http"
-	"runtime"
 	"time"
 
 	"larkspur/internal/base/httploop"
-	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/prefetch"
+	"larkspur/internal/base/process"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway/debt"
 )
@@ -33,10 +32,10 @@ var connLimits = httploop.Limits{
 // fills the fronts, and leaves the backend's loop to the queries that it has accepted.
 type front struct {
 	g       *Gateway
-	loop    *netloop.Loop
+	loop    process.Loop
 	origin  time.Time // no later than 0 on the loop's clock
 	server  *httploop.Server
-	streams map[interface{ drain() }]struct{} // the calls that wouldn't end by themselves
+	streams sets.Ordered[interface{ drain() }] // the calls that wouldn't end by themselves
 
 	encoders *encoders // those of all fronts
 
@@ -76,15 +75,15 @@ type front struct {
 
 // newFronts returns fronts that aren't running yet.
 func (g *Gateway) newFronts() error {
-	cores := runtime.GOMAXPROCS(0)
-	shared := &encoders{turns: turns{free: min(max(cores-1, 1), maxEncoders)}}
+	cores := g.process.Cores()
+	shared := &encoders{turns: turns{process: g.process, free: min(max(cores-1, 1), maxEncoders)}}
 	for range min(max(cores-1, 1), maxFronts) { // one core is the backend's
-		loop, err := netloop.New(netloop.Options{Pace: frontPace, MaxPending: MaxHeldBytes + MaxCallBytes})
+		loop, err := g.process.NewLoop(frontPace, MaxHeldBytes+MaxCallBytes)
 		if err != nil {
 			return fmt.Errorf("gateway: %w", err)
 		}
-		f := &front{g: g, loop: loop, encoders: shared, streams: map[interface{ drain() }]struct{}{}, header: http.Header{}}
-		f.origin = time.Now().Add(-loop.Now())
+		f := &front{g: g, loop: loop, encoders: shared, header: http.Header{}}
+		f.origin = g.now().Add(-loop.Now())
 		loop.EachTurn(f.handOver)
 		loop.EachTurn(f.writeOff)
 		f.shedsLeft, f.nextTurn = maxSheds, loop.NewTimer(func() {})
@@ -103,33 +102,26 @@ func (g *Gateway) startFronts() {
 	for _, f := range g.fronts {
 		f.hurry = g.env.NewTimer(f.handBack)
 		g.env.EachTurn(f.handBack)
-		go f.run()
+		f.loop.Start(g.env)
 	}
-	backend, isReal := g.env.(*netloop.Loop)
-	if !isReal {
+	backend, takesGuests := g.env.(process.Thread)
+	if !takesGuests {
 		return
 	}
-	g.threads.loops = []*netloop.Loop{backend}
+	g.threads.backend = backend
 	for _, f := range g.fronts {
-		backend.ServedBy(f.loop)
-		g.threads.loops = append(g.threads.loops, f.loop)
+		g.threads.fronts = append(g.threads.fronts, f.loop)
 	}
-	g.threads.most = min(len(g.fronts), threadsToSpare(runtime.GOMAXPROCS(0)))
+	g.threads.most = min(len(g.fronts), threadsToSpare(g.process.Cores()))
 	g.threads.set(0)
 	backend.EachTurn(g.threads.review)
-}
-
-func (f *front) run() {
-	if err := f.loop.Run(context.Background()); err != nil {
-		f.g.env.Log().Error("a loop of the gateway has failed", "error", err)
-	}
 }
 
 // drain takes no more queries. It may be called from any goroutine.
 func (f *front) drain() {
 	f.loop.Post(func() {
 		f.server.Drain()
-		for s := range f.streams {
+		for s := range f.streams.All {
 			s.drain()
 		}
 	})
@@ -154,7 +146,7 @@ func (f *front) submit(j *Job) {
 	}
 	s := f.g.state.Load()
 	j.sign()
-	j.sentAfter = j.sending.after(f.origin, s.Deep)
+	j.sentAfter = j.sending.after(f.g.process, f.origin, s.Deep)
 	if j.Shed == nil {
 		f.g.forwarder.backlog.join(j, s.usualDeadline())
 	}
@@ -167,17 +159,17 @@ func (f *front) submit(j *Job) {
 
 // handOver runs at the end of each of the front's turns.
 func (f *front) handOver() {
-	jobs, g, at := f.read, f.g, time.Now()
-	if len(jobs) == 0 {
+	if len(f.read) == 0 {
 		return
 	}
+	jobs, g, at := f.read, f.g, f.g.now()
 	f.read = make([]*Job, 0, len(jobs))
 	turnEnd := f.loop.Now()
 	for _, j := range jobs {
 		f.noteWait(j, at.Sub(j.arrived), turnEnd)
 	}
 	g.env.Post(func() {
-		now := time.Now()
+		now := g.now()
 		for i, j := range jobs {
 			prefetchJobs(jobs[i+1:])
 			j.lag = (at.Sub(j.arrived)-j.decoding)/frontLagDivisor + now.Sub(at)
@@ -243,18 +235,18 @@ func (f *front) collect(j *Job) {
 
 // handBack runs at the end of each of the backend's turns.
 func (f *front) handBack() {
-	jobs, at := f.ended, time.Now()
-	if len(jobs) == 0 {
+	if len(f.ended) == 0 {
 		return
 	}
+	jobs, at := f.ended, f.g.now()
 	f.ended, f.hurried = make([]*Job, 0, len(jobs)), false
 	f.hurry.Set(node.Never)
 	f.loop.Post(func() {
-		f.g.forwarder.lag.waited(time.Since(at) * time.Duration(len(jobs)) / frontLagDivisor)
+		f.g.forwarder.lag.waited(f.g.since(at) * time.Duration(len(jobs)) / frontLagDivisor)
 		f.releaseLater() // first, so that it is due after any pause that their reviews miss
 		for i, j := range jobs {
 			prefetchJobs(jobs[i+1:])
-			j.review(at, time.Now())
+			j.review(at, f.g.now())
 			f.outbound.add(j)
 			j.request.caller.answer(j)
 		}

@@ -3,6 +3,8 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"larkspur/internal/base/netloop"
 )
 
 func TestAFrontWithoutConnectionsSleeps(t *testing.T) {
@@ -12,9 +14,9 @@ func TestAFrontWithoutConnectionsSleeps(t *testing.T) {
 	}
 	defer g.Close()
 	f, turns := g.fronts[0], make(chan uint64)
-	g.running.Do(func() { go f.run() })
+	g.running.Do(func() { f.loop.Start(nil) })
 	time.Sleep(time.Second)
-	f.loop.Post(func() { turns <- f.loop.Stats().Turns })
+	f.loop.Post(func() { turns <- f.loop.(interface{ Stats() netloop.Stats }).Stats().Turns })
 	if n := <-turns; n > 3 {
 		t.Errorf("it took %d turns in a second", n)
 	}

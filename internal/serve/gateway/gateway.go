@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/process"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/tracing"
 )
@@ -44,6 +46,8 @@ type Options struct {
 	// Credentials give the certificate and the token that a listener needs off loopback.
 	Credentials *auth.Credentials
 	Version     string // of this program
+	// Process has the gateway's threads, clock and sockets. The default is process.OS.
+	Process process.Process
 	// NotReadyFor is how long Stop goes on serving after it has turned not ready, if anything has been asking.
 	NotReadyFor time.Duration
 	// TakeProbe, if set, is given each connection that brings a health probe without TLS to a port with TLS.
@@ -82,6 +86,8 @@ type Dispatcher struct {
 // Gateway is the two listeners, the fronts that serve their connections, and what those share.
 type Gateway struct {
 	opts       Options
+	process    process.Process
+	born       time.Time // see uptime
 	rest, grpc *listener // nil if turned off
 	fronts     []*front
 	threads    threads
@@ -116,17 +122,32 @@ type Gateway struct {
 	refusals       [wire.Outcomes]atomic.Uint64 // since the last report
 }
 
-// Listen binds the addresses, which the dispatcher must know before it starts. Serve then answers on them.
-func Listen(o Options) (_ *Gateway, err error) {
-	g := &Gateway{opts: o, health: health.NewServer()}
+// newGateway returns a gateway with no listeners or fronts.
+func newGateway(o Options) *Gateway {
+	p := cmp.Or[process.Process](o.Process, process.OS{})
+	g := &Gateway{opts: o, process: p, born: p.Now(), health: health.NewServer()}
 	g.statistics.versions = map[string]*counts{}
 	g.senders.byID = map[uint32]*sender{}
+	g.decoders.process, g.inquiries.process = p, p
+	return g
+}
+
+func (g *Gateway) now() time.Time { return g.process.Now() }
+
+func (g *Gateway) since(t time.Time) time.Duration { return g.now().Sub(t) }
+
+// uptime is the clock that connections are compared by. It starts at an hour, so that 0 lies long in the past.
+func (g *Gateway) uptime() time.Duration { return g.since(g.born) + time.Hour }
+
+// Listen binds the addresses, which the dispatcher must know before it starts. Serve then answers on them.
+func Listen(o Options) (_ *Gateway, err error) {
+	g := newGateway(o)
 	g.publish(State{})
-	g.rest, err = listen(o.Credentials, o.HTTP, memory.Bound(MaxRESTConns), "h2", "http/1.1")
+	g.rest, err = g.listen(o.HTTP, memory.Bound(MaxRESTConns), "h2", "http/1.1")
 	if err != nil {
 		err = fmt.Errorf("REST gateway: %w", err)
 	} else {
-		g.grpc, err = listen(o.Credentials, o.GRPC, memory.Bound(MaxConns), "h2")
+		g.grpc, err = g.listen(o.GRPC, memory.Bound(MaxConns), "h2")
 		if err != nil {
 			err = fmt.Errorf("gRPC gateway: %w", err)
 		} else if g.rest != nil || g.grpc != nil {
@@ -164,7 +185,7 @@ func (g *Gateway) ServeBackend(env node.Env, b Backend, h Hooks) {
 	g.running.Do(func() {
 		g.startFronts()
 		for _, l := range g.listeners() {
-			go g.accept(l)
+			g.process.Go(func() { g.accept(l) })
 		}
 	})
 }
@@ -193,8 +214,9 @@ func (g *Gateway) StopWith(stopDispatcher func(done func()), done func()) {
 	}
 	g.leaving.Store(true)
 	g.health.Shutdown()
-	go func() {
-		probed := g.probes.any()
+	g.probes.wakeWatchers()
+	g.process.Go(func() {
+		probed := g.probes.any(g.now())
 		g.serveNotice(g.noticeTime(probed))
 		for _, l := range g.listeners() {
 			// A balancer whose probes were refused would take the server for dead, and cut its streams.
@@ -207,27 +229,27 @@ func (g *Gateway) StopWith(stopDispatcher func(done func()), done func()) {
 		for _, f := range g.fronts {
 			f.drain()
 		}
-		awaitZero(&g.unread)
-		stopped := make(chan struct{})
-		g.env.Post(func() { stopDispatcher(func() { close(stopped) }) })
-		awaitZero(&g.served) // each closes once its client can have read its last answer
+		g.awaitZero(&g.unread)
+		stopped := g.process.NewSignal()
+		g.env.Post(func() { stopDispatcher(stopped.Raise) })
+		g.awaitZero(&g.served) // each closes once its client can have read its last answer
 		g.Close()
-		<-stopped
+		stopped.Wait(process.Forever)
 		g.env.Post(func() {
 			g.forwarder.close()
 			done()
 		})
-	}()
+	})
 }
 
 // serveNotice returns after that long. Towards the end, when balancers have noticed, it has its HTTP/1.1 callers connect again.
 func (g *Gateway) serveNotice(notice time.Duration) {
 	moving := notice / 3
-	time.Sleep(notice - moving)
+	process.Sleep(g.process, notice-moving)
 	for _, f := range g.fronts {
 		f.loop.Post(func() { f.server.Retire(moving / 2) })
 	}
-	time.Sleep(moving)
+	process.Sleep(g.process, moving)
 }
 
 // warnCallers returns once the requests that callers had on their way have come, or after longestWarning.
@@ -249,14 +271,14 @@ func (g *Gateway) warnCallers() {
 			look.Set(f.loop.Now())
 		})
 	}
-	for began := time.Now(); unheeded.Load() > 0 && time.Since(began) < longestWarning; {
-		time.Sleep(reviewEvery)
+	for began := g.now(); unheeded.Load() > 0 && g.since(began) < longestWarning; {
+		process.Sleep(g.process, reviewEvery)
 	}
 }
 
-func awaitZero(n *atomic.Int64) {
+func (g *Gateway) awaitZero(n *atomic.Int64) {
 	for n.Load() > 0 {
-		time.Sleep(reviewEvery)
+		process.Sleep(g.process, reviewEvery)
 	}
 }
 

@@ -130,7 +130,7 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 	}
 	c.parent = tracing.FromHeader(r.traceparent)
 	if r.timeout != "" {
-		c.until = time.Now().Add(timeout - c.exchange.Age())
+		c.until = c.conn.front.g.now().Add(timeout - c.exchange.Age())
 	}
 	if m != nil && m.stream != nil && m.stream.ClientStreams {
 		c.exchange.Expect(false) // it may be idle for as long as it likes

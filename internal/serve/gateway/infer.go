@@ -39,6 +39,7 @@ func (g *Gateway) publish(s State) {
 	}
 	g.health.SetServingStatus("", serving)
 	g.health.SetServingStatus(pb.GRPCInferenceService_ServiceDesc.ServiceName, serving)
+	g.probes.wakeWatchers()
 }
 
 // Ready reports whether queries are accepted, some dispatcher has machines for them, and this host is well.
@@ -51,7 +52,7 @@ func (g *Gateway) shed(j *Job, id string, date time.Time) *failure {
 	}
 	j.request.id, j.Query, j.Shed = id, route.Identify(id), causeNoCPU
 	j.Query.Deadline = g.state.Load().Deadline
-	return j.addDate(date)
+	return j.addDate(date, g.process)
 }
 
 // prepare makes the job the query that a request asks for. The job then has its own reference to what it needs of the body.
@@ -63,7 +64,7 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 		return f
 	}
 	j.modelKey = s.key
-	if f := j.addDate(r.SentAt); f != nil {
+	if f := j.addDate(r.SentAt, g.process); f != nil {
 		return f
 	}
 	deadline := cmp.Or(r.Timeout, s.Deadline)

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"sync/atomic"
-	"time"
 )
 
 // An inquiry asks for statistics, the index of models, a configuration or an explanation. It may take milliseconds of CPU or wait for
@@ -31,9 +30,9 @@ func (c *call) inquire(encode func() ([]byte, *failure), answer func([]byte, *fa
 	all.count.Add(1)
 	a.add(openInquiries, 1)
 	t := all.join(c.tenant, 1)
-	go func() {
+	all.process.Go(func() {
 		var body []byte
-		if all.take(t, time.Now().Add(transferTimeout)) {
+		if all.take(t, all.process.Now().Add(transferTimeout)) {
 			if !c.done.Load() {
 				body, f = encode()
 			}
@@ -52,14 +51,14 @@ func (c *call) inquire(encode func() ([]byte, *failure), answer func([]byte, *fa
 			}
 			answer(body, f)
 		})
-	}()
+	})
 }
 
 // idle lets other inquiries work while this one waits.
 func (all *inquiries) idle(wait func()) {
 	all.give()
 	wait()
-	for !all.take(&turn{granted: make(chan struct{}, 1)}, time.Now().Add(transferTimeout)) {
+	for !all.take(new(turn), all.process.Now().Add(transferTimeout)) {
 	}
 }
 

@@ -63,7 +63,7 @@ func (c *call) newJob(by caller, size int64) *Job {
 
 // take decodes and submits a job whose whole body has come, that long ago. Its deadline runs from then.
 func (f *front) take(j *Job, encoding string, age time.Duration) {
-	now := time.Now()
+	now := f.g.now()
 	if j.request.failure == nil && f.g.state.Load().Deadline == 0 {
 		f.takeOnceInformed(j, encoding, now.Add(-age))
 		return
@@ -117,7 +117,7 @@ func (j *Job) peekID(body []byte) {
 // Left implements httploop.Waiter, for a job's answer. It is a job's last use.
 func (j *Job) Left() {
 	if j.request.open {
-		j.conn.used.Store(int64(time.Since(epoch)))
+		j.conn.used.Store(int64(j.conn.front.g.uptime()))
 		j.conn.open.Add(-1)
 	}
 	if j.holder != nil {

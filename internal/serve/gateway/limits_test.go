@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/netloop"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -38,7 +40,7 @@ func TestAdmissionIsBounded(t *testing.T) {
 }
 
 func TestConnectionsThatWereGivenUpDuringAPauseAreSkipped(t *testing.T) {
-	l, err := listen(nil, "127.0.0.1:0", 10)
+	l, err := newGateway(Options{}).listen("127.0.0.1:0", 10)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,13 +60,13 @@ func TestConnectionsThatWereGivenUpDuringAPauseAreSkipped(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.close()
-	if got := c.socket.RemoteAddr().String(); got != clients[1].LocalAddr().String() {
+	if got := c.remote.String(); got != clients[1].LocalAddr().String() {
 		t.Errorf("it took %s, which has gone", got)
 	}
 }
 
 func TestConnectionIsAsOldAsItsHandshake(t *testing.T) {
-	l, err := listen(nil, "127.0.0.1:0", 1)
+	l, err := newGateway(Options{}).listen("127.0.0.1:0", 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -86,7 +88,7 @@ func TestConnectionIsAsOldAsItsHandshake(t *testing.T) {
 }
 
 func TestConnectionPastTheLimitTakesOnlyAnIdleOnesPlace(t *testing.T) {
-	l, err := listen(nil, "127.0.0.1:0", 1)
+	l, err := newGateway(Options{}).listen("127.0.0.1:0", 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -137,10 +139,10 @@ func TestAGRPCSocketGivesUpOnASilentPeerOnlyAfterThePeersKernelWould(t *testing.
 		t.Fatal(err)
 	}
 	f, timeout := g.fronts[0], make(chan int)
-	g.running.Do(func() { go f.run() })
+	g.running.Do(func() { f.loop.Start(nil) })
 	f.adopt(c)
 	f.loop.Post(func() {
-		ms, _ := unix.GetsockoptInt(c.served.FD(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+		ms, _ := unix.GetsockoptInt(c.served.Socket().(netloop.Raw).FD(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
 		timeout <- ms
 	})
 	if got := time.Duration(<-timeout) * time.Millisecond; got != 24*time.Hour {

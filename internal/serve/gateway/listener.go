@@ -2,38 +2,32 @@ package gateway
 
 import (
 	"crypto/tls"
-	"maps"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/process"
+	"larkspur/internal/base/sets"
 )
-
-// epoch is the origin of the times that connections are compared by.
-var epoch = time.Now()
 
 // listener is one port. places.go keeps it to its limit.
 type listener struct {
-	net.Listener
+	process.Listener
+	g          *Gateway
 	creds      *auth.Credentials
 	tls        *tls.Config // nil on loopback
 	limit      int
 	resource   resource // that its connections count as
 	door       door
-	arrears    []int // descriptors, oldest first; only the goroutine that accepts uses them
+	arrears    []process.Incoming // oldest first; only the goroutine that accepts uses them
 	plainREST  bool
 	turnedAway *atomic.Uint64 // the gateway's count of unavailable
 
 	mu        sync.Mutex
-	conns     map[*conn]struct{}
+	conns     sets.Ordered[*conn]
 	bound     int // of those
 	boundFrom map[netip.Addr]int
 	unbound   map[origin][]*conn // the others, oldest first
@@ -41,25 +35,22 @@ type listener struct {
 }
 
 // listen takes the protocols to offer by ALPN.
-func listen(creds *auth.Credentials, addr string, limit int, protocols ...string) (*listener, error) {
+func (g *Gateway) listen(addr string, limit int, protocols ...string) (*listener, error) {
 	if addr == "" {
 		return nil, nil
 	}
-	l, config, err := creds.Listen(addr)
+	l, config, err := g.process.Listen(g.opts.Credentials, addr, limit)
 	if err != nil {
 		return nil, err
 	}
 	if config != nil {
 		config.NextProtos = protocols
 	}
-	// The kernel then stamps the bytes that come before a connection is accepted too, and their deadline runs from then.
-	control(l.(*net.TCPListener), func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
-	made := &listener{Listener: l, creds: creds, tls: config, limit: limit, plainREST: config == nil && slices.Contains(protocols, "http/1.1"), conns: map[*conn]struct{}{}}
+	made := &listener{Listener: l, g: g, creds: g.opts.Credentials, tls: config, limit: limit, plainREST: config == nil && slices.Contains(protocols, "http/1.1")}
 	made.resource = grpcConns
 	if slices.Contains(protocols, "http/1.1") {
 		made.resource = restConns
 	}
-	made.makeRoom()
 	return made, nil
 }
 
@@ -67,7 +58,7 @@ func (l *listener) addr() string {
 	if l == nil {
 		return ""
 	}
-	return l.Addr().String()
+	return l.Addr()
 }
 
 // authorize checks an Authorization header wherever TLS is in use. The operator's token is as good as a client's.
@@ -88,12 +79,12 @@ func (l *listener) next() (*conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		now := time.Now()
-		c := &conn{socket: socket, listener: l, host: senderOf(socket), accepted: now, born: now.Add(-waited)}
+		now := l.g.now()
+		c := &conn{socket: socket, listener: l, remote: socket.Remote(), host: senderOf(socket.Remote()), accepted: now, born: now.Add(-waited)}
 		if l.add(c) {
 			return c, nil
 		}
-		_ = socket.Close()
+		socket.Close()
 	}
 }
 
@@ -103,20 +94,5 @@ func (l *listener) open() []*conn {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Collect(maps.Keys(l.conns))
-}
-
-// tcpInfo returns nil once the socket is closed.
-func tcpInfo(fd int) *unix.TCPInfo {
-	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-		return info
-	}
-	return nil
-}
-
-// control calls use with the socket's descriptor, unless the socket is closed.
-func control(socket syscall.Conn, use func(fd int)) {
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { use(int(fd)) })
-	}
+	return slices.Collect(l.conns.All)
 }

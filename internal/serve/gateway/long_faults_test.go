@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/process"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
@@ -118,7 +119,8 @@ type stagedCall struct {
 func (*stagedCall) Done() {}
 
 func (c *stagedCall) BodyEnd() {
-	c.job.arrived, c.job.sentAfter = epoch.Add(c.node.Now()), c.job.sending.after(epoch, c.state.Deep)
+	epoch := time.Now()
+	c.job.arrived, c.job.sentAfter = epoch.Add(c.node.Now()), c.job.sending.after(process.OS{}, epoch, c.state.Deep)
 	c.forwarder.start(c.job, 0)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/sets"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
@@ -71,7 +72,12 @@ func (s *State) unknownModel(name string) *failure {
 }
 
 // served lists the versions of the model that some machine runs.
-func (s *State) served() []wire.Model { return slices.Concat(slices.Collect(maps.Values(s.Models))...) }
+func (s *State) served() (all []wire.Model) {
+	for _, dispatcher := range sets.Sorted(s.Models) {
+		all = append(all, s.Models[dispatcher]...)
+	}
+	return all
+}
 
 func (s *State) versions() (versions []string) {
 	for _, m := range s.served() {

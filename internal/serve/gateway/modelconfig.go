@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"net/http"
-	"time"
 
 	"larkspur/internal/serve/modelconfig"
 	"larkspur/internal/serve/oip"
@@ -29,19 +28,19 @@ func (g *Gateway) statedConfig(s *State, name, version string) (config oip.Confi
 	if !s.runs(version) {
 		return "", unavailable.because(route.ErrNotServing.Error())
 	}
-	key, answer := s.described(version).Key(), make(chan string, 1)
+	key, answered, answer := s.described(version).Key(), g.process.NewSignal(), ""
 	g.env.Post(func() {
 		backend.Config(key, func(stated string, ok bool) {
 			if ok {
-				answer <- stated
+				answer = stated
+				answered.Raise()
 			}
 		})
 	})
 	g.inquiries.idle(func() {
-		select {
-		case stated := <-answer:
-			config = oip.Config(stated)
-		case <-time.After(modelconfig.Patience):
+		if answered.Wait(g.now().Add(modelconfig.Patience)) {
+			config = oip.Config(answer)
+		} else {
 			f = unavailable.because("no machine has given the model's configuration")
 		}
 	})

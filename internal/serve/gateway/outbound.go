@@ -19,7 +19,7 @@ const askEvery, askForMany = 400 * time.Millisecond, 16
 // outbound is a front's answers that have holders, and have yet to arrive.
 type outbound struct {
 	unsent []*Job
-	sent   map[*conn]*unacknowledged
+	sent   []*conn // those whose unacknowledged is set
 	spare  []*unacknowledged
 	done   []Holder
 }
@@ -62,17 +62,14 @@ func (o *outbound) left(j *Job) {
 	last := len(o.unsent) - 1
 	o.unsent[j.waitsAt], o.unsent[last].waitsAt = o.unsent[last], j.waitsAt
 	o.unsent[last], o.unsent = nil, o.unsent[:last]
-	u := o.sent[j.conn]
+	u := j.conn.unacknowledged
 	if u == nil {
 		if n := len(o.spare); n > 0 {
 			u, o.spare = o.spare[n-1], o.spare[:n-1]
 		} else {
 			u = new(unacknowledged)
 		}
-		if o.sent == nil {
-			o.sent = map[*conn]*unacknowledged{}
-		}
-		o.sent[j.conn] = u
+		j.conn.unacknowledged, o.sent = u, append(o.sent, j.conn)
 	}
 	mark := j.conn.served.Mark()
 	if j.conn.served.Stalled() {
@@ -93,25 +90,26 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 		}
 	}
 	done, o.done = o.done, nil
-	for c, u := range o.sent {
+	o.sent = slices.DeleteFunc(o.sent, func(c *conn) (settled bool) {
+		u := c.unacknowledged
 		u.askAt = cmp.Or(u.askAt, now+askEvery)
 		if now < u.askAt && len(u.answers) < askForMany && !lapsedBy(u.answers, now) {
-			continue
+			return false
 		}
 		done, u.askAt = u.review(c, now, done), now+askEvery
-		if len(u.answers) == 0 {
-			delete(o.sent, c)
-			u.askAt = 0
-			o.spare = append(o.spare, u)
+		if len(u.answers) > 0 {
+			return false
 		}
-	}
+		c.unacknowledged, u.askAt, o.spare = nil, 0, append(o.spare, u)
+		return true
+	})
 	return done
 }
 
 // review moves to done the holders whose answers have arrived, or never will.
 func (u *unacknowledged) review(c *conn, now time.Duration, done []Holder) []Holder {
 	reached := int64(stalledMark)
-	if c.served.FD() >= 0 {
+	if !c.served.Socket().Closed() {
 		reached = c.served.Reached()
 	}
 	kept := u.answers[:0]

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
-	"time"
 
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/tensor"
@@ -41,7 +40,7 @@ func (g *Gateway) leave(size int64) {
 // Either is valid until its front's next one.
 // If the caller has gone, a failure is no fault of the cluster's.
 func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
-	r, f, now := &j.result, j.request.failure, time.Now()
+	r, f, now := &j.result, j.request.failure, g.now()
 	var answer tensor.Answer
 	if f == nil && r.Outcome == wire.Predicted {
 		answer, f = j.modelsAnswer()

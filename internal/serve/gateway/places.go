@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -36,7 +35,7 @@ const minIdle = 50 * time.Millisecond
 func (l *listener) add(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.conns) >= l.limit {
+	if l.conns.Len() >= l.limit {
 		leaver := l.makesWayFor(c)
 		if leaver == nil {
 			return false
@@ -44,9 +43,9 @@ func (l *listener) add(c *conn) bool {
 		l.evict(leaver)
 	}
 	c.known.Store(l.tls == nil)
-	c.firstUsed = int64(time.Since(epoch))
+	c.firstUsed = int64(l.g.uptime())
 	c.used.Store(c.firstUsed)
-	l.conns[c] = struct{}{}
+	l.conns.Add(c)
 	l.listUnbound(c)
 	return true
 }
@@ -54,7 +53,7 @@ func (l *listener) add(c *conn) bool {
 // makesWayFor returns the connection whose place a new one takes, or nil. The lock is held.
 func (l *listener) makesWayFor(c *conn) *conn {
 	var leaver *conn
-	if len(l.conns)-l.bound > l.limit/unboundDivisor && l.tls != nil {
+	if l.conns.Len()-l.bound > l.limit/unboundDivisor && l.tls != nil {
 		most := l.mostUnbound()
 		if len(most) > len(l.unbound[c.origin()])+1 {
 			return most[0]
@@ -63,7 +62,7 @@ func (l *listener) makesWayFor(c *conn) *conn {
 	} else {
 		leaver = l.idlest()
 	}
-	if leaver == nil || time.Since(epoch)-time.Duration(leaver.used.Load()) < minIdle {
+	if leaver == nil || l.g.uptime()-time.Duration(leaver.used.Load()) < minIdle {
 		return nil
 	}
 	return leaver
@@ -76,7 +75,7 @@ func (l *listener) mostUnbound() (most []*conn) {
 		case len(conns) < len(most):
 		case len(conns) > len(most), most[0].vouched && !from.vouched:
 			most = conns
-		case most[0].vouched == from.vouched && conns[0].firstUsed < most[0].firstUsed:
+		case most[0].vouched == from.vouched && cmp.Or(cmp.Compare(conns[0].firstUsed, most[0].firstUsed), conns[0].remote.Compare(most[0].remote)) < 0:
 			most = conns
 		}
 	}
@@ -108,7 +107,7 @@ func (c *conn) vouch() {
 	l := c.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, listed := l.conns[c]; listed && c.tenant.Load() == nil {
+	if l.conns.Has(c) && c.tenant.Load() == nil {
 		l.unlistUnbound(c)
 		defer l.listUnbound(c)
 	}
@@ -132,7 +131,7 @@ func (c *conn) bind(t *tenant) *failure {
 		t.refused.Add(1)
 		return unavailable.because("connections are short, and this caller has its share of them")
 	}
-	if _, listed := l.conns[c]; listed {
+	if l.conns.Has(c) {
 		l.unlistUnbound(c)
 		l.countBound(c, 1)
 		c.tenant.Store(t)
@@ -147,35 +146,30 @@ func (l *listener) countBound(c *conn, more int) {
 		l.boundFrom = map[netip.Addr]int{}
 	}
 	l.bound += more
-	l.boundFrom[c.remote()] += more
-	if l.boundFrom[c.remote()] == 0 {
-		delete(l.boundFrom, c.remote())
+	l.boundFrom[c.remote.Addr()] += more
+	if l.boundFrom[c.remote.Addr()] == 0 {
+		delete(l.boundFrom, c.remote.Addr())
 	}
-}
-
-func (c *conn) remote() netip.Addr {
-	addr, _ := c.socket.RemoteAddr().(*net.TCPAddr)
-	return addr.AddrPort().Addr()
 }
 
 // hostHasToken reports whether some connection from the same address is bound.
 func (c *conn) hostHasToken() bool {
 	c.listener.mu.Lock()
 	defer c.listener.mu.Unlock()
-	return c.listener.boundFrom[c.remote()] > 0
+	return c.listener.boundFrom[c.remote.Addr()] > 0
 }
 
 // replacesIdle ends the idlest bound connection whose share this one may take, if there is any. The lock is held.
 func (c *conn) replacesIdle(t *tenant) bool {
 	const lookWork = 20 * time.Nanosecond
 	l, newcomer := c.listener, account{t, c.sender}
-	if _, listed := l.conns[c]; !listed {
+	if !l.conns.Has(c) {
 		return false
 	}
-	c.overhead.covered -= time.Duration(len(l.conns)) * lookWork
+	c.overhead.covered -= time.Duration(l.conns.Len()) * lookWork
 	var leaver *conn
-	since := int64(time.Since(epoch) - minIdle)
-	for other := range l.conns {
+	since := int64(l.g.uptime() - minIdle)
+	for other := range l.conns.All {
 		owner, used := other.tenant.Load(), other.used.Load()
 		isIdler := used < since && other.open.Load() == 0
 		if isIdler && owner != nil && l.yields(account{owner, other.sender}, newcomer) {
@@ -200,7 +194,7 @@ func (l *listener) yields(holder, newcomer account) bool {
 
 func (l *listener) evict(c *conn) {
 	l.drop(c)
-	go c.hangUp((*httploop.Conn).End)
+	l.g.process.Go(func() { c.hangUp((*httploop.Conn).End) })
 }
 
 // hasShare needs the lock. On loopback all connections come from one host, so only tenants have shares.
@@ -224,11 +218,11 @@ func (l *listener) idlest() *conn {
 	eligible := func(c *conn) bool { return c.open.Load() == 0 }
 	for ; len(l.idle) > 0; l.idle = l.idle[1:] {
 		c := l.idle[0]
-		if _, listed := l.conns[c.conn]; listed && eligible(c.conn) && c.used.Load() == c.since {
+		if l.conns.Has(c.conn) && eligible(c.conn) && c.used.Load() == c.since {
 			return c.conn
 		}
 	}
-	for c := range l.conns {
+	for c := range l.conns.All {
 		if eligible(c) {
 			l.idle = append(l.idle, idleConn{c, c.used.Load()})
 		}
@@ -244,17 +238,17 @@ func (l *listener) remove(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.drop(c)
-	if len(l.conns) < l.limit/2 {
+	if l.conns.Len() < l.limit/2 {
 		l.idle = nil // it would keep closed connections in memory
 	}
 }
 
 // drop needs the lock.
 func (l *listener) drop(c *conn) {
-	if _, listed := l.conns[c]; !listed {
+	if !l.conns.Has(c) {
 		return
 	}
-	delete(l.conns, c)
+	l.conns.Remove(c)
 	if t := c.tenant.Load(); t != nil {
 		l.countBound(c, -1)
 		account{t, c.sender}.add(l.resource, -1)

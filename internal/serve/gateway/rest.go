@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/process"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 )
@@ -116,7 +117,7 @@ func (g *Gateway) restExplain(w *restCall, r *http.Request) *failure {
 		return f
 	}
 	w.inquireJSON(func() (any, *failure) {
-		return slices.DeleteFunc(g.explain(id, w.conn.front.loop.Done()), func(e config.Explanation) bool {
+		return slices.DeleteFunc(g.explain(id, w.conn.front.loop.NewSignal()), func(e config.Explanation) bool {
 			return t.Name != "" && t.Sender() != e.Sender
 		}), nil
 	})
@@ -125,20 +126,19 @@ func (g *Gateway) restExplain(w *restCall, r *http.Request) *failure {
 
 // explain searches the dispatcher's traces, which only its loop can do. Only an inquiry may call it. It then keeps its turn
 // for a while, so that searches take a quarter of that loop's time at most.
-func (g *Gateway) explain(id string, closed <-chan struct{}) (found []config.Explanation) {
+func (g *Gateway) explain(id string, searched process.Signal) []config.Explanation {
 	const longestSearch = 5 * time.Millisecond // the rest would be a pause
 	var took time.Duration
-	result := make(chan []config.Explanation, 1)
+	var found []config.Explanation
 	g.env.Post(func() {
-		began := time.Now()
-		all := g.hooks.Explain(wire.Key(id))
-		took = time.Since(began)
-		result <- all
+		began := g.now()
+		found = g.hooks.Explain(wire.Key(id))
+		took = g.since(began)
+		searched.Raise()
 	})
-	select {
-	case found = <-result:
-		time.Sleep(3 * min(took, longestSearch))
-	case <-closed:
+	if !searched.Wait(process.Forever) {
+		return nil
 	}
+	process.Sleep(g.process, 3*min(took, longestSearch))
 	return found
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"larkspur/internal/base/process"
 	pb "larkspur/internal/serve/oip/inference"
 )
 
@@ -70,24 +72,28 @@ type serviceCall struct {
 	inbox   chan []byte
 	ctx     context.Context //nolint:containedctx // it lives no longer than its call
 	cancel  func()
-	sent    chan struct{} // has room for the one message that is leaving
+	changed process.Signal // wakes the handler to look at inbox, ctx and sent again
+	sent    atomic.Bool    // its latest message has left
 }
 
+// changedKey finds serviceCall.changed in the call's context. That is all that a generated handler passes on.
+type changedKey struct{}
+
 func newServiceCall(call grpcCall, m *method) *serviceCall {
-	c := &serviceCall{grpcCall: call, method: m, inbox: make(chan []byte, 1), sent: make(chan struct{}, 1)}
+	c := &serviceCall{grpcCall: call, method: m, inbox: make(chan []byte, 1), changed: call.conn.front.g.process.NewSignal()}
 	c.conn.spend(otherCallWork)
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), changedKey{}, c.changed))
 	if m.stream == nil {
 		return c
 	}
 	if m.stream.ClientStreams {
 		c.inbox = make(chan []byte, windowBytes/maxOtherBytes)
 	}
-	c.conn.front.streams[c] = struct{}{}
-	go func() {
+	c.conn.front.streams.Add(c)
+	c.conn.front.g.process.Go(func() {
 		err := m.stream.Handler(m.server, c)
 		c.conn.front.loop.Post(func() { c.finish(err) })
-	}()
+	})
 	return c
 }
 
@@ -113,6 +119,7 @@ func (c *serviceCall) end() {
 		c.finish(errOtherTooLarge)
 	case len(c.inbox) < cap(c.inbox):
 		c.inbox <- message
+		c.changed.Raise()
 		c.exchange.Expect(!streaming)
 	case streaming:
 		c.finish(status.Error(codes.ResourceExhausted, "too many messages wait for their answers to be read"))
@@ -148,6 +155,7 @@ func (c *serviceCall) inflated() ([]byte, error) {
 
 func (c *serviceCall) BodyEnd() {
 	close(c.inbox)
+	c.changed.Raise()
 	switch {
 	case c.prefixed > 0:
 		c.finish(errCutShort)
@@ -189,27 +197,33 @@ func (c *serviceCall) Deaf() {
 func (c *serviceCall) drain() { c.finish(unavailable.because("this server is stopping").status()) }
 
 func (c *serviceCall) Done() {
-	delete(c.conn.front.streams, c)
+	c.conn.front.streams.Remove(c)
 	c.cancel()
+	c.changed.Raise()
 	c.call.Done()
 }
 
 // Left implements httploop.Waiter, for SendMsg.
-func (c *serviceCall) Left() { c.sent <- struct{}{} }
+func (c *serviceCall) Left() {
+	c.sent.Store(true)
+	c.changed.Raise()
+}
 
 func (c *serviceCall) RecvMsg(m any) error {
-	select {
-	case message, ok := <-c.inbox:
-		if !ok {
-			return io.EOF
+	for ; c.ctx.Err() == nil; c.changed.Wait(process.Forever) {
+		select {
+		case message, ok := <-c.inbox:
+			if !ok {
+				return io.EOF
+			}
+			if err := proto.Unmarshal(message, m.(proto.Message)); err != nil {
+				return status.Error(codes.Internal, "a message can't be decoded: "+err.Error())
+			}
+			return nil
+		default:
 		}
-		if err := proto.Unmarshal(message, m.(proto.Message)); err != nil {
-			return status.Error(codes.Internal, "a message can't be decoded: "+err.Error())
-		}
-		return nil
-	case <-c.ctx.Done():
-		return c.ctx.Err()
 	}
+	return c.ctx.Err()
 }
 
 // SendMsg returns once the message has left.
@@ -219,12 +233,12 @@ func (c *serviceCall) SendMsg(m any) error {
 		return cmp.Or(err, c.ctx.Err())
 	}
 	c.conn.front.loop.Post(func() { c.send(append(c.newMessage(), message...), c) })
-	select {
-	case <-c.sent:
-		return nil
-	case <-c.ctx.Done():
-		return c.ctx.Err()
+	for ; c.ctx.Err() == nil; c.changed.Wait(process.Forever) {
+		if c.sent.Swap(false) {
+			return nil
+		}
 	}
+	return c.ctx.Err()
 }
 
 func (c *serviceCall) Context() context.Context { return c.ctx }

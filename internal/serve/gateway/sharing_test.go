@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/tls"
-	"net"
 	"testing"
 	"time"
 
@@ -91,10 +90,9 @@ func TestSlowUploadsOfAFewSendersLeaveRoomForAnother(t *testing.T) {
 }
 
 func TestStrangersTakeOneAnothersPlaces(t *testing.T) {
-	l := &listener{limit: 32, tls: new(tls.Config), conns: map[*conn]struct{}{}}
+	l := &listener{limit: 32, tls: new(tls.Config), g: newGateway(Options{})}
 	add := func() *conn {
-		socket, _ := net.Pipe()
-		c := &conn{socket: socket, listener: l}
+		c := &conn{socket: noSocket{}, listener: l}
 		if !l.add(c) {
 			t.Fatal("no room")
 		}

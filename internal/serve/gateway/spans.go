@@ -14,7 +14,7 @@ func (g *Gateway) startSpan(j *Job) {
 	j.Query.Trace = j.parent
 	var age time.Duration
 	if !j.arrived.IsZero() {
-		age = time.Since(j.arrived)
+		age = g.since(j.arrived)
 	}
 	j.request.span = g.hooks.Tracer.Start(&j.Query.Trace, "infer", age)
 }

@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"compress/gzip"
 	"crypto/tls"
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/process"
 )
+
+// noSocket is a connection that can only be closed.
+type noSocket struct{ process.Incoming }
+
+func (noSocket) Close() {}
 
 // crowd is a listener off loopback whose connections have no sockets.
 type crowd struct {
@@ -20,23 +25,19 @@ type crowd struct {
 
 func newCrowd(limit int) *crowd {
 	return &crowd{
-		listener: &listener{limit: limit, resource: grpcConns, tls: new(tls.Config), conns: map[*conn]struct{}{}},
+		listener: &listener{limit: limit, resource: grpcConns, tls: new(tls.Config), g: newGateway(Options{})},
 		senders:  senders{byID: map[uint32]*sender{}},
 	}
 }
 
 // inAnInstant plays a test with the clock stopped, so that no connection turns idle by itself.
 func inAnInstant(t *testing.T, play func(*testing.T)) {
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(epoch) + time.Hour)
-		play(t)
-	})
+	synctest.Test(t, play)
 }
 
 // connect returns nil if there is no place.
 func (l *crowd) connect(host uint32) *conn {
-	socket, _ := net.Pipe()
-	c := &conn{socket: socket, listener: l.listener, host: host, sender: l.senders.join(host)}
+	c := &conn{socket: noSocket{}, listener: l.listener, host: host, sender: l.senders.join(host)}
 	if !l.add(c) {
 		return nil
 	}
@@ -57,7 +58,7 @@ func TestStrangersTakeNoTenantsShareOfConnectionsAndNoOtherHostsPlace(t *testing
 			}
 			l.connect(2)
 		}
-		if _, listed := l.conns[discovery]; !listed {
+		if !l.conns.Has(discovery) {
 			t.Error("another host's only connection has made way")
 		}
 	})
@@ -267,7 +268,7 @@ func (g *Gateway) OnExplain(first func()) {
 
 // HoldInquiries takes their one place.
 func (g *Gateway) HoldInquiries() (release func()) {
-	g.inquiries.take(&turn{granted: make(chan struct{}, 1)}, time.Now().Add(time.Hour))
+	g.inquiries.take(new(turn), time.Now().Add(time.Hour))
 	return g.inquiries.give
 }
 

@@ -42,20 +42,20 @@ type steering struct {
 // sendOnFor outlasts a library's first few waits before it asks again.
 const sendOnFor = 30 * time.Second
 
-// sendOn reports whether the peer of a socket should look for another xDS server. A library stays with the first address of a name
+// sendOn reports whether a host should look for another xDS server. A library stays with the first address of a name
 // that takes its connection, however its streams end there. So that host's next connections are refused too.
-func (s *steering) sendOn(fd int) bool {
-	s.sentOn[hostGroup(fd)].Store(new(time.Now()))
+func (s *steering) sendOn(host netip.Addr, now time.Time) bool {
+	s.sentOn[hostGroup(host)].Store(&now)
 	return s.awaitsView.Load()
 }
 
 // sendsOn reports whether a new connection is one of those.
-func (s *steering) sendsOn(fd int) bool {
+func (s *steering) sendsOn(host netip.Addr, now time.Time) bool {
 	if !s.awaitsView.Load() {
 		return false
 	}
-	asked := s.sentOn[hostGroup(fd)].Load()
-	return asked != nil && time.Since(*asked) < sendOnFor
+	asked := s.sentOn[hostGroup(host)].Load()
+	return asked != nil && now.Sub(*asked) < sendOnFor
 }
 
 // steer follows the cluster through the gateway's router, which is connected to every dispatcher. Call it on their loop.
@@ -77,7 +77,7 @@ func (g *Gateway) steer(p *pool) {
 			d.SetState(wire.GatewayState{Ready: g.Ready(), Erring: g.env.Now() < erringUntil, Cancelling: cancelling[0]})
 		}
 		if snapshot := d.ConfigSnapshot(); snapshot != nil {
-			s.update(g.env.Self().Name, snapshot, router.Heard(), p.reserver != nil && p.reserver.Reachable())
+			s.update(g.env.Self().Name, snapshot, router.Heard(), p.reserver != nil && p.reserver.Reachable(), g.now())
 		}
 		steers := s.server.HasSessions()
 		router.WatchClosely(steers)
@@ -90,9 +90,8 @@ func (g *Gateway) steer(p *pool) {
 	})
 }
 
-func (s *steering) update(self string, snapshot *config.Snapshot, heard map[string]route.Heard, hasRegistrars bool) {
+func (s *steering) update(self string, snapshot *config.Snapshot, heard map[string]route.Heard, hasRegistrars bool, now time.Time) {
 	view := &xds.View{Self: self, Snapshot: snapshot}
-	now := time.Now()
 	places := map[netip.AddrPort]int{} // in view.Gateways
 	othersReady, cancelling := false, map[string]uint64{}
 	for _, d := range snapshot.Membership.Dispatchers {
@@ -163,7 +162,7 @@ func (c *conn) noteStatus(code codes.Code) {
 		return
 	}
 	c.failedInRow++
-	if erred := &c.front.g.steering.erred; !erred.Load() && xds.MayEject(c.failedInRow, time.Since(epoch)-time.Duration(c.used.Load())) {
+	if erred := &c.front.g.steering.erred; !erred.Load() && xds.MayEject(c.failedInRow, c.front.g.uptime()-time.Duration(c.used.Load())) {
 		erred.Store(true)
 	}
 }

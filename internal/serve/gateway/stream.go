@@ -34,7 +34,7 @@ type streamCall struct {
 func newStreamCall(c grpcCall) *streamCall {
 	c.streaming = true
 	s := &streamCall{inferCall: inferCall{grpcCall: c}}
-	c.conn.front.streams[s] = struct{}{}
+	c.conn.front.streams.Add(s)
 	for _, f := range c.exchange.Fields() {
 		s.endsOnError = s.endsOnError || (f.Name == "triton_grpc_error" && f.Value == "true")
 	}
@@ -187,6 +187,6 @@ func (s *streamCall) Deaf() {
 
 func (s *streamCall) Done() {
 	s.stop(nil)
-	delete(s.conn.front.streams, s)
+	s.conn.front.streams.Remove(s)
 	s.call.Done()
 }

@@ -3,8 +3,8 @@ package gateway
 import (
 	"crypto/subtle"
 	"math"
-	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 
@@ -179,11 +179,10 @@ func (c *call) authorizeAgain() *failure {
 
 // senderOf returns the wire.Query.Sender of a connection, for a cluster without tenants. A sender is a host, since one
 // client may open any number of connections. On loopback all would be one, so there it is a connection.
-func senderOf(socket net.Conn) uint32 {
-	addr := socket.RemoteAddr()
-	name := addr.String()
-	if tcp, ok := addr.(*net.TCPAddr); ok && !auth.IsLoopback(addr) {
-		name = tcp.IP.String()
+func senderOf(remote netip.AddrPort) uint32 {
+	name := remote.Addr().String()
+	if remote.Addr().IsLoopback() {
+		name = remote.String()
 	}
 	return max(1, uint32(xxhash.Sum64String(name)>>33))
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"math"
-	"net"
 	"testing"
 	"time"
 
@@ -15,7 +14,8 @@ func withTenants() (g *Gateway, web, partner *tenant) {
 	list := config.Tenants{{Name: config.DefaultTenant}, {Name: "web", Weight: 3}, {Name: "partner", Weight: 1}}
 	list[1].Issue("w")
 	list[2].Issue("p")
-	g = &Gateway{forwarder: new(forwarder)}
+	g = newGateway(Options{})
+	g.forwarder = new(forwarder)
 	g.tenants.adopt(list)
 	return g, g.tenants.all[1], g.tenants.all[2]
 }
@@ -47,7 +47,7 @@ func TestTheTenantOverItsShareOfCPUIsShed(t *testing.T) {
 
 func TestOneTenantCannotTakeAllTheMemoryOrConnections(t *testing.T) {
 	g, web, partner := withTenants()
-	l := &listener{limit: 100, conns: map[*conn]struct{}{}}
+	l := &listener{limit: 100, g: newGateway(Options{})}
 	var meters []meter
 	for name, take := range map[string]func(*tenant) bool{
 		"queries": func(owner *tenant) bool {
@@ -59,8 +59,7 @@ func TestOneTenantCannotTakeAllTheMemoryOrConnections(t *testing.T) {
 			return (&meter{gateway: g, account: account{owner, new(sender)}}).take(1 << 20)
 		},
 		"connections": func(owner *tenant) bool {
-			socket, _ := net.Pipe()
-			c := &conn{socket: socket, listener: l}
+			c := &conn{socket: noSocket{}, listener: l}
 			c.open.Add(1) // an idle one would make way
 			return l.add(c) && c.bind(owner) == nil
 		},

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkspur/internal/base/netloop"
+	"larkspur/internal/base/process"
 )
 
 // A thread costs a wake-up and cold caches for each of its turns, however little they bring. So fronts get only as many threads as
@@ -25,9 +25,10 @@ const (
 
 // threads decides which threads take the fronts' turns. But for strained, it belongs to the backend's loop.
 type threads struct {
-	loops    []*netloop.Loop // the backend's, and then the fronts'
-	count    int             // of the fronts' own, which are those of the first fronts
-	strained atomic.Bool     // some thread was at work for over fullShare of the last review
+	backend  process.Thread
+	fronts   []process.Loop
+	count    int         // of the fronts' own, which are those of the first fronts
+	strained atomic.Bool // some thread was at work for over fullShare of the last review
 	most     int
 	busyFor  int   // reviews in a row at which a thread that has fronts was busy
 	recent   usage // at the last review
@@ -38,7 +39,7 @@ type threads struct {
 // naps, so if loops had all the places, one that has waited for a lock would wait up to 10 ms more for a place.
 func threadsToSpare(cores int) int { return max(cores-2, min(cores-1, 1)) }
 
-// usage is each loop's time in turns, at some time.
+// usage is each loop's time in turns, at some time. Loop 0 is the backend's, and the fronts' follow.
 type usage struct {
 	at      time.Duration
 	inTurns [1 + maxFronts]time.Duration
@@ -62,12 +63,13 @@ func (t *threads) threadOf(loop int) int {
 
 // review follows each of the backend's turns.
 func (t *threads) review() {
-	now := usage{at: t.loops[0].Now()}
+	now := usage{at: t.backend.Now()}
 	if now.at-t.recent.at < reviewEvery {
 		return
 	}
-	for i, l := range t.loops {
-		now.inTurns[i] = l.InTurns()
+	now.inTurns[0] = t.backend.InTurns()
+	for i, l := range t.fronts {
+		now.inTurns[1+i] = l.InTurns()
 	}
 	if needed := t.needed(&now); needed != t.count {
 		t.set(needed)
@@ -112,11 +114,14 @@ func enoughFor(shares [1 + maxFronts]float64) (threads int) {
 
 func (t *threads) set(count int) {
 	t.count = count
-	for i := 1; i < len(t.loops); i++ {
-		if host := t.threadOf(i); host == i {
-			t.loops[i].MoveTo(nil)
-		} else {
-			t.loops[i].MoveTo(t.loops[host])
+	for i, l := range t.fronts {
+		switch host := t.threadOf(1 + i); host {
+		case 0:
+			l.RunOn(t.backend)
+		case 1 + i:
+			l.RunOn(nil)
+		default:
+			l.RunOn(t.fronts[host-1])
 		}
 	}
 }

@@ -29,8 +29,8 @@ type trip struct{ median, spread time.Duration }
 func (c *conn) trip(now time.Time) trip {
 	if c.http1 && now.After(c.nextTiming) {
 		c.nextTiming = now.Add(askTCPEvery)
-		if info := tcpInfo(c.served.FD()); info != nil {
-			c.RoundTrip(time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond)
+		if quickest, ok := c.served.Socket().QuickestTrip(); ok {
+			c.RoundTrip(quickest)
 		}
 	}
 	return trip{c.trips.Median(), c.trips.Spread()}

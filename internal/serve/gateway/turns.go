@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"larkspur/internal/base/process"
 )
 
 // leastPart stands in for a share of 0.
@@ -15,6 +17,7 @@ const leastPart = 1e-6
 // make them all late together. So each goes whole, in the order of fair queueing: by when it would end if each tenant's pieces
 // of about one size had their tenant's share of the time. A small one then needn't wait for a large one, nor any for a flood.
 type turns struct {
+	process  process.Process
 	mu       sync.Mutex
 	free     int     // places
 	waiting  []*turn // in the order in which they will go
@@ -30,19 +33,19 @@ type flow struct {
 	class  int // of size
 }
 
-// turn is one piece of work in the queue. One that has only granted goes ahead of all.
+// turn is one piece of work in the queue. The zero one goes ahead of all.
 type turn struct {
 	flow
 	// start and end are on the queue's clock. The turn that ends first goes first.
 	start, end    float64
 	begun         bool
-	unbrokenBytes int // its size, if it can't stop for others by keep
-	granted       chan struct{}
+	unbrokenBytes int            // its size, if it can't stop for others by keep
+	granted       process.Signal // nil until it first waits
 }
 
 // join places work on that many bytes. leave must follow.
 func (q *turns) join(owner *tenant, bytes int) *turn {
-	t, part := &turn{flow: flow{owner, bits.Len(uint(bytes))}, granted: make(chan struct{}, 1)}, 1.0
+	t, part := &turn{flow: flow{owner, bits.Len(uint(bytes))}}, 1.0
 	if owner != nil && owner.Name != "" {
 		part = max(math.Float64frombits(owner.part.Load()), leastPart)
 	}
@@ -116,19 +119,19 @@ func (q *turns) take(t *turn, until time.Time) bool {
 	if i < 0 {
 		i = len(q.waiting)
 	}
+	if t.granted == nil {
+		t.granted = q.process.NewSignal()
+	}
 	q.waiting = slices.Insert(q.waiting, i, t)
 	q.mu.Unlock()
-	select {
-	case <-t.granted:
+	if t.granted.Wait(until) {
 		return true
-	case <-time.After(time.Until(until)):
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	i = slices.Index(q.waiting, t)
 	if i < 0 {
-		<-t.granted
-		return true
+		return t.granted.Wait(process.Forever) // it has been raised
 	}
 	q.waiting = slices.Delete(q.waiting, i, i+1)
 	return false
@@ -146,7 +149,7 @@ func (q *turns) passOn() {
 	q.free++
 	for len(q.waiting) > 0 && q.mayBegin(q.waiting[0]) {
 		q.begin(q.waiting[0])
-		q.waiting[0].granted <- struct{}{}
+		q.waiting[0].granted.Raise()
 		q.waiting = slices.Delete(q.waiting, 0, 1)
 	}
 }
@@ -156,7 +159,7 @@ func (q *turns) keep(t *turn, until time.Time) bool {
 	q.mu.Lock()
 	outranked := len(q.waiting) > 0 && q.waiting[0].before(t)
 	q.mu.Unlock()
-	if late := time.Now().After(until); late || outranked {
+	if late := q.process.Now().After(until); late || outranked {
 		q.give()
 		return !late && q.take(t, until)
 	}

@@ -17,7 +17,7 @@ func (f *front) takeOnceInformed(j *Job, encoding string, arrived time.Time) {
 			j.peekID(startOf(j.request.meter.first, encoding))
 			j.request.failure = unavailable.because(causeNoConfiguration)
 		}
-		f.take(j, encoding, time.Since(arrived))
+		f.take(j, encoding, g.since(arrived))
 	}
 	g.env.Post(func() {
 		var ask node.Timer

@@ -24,7 +24,7 @@ func TestAServerThatHearsNobodySendsItsCallersToTheOthers(t *testing.T) {
 	snapshot.Membership.Dispatchers = []config.Dispatcher{{Name: "self", GRPC: "10.0.0.1:1"}, {Name: "other", GRPC: "10.0.0.2:1"}}
 	for hasRegistrars, want := range map[bool]string{true: "self", false: "other"} {
 		var s steering
-		s.update("self", snapshot, map[string]route.Heard{"self": {Gateway: wire.GatewayState{Ready: true}}}, hasRegistrars)
+		s.update("self", snapshot, map[string]route.Heard{"self": {Gateway: wire.GatewayState{Ready: true}}}, hasRegistrars, time.Now())
 		session, _ := s.server.Open(xds.Caller{Trusted: true})
 		request, _ := proto.Marshal(&discovery.DiscoveryRequest{
 			TypeUrl: "type.googleapis.com/envoy.config.endpoint.v3.ClusterLoadAssignment", ResourceNames: []string{"subset:a"},

@@ -7,6 +7,7 @@ package proxy
 import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/route"
@@ -92,7 +93,8 @@ func (b *Backend) liveSession() *session {
 	if b.own.router.Live() > 0 {
 		return b.own
 	}
-	for _, s := range b.others {
+	for _, token := range sets.Sorted(b.others) {
+		s := b.others[token]
 		if s.router.Live() > 0 {
 			return s
 		}
@@ -125,7 +127,8 @@ func (b *Backend) Close() {
 	b.reviews.Set(node.Never)
 	b.sweeps.Set(node.Never)
 	b.own.router.Close()
-	for _, s := range b.others {
+	for _, token := range sets.Sorted(b.others) {
+		s := b.others[token]
 		s.router.Close()
 	}
 }

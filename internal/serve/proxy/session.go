@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/route"
@@ -131,7 +132,8 @@ func (b *Backend) review() {
 
 func (b *Backend) sweep() {
 	clear(b.refused)
-	for _, s := range b.others {
+	for _, token := range sets.Sorted(b.others) {
+		s := b.others[token]
 		idle := s.settled && s.router.Open() == 0
 		if idle && (s.denied() || b.env.Now()-s.used > idleSession) {
 			b.end(s)

@@ -119,13 +119,11 @@ func (s *Socket) RetryFor(longest time.Duration) {
 	s.schedule()
 }
 
-// FD implements httploop.Socket.
-func (s *Socket) FD() int {
-	if s.Broken {
-		return -1
-	}
-	return 1 << 30 // no file has it
-}
+// Closed implements httploop.Socket.
+func (s *Socket) Closed() bool { return s.Broken }
+
+// QuickestTrip implements httploop.Socket.
+func (s *Socket) QuickestTrip() (time.Duration, bool) { return 2 * s.Delay, !s.Broken }
 
 // Sent implements httploop.Socket.
 func (s *Socket) Sent() int64 { return s.sent }
