@@ -14,9 +14,9 @@ import (
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
+	"larkspur/internal/serve/colocate"
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/gateway"
-	"larkspur/internal/serve/proxy"
 	"larkspur/internal/serve/tracing/export"
 )
 
@@ -83,11 +83,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return running{}, err
 		}
-		g.Serve(loop, gateway.Dispatcher{
-			Addr: d.Addr(), ConfigSnapshot: d.ConfigSnapshot, Accept: d.Accept, SetIntake: d.SetIntake, SetState: d.SetGatewayState, Ejected: d.Ejected,
-			Detour: func() gateway.Backend { return proxy.New(loop, []string{d.Addr()}, "") },
-			Hooks:  gateway.Hooks{Tracer: tracer, Refused: d.CountRefused, TenantRefused: d.CountTenantRefused, Explain: d.Explain},
-		})
+		colocate.Serve(loop, g, d, tracer)
 		var waiting node.Timer
 		waiting = node.Every(loop, 10*time.Millisecond, func() {
 			if d.Ready() && g.Accepting() {

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/plan"
 	"larkspur/lab/play"
@@ -71,9 +70,6 @@ func (c *simCommand) Run(ctx context.Context) error {
 			r.Notes = append(r.Notes, simNote(&opts, result))
 			if len(opts.Scenario.Catalog.Zones()) > 0 {
 				r.Notes = append(r.Notes, fmt.Sprintf("%.2f%% of the capacity served a dispatcher in another zone.", 100*result.CrossingShare))
-			}
-			if r.Protocol != catalog.Native {
-				r.Notes = append(r.Notes, fmt.Sprintf("the cluster is planned for %v, but simulated clients all use the native protocol", r.Protocol))
 			}
 			if !played.FindCapacity {
 				r.BatchesPerQuery = float64(result.Batches) / float64(max(1, r.Offered))

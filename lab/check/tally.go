@@ -51,7 +51,7 @@ func NewTally(run *record.Run) *Tally {
 		layout: l, Buckets: make([]Counts, l.buckets), Groups: make([][2]uint32, l.buckets*len(l.groups)),
 		Tenants:  make([]Counts, l.buckets*len(l.tenants)),
 		Offences: map[Clause]*Offence{}, Trails: map[string]*Trail{}, Traffic: Traffic{}, Slots: make([]Slot, (l.buckets-1)/l.perSlot+1),
-		Latency: newHistogram(3), stock: run.Scenario.Protocol != catalog.Native && !run.Simulated,
+		Latency: newHistogram(3), stock: run.Scenario.Protocol != catalog.Native && (!run.Simulated || run.SimulatedGateways),
 		Queues: make([]QueueCounts, l.queues.buckets*l.queues.queues()), LastAnswers: make([][]LastAnswer, l.queues.models), Forgotten: map[int]*Offence{},
 		realModel: !run.Simulated && slices.ContainsFunc(run.Scenario.Actual.Types, func(t catalog.Type) bool { return t.HasServer() }),
 	}

@@ -3,6 +3,7 @@ package hollow
 import (
 	"larkspur/internal/base/wire"
 	"larkspur/lab/scenario"
+	"larkspur/lab/virtual/kernel"
 )
 
 // LeftOut returns a function that says how many more bytes a frame would have, if its rows were as the scenario describes
@@ -37,6 +38,6 @@ func LeftOut(s *scenario.Scenario) func(kind byte, body []byte) uint64 {
 				bytes += lacks(&b.Parts[i])
 			}
 		}
-		return bytes
+		return bytes + kernel.LeftOut(kind, body)
 	}
 }

@@ -34,9 +34,9 @@ type Options struct {
 	Idle bool
 	// NoCloud, in an idle play, says that no pool is rented, so there is none to wait for.
 	NoCloud bool
-	// Simulated and ClockError go into the record.Run.
-	Simulated  bool
-	ClockError time.Duration
+	// These go into the record.Run.
+	Simulated, SimulatedGateways bool
+	ClockError                   time.Duration
 	// Folder, if set, holds the load generators' rows until the record is written.
 	Folder string
 	// Progress may be nil.
@@ -171,7 +171,7 @@ func (p *Player) unlessFailed(next func()) func(error) {
 func (p *Player) begin() {
 	run := &record.Run{
 		Scenario: p.scenario, Policy: p.opts.Policy, RatedQPS: p.latest().RatedQPS,
-		Simulated: p.opts.Simulated, ClockError: p.opts.ClockError, ClientZones: clientZones(p.scenario),
+		Simulated: p.opts.Simulated, SimulatedGateways: p.opts.SimulatedGateways, ClockError: p.opts.ClockError, ClientZones: clientZones(p.scenario),
 	}
 	if p.opts.FindCapacity {
 		p.probe(load.NewSearch(run), nil)

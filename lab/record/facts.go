@@ -21,6 +21,8 @@ type Run struct {
 	// RatedQPS is the rating at time 0, which the scenario's rated load points multiply.
 	RatedQPS  float64 `json:"rated_qps"`
 	Simulated bool    `json:"simulated"`
+	// SimulatedGateways says that a simulation had stock callers. Without it, its clients were native whatever the scenario's protocol.
+	SimulatedGateways bool `json:"simulated_gateways,omitempty"`
 	// ClockError bounds the disagreement between times that different processes noted. Latencies never suffer from it.
 	ClockError time.Duration `json:"clock_error"`
 	// ClientZones names the zone of each client, for readers of a record. It is empty if callers have no zones.

@@ -21,17 +21,25 @@ type generator struct {
 }
 
 func (s *stage) startGenerators(dispatchers []string) {
-	zones := s.opts.Scenario.GeneratorZones(len(s.lanes.generators))
-	count := len(zones)
+	count := len(s.lanes.generators)
+	if s.opts.ThroughGateways() { // each is one calling process, so their number decides the connections
+		count = s.opts.Generators(s.opts.RatedQPS)
+	}
+	zones := s.opts.Scenario.GeneratorZones(count)
+	count = len(zones)
 	waiting := count
 	for i, name := range names("load", count) {
 		env := s.start(pick(s.lanes.generators, i), node.Peer{Role: node.Client, Name: name})
 		env.SetZone(zones[i])
 		s.processes[env.Self()] = &process{Node: env, zone: zones[i]}
 		env.SetPace(netloop.BusyPace)
-		g := load.New(env, load.Options{
+		g, err := s.newGenerator(env, load.Options{
 			Dispatchers: dispatchers, Scenario: s.opts.Scenario, Share: i, Shares: count, RealEvery: s.opts.ScoreEvery, ByID: s.opts.ByID,
 		})
+		if err != nil {
+			s.player.Fail(err)
+			return
+		}
 		s.generators = append(s.generators, generator{g, env})
 		when(env, g.Ready, func() {
 			env.Report(func() {
@@ -42,6 +50,13 @@ func (s *stage) startGenerators(dispatchers []string) {
 			})
 		})
 	}
+}
+
+func (s *stage) newGenerator(env *virtual.Node, o load.Options) (*load.Generator, error) {
+	if s.opts.ThroughGateways() {
+		return s.newStockGenerator(env, o)
+	}
+	return load.New(env, o), nil
 }
 
 func (s *stage) Offer(o play.Offer, done func([]play.Part, error)) {

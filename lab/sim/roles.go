@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/control/controller"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/store"
+	"larkspur/internal/serve/colocate"
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/registrar"
 	"larkspur/lab/cloud"
@@ -75,7 +76,13 @@ func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 	if s.opts.Hosts.Cores > 0 {
 		env = virtual.Paced{Node: p.Node}
 	}
+	g, err := s.openGateway(p)
+	if err != nil {
+		return err
+	}
+	rest, grpc := g.Addrs()
 	d, err := dispatch.New(env, dispatch.Options{
+		HTTP: rest, GRPC: grpc,
 		Zone: p.zone, Listen: name, Controllers: names(node.Controller, len(s.controllers)), CheckFormat: hollow.CheckFormat, SendTimings: true,
 		OnVersion: func(version uint64, hash string) {
 			at := s.env.Origin() + p.TrueTime()
@@ -85,8 +92,9 @@ func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 	if err != nil {
 		return err
 	}
-	p.stop = d.Stop
-	when(p.Node, d.Ready, func() { s.becomeReady(p) })
+	colocate.Serve(env, g, d, nil)
+	p.stop = func(done func()) { g.StopWith(d.Stop, done) }
+	when(p.Node, func() bool { return d.Ready() && g.Accepting() }, func() { s.becomeReady(p) })
 	return nil
 }
 

@@ -24,7 +24,8 @@ import (
 func runShop(t *testing.T, s *scenario.Scenario, scoreEvery int) (*sim.Result, error) {
 	t.Helper()
 	played := play.Options{Scenario: s, Policy: "pack", Dispatchers: s.Dispatchers, Folder: t.TempDir()}
-	return sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: played, ScoreEvery: scoreEvery, Threads: 1})
+	// These tests use the Go client, even where the scenario is planned for a stock protocol. stock_test.go has stock callers.
+	return sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: played, ScoreEvery: scoreEvery, Threads: 1, GoClients: true})
 }
 
 func playShop(t *testing.T, s *scenario.Scenario, scoreEvery int) (*sim.Result, *report.Result) {

@@ -32,6 +32,8 @@ type Options struct {
 	// Threads is how many cores a large run may keep busy. It does not change the outcome.
 	Threads int
 	Hosts   Hosts
+	// GoClients sends every query by the Go client, though the cluster is planned for the scenario's protocol.
+	GoClients bool
 	// MaxKeys is each registrar's. 0 means the most that it may have.
 	MaxKeys int
 	// Log, if set, receives every node's log, with the virtual time.
@@ -70,7 +72,9 @@ func Run(ctx context.Context, opts Options) (*Result, error) {
 	}
 	opts.Simulated, opts.ClockError, world.Threads = true, virtual.Hop, opts.Threads
 	world.LeftOut = hollow.LeftOut(opts.Scenario)
+	opts.SimulatedGateways = opts.ThroughGateways()
 	s := newStage(world, opts)
+	defer s.network.Close()
 	var outcome *play.Outcome
 	var failure error
 	play.Play(s.env, s, opts.Options, func(o *play.Outcome, err error) { outcome, failure = o, err })

@@ -22,9 +22,15 @@ import (
 // A to B, and commas join such ranges. These tests read no file, so a binary from `go test -c` runs them anywhere.
 const schedulesEnv = "LARKSPUR_SCHEDULES"
 
+// protocolEnv has playText play every scenario by one protocol, such as grpc, grpc-stream or rest-binary.
+const protocolEnv = "LARKSPUR_SIM_PROTOCOL"
+
 // playText returns the report of a scenario file's run, and shows the file if the test fails.
 func playText(t *testing.T, text string, threads int) (r *report.Result, turns uint64) {
 	t.Helper()
+	if protocol := os.Getenv(protocolEnv); protocol != "" && !strings.Contains(text, "protocol:") {
+		text = withProtocol(text, protocol)
+	}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("to play it again, give this to `larkspur sim --policy pack --score-every 50`:\n%s", text)
@@ -48,6 +54,13 @@ func playText(t *testing.T, text string, threads int) (r *report.Result, turns u
 		t.Fatal(r.Err())
 	}
 	return r, result.Turns
+}
+
+func withProtocol(text, protocol string) string {
+	if rest, inBraces := strings.CutPrefix(text, "{"); inBraces {
+		return "{protocol: " + protocol + ", " + rest
+	}
+	return "protocol: " + protocol + "\n" + text
 }
 
 func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {

@@ -13,6 +13,7 @@ import (
 	"larkspur/lab/noise"
 	"larkspur/lab/play"
 	"larkspur/lab/virtual"
+	"larkspur/lab/virtual/kernel"
 )
 
 // answerWithin is how long the operator waits for a node that may be dead or frozen.
@@ -22,11 +23,12 @@ var errNoAnswer = errors.New("no answer")
 
 // stage is a cluster in a virtual world. It implements play.Stage.
 type stage struct {
-	world  *virtual.World
-	env    *virtual.Node // the player's
-	opts   Options
-	player *play.Player
-	lanes  lanes
+	world   *virtual.World
+	env     *virtual.Node // the player's
+	opts    Options
+	player  *play.Player
+	lanes   lanes
+	network kernel.Network // of the gateways and stock callers
 
 	processes   map[node.Peer]*process
 	controllers map[string]*controllerHost

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 	"time"
-
-	"larkspur/internal/base/catalog"
 )
 
 // A gateway is skipped while it says that it isn't ready, or once it has been silent for a whole probe. The two times
@@ -21,17 +19,14 @@ var errNotReady = errors.New("the gateway is not ready")
 // balancer stands for the one that REST callers need. It spreads queries over a subset of the gateways, and skips those that
 // fail their readiness probes.
 type balancer struct {
-	caller   *Caller
+	rotation
 	gateways []*rest // by name
-	subset   subset
-	turn     int
 }
 
 func newBalancer(c *Caller) *balancer {
-	o := &c.opts
-	b := &balancer{caller: c, subset: newSubset(o.Index, max(o.Callers, 1), len(c.endpoints)), turn: c.env.Rand().IntN(len(c.endpoints))}
+	b := &balancer{rotation: newRotation(c)}
 	for i, e := range c.endpoints {
-		r := newREST(e, o.Protocol == catalog.RESTBinary, int(float64(o.WarmConns)*b.subset.share(i)))
+		r := newREST(e, b.warmConns(i))
 		b.gateways = append(b.gateways, r)
 		go r.watch()
 	}
@@ -44,32 +39,47 @@ func (b *balancer) close() {
 	}
 }
 
-func (b *balancer) settled() bool {
-	return !slices.ContainsFunc(b.gateways, func(r *rest) bool { return !r.ready.Load() })
-}
-
 func (b *balancer) start(c *call) {
 	c.keep()
-	b.pick(c.anywhere).start(c)
+	b.gateways[b.pick(c.anywhere)].start(c)
+}
+
+// rotation is a balancer's choice of gateways. It knows them by their places in Caller.endpoints.
+type rotation struct {
+	caller *Caller
+	subset subset
+	turn   int
+}
+
+func newRotation(c *Caller) rotation {
+	return rotation{caller: c, subset: newSubset(c.opts.Index, max(c.opts.Callers, 1), len(c.endpoints)), turn: c.env.Rand().IntN(len(c.endpoints))}
+}
+
+// warmConns returns how many connections to open to a gateway in advance.
+func (r *rotation) warmConns(gateway int) int {
+	return int(float64(r.caller.opts.WarmConns) * r.subset.share(gateway))
+}
+
+func (r *rotation) settled() bool {
+	return !slices.ContainsFunc(r.caller.endpoints, func(e *endpoint) bool { return !e.ready.Load() })
 }
 
 // pick returns the subset's next gateway. One that isn't ready has its queries shared by all that are. If none is, it
 // takes them all in turn, as balancers do.
-func (b *balancer) pick(random bool) *rest {
-	n := len(b.gateways)
-	turn := &b.turn
+func (r *rotation) pick(random bool) int {
+	gateways, turn := r.caller.endpoints, &r.turn
 	if random {
-		turn = new(b.caller.env.Rand().IntN(n))
-	} else if r := b.gateways[b.subset.next()]; r.ready.Load() {
-		return r
+		turn = new(r.caller.env.Rand().IntN(len(gateways)))
+	} else if next := r.subset.next(); gateways[next].ready.Load() {
+		return next
 	}
-	for range n + 1 {
-		*turn = (*turn + 1) % n
-		if b.gateways[*turn].ready.Load() {
+	for range len(gateways) + 1 {
+		*turn = (*turn + 1) % len(gateways)
+		if gateways[*turn].ready.Load() {
 			break
 		}
 	}
-	return b.gateways[*turn]
+	return *turn
 }
 
 // watch probes the gateway until the caller is closed.
@@ -80,9 +90,13 @@ func (r *rest) watch() {
 		ctx, cancel := context.WithDeadline(r.caller.ctx, deadline)
 		err := r.probe(ctx)
 		cancel()
-		// One that is slow and still answers stays as it is. Skipping it would only overload the next.
-		if slow := !time.Now().Before(deadline) && r.heard.Load(); !slow {
-			r.ready.Store(err == nil)
-		}
+		r.probed(err == nil, !time.Now().Before(deadline))
+	}
+}
+
+// probed takes a probe's result. A gateway that is slow and still answers stays as it is. Skipping it would only overload the next.
+func (e *endpoint) probed(ready, timedOut bool) {
+	if !timedOut || !e.heard.Load() {
+		e.ready.Store(ready)
 	}
 }

@@ -46,7 +46,13 @@ func newXDSResolver(c *Caller) (resolver.Builder, error) {
 	return grpcxds.NewXDSResolverWithConfigForTesting(file)
 }
 
-// gatewayResolver lists a caller's gateways. Each caller's list begins with another, as a DNS server's answers do.
+// xdsServers lists the gateways. Each caller's list begins with another, as a DNS server's answers do.
+func (c *Caller) xdsServers() []*endpoint {
+	first := c.opts.Index % len(c.endpoints)
+	return slices.Concat(c.endpoints[first:], c.endpoints[:first])
+}
+
+// gatewayResolver gives a caller's xdsServers.
 type gatewayResolver struct{}
 
 type endpointKey struct{}
@@ -58,10 +64,8 @@ func (gatewayResolver) Build(target resolver.Target, conn resolver.ClientConn, o
 	if !ok {
 		return nil, net.ErrClosed
 	}
-	c := found.(*Caller)
-	first := c.opts.Index % len(c.endpoints)
 	var state resolver.State
-	for _, e := range slices.Concat(c.endpoints[first:], c.endpoints[:first]) {
+	for _, e := range found.(*Caller).xdsServers() {
 		state.Addresses = append(state.Addresses, resolver.Address{Addr: e.addr, Attributes: attributes.New(endpointKey{}, e)})
 	}
 	fixed := manual.NewBuilderWithScheme(plugin)

@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/route"
+	"larkspur/lab/twotower"
 )
 
 // The default model and its output, as the manual names them.
@@ -29,6 +30,7 @@ type call struct {
 	inputs  [4]oip.Tensor
 	shapes  [4]int64 // 1, the products, the features of each, and the request bytes
 	own     bool     // the inputs are the model's own tensors
+	hollow  bool     // its rows have only a size, so its tensors are filler, and its scores aren't checked
 	// anywhere says that it is a second copy of its ID, which is as likely to go to any gateway.
 	anywhere bool
 	// These hold a ranking query's tensors, and keep their memory for the next.
@@ -42,8 +44,8 @@ func (c *call) recycle() { spareCalls.Put(c) }
 
 // keep copies the tensors, which the query only lends, for a transport that sends them later.
 func (c *call) keep() {
-	if c.own {
-		return // a reference.Set keeps them
+	if c.own || c.hollow {
+		return // a reference.Set keeps them, or they never change
 	}
 	for i := range c.request.Inputs {
 		input, start := &c.request.Inputs[i], len(c.kept)
@@ -56,8 +58,8 @@ func (c *call) keep() {
 func newCall(q *route.Query, model string, giveUp time.Time) *call {
 	rows := &q.Rows
 	c := spareCalls.Get().(*call)
-	*c = call{handle: q.Handle, giveUp: giveUp, own: rows.Format.IsColumnar(), ids: c.ids[:0], kept: c.kept[:0]}
-	c.shapes = [4]int64{1, int64(rows.Count), int64(rows.Format.Features)}
+	*c = call{handle: q.Handle, giveUp: giveUp, own: rows.Format.IsColumnar(), hollow: rows.Format == wire.Format{}, ids: c.ids[:0], kept: c.kept[:0]}
+	c.shapes = [4]int64{1, int64(rows.Count)}
 	c.request = oip.Request{Model: model, ID: hex.EncodeToString(binary.BigEndian.AppendUint64(nil, q.Key)), Timeout: q.Deadline}
 	c.request.LeastScored = float64(q.Least) / float64(rows.Count)
 	if c.own {
@@ -67,20 +69,31 @@ func newCall(q *route.Query, model string, giveUp time.Time) *call {
 	}
 	ids := binary.LittleEndian.AppendUint64(slices.Grow(c.ids, 8+8*rows.Count), rows.Shopper)
 	for i := range rows.Count {
-		ids = binary.LittleEndian.AppendUint64(ids, rows.Product(i))
+		product := uint64(twotower.Filler)
+		if !c.hollow {
+			product = rows.Product(i)
+		}
+		ids = binary.LittleEndian.AppendUint64(ids, product)
 	}
 	c.ids = ids
 	c.request.Inputs = append(c.inputs[:0],
 		oip.Tensor{Name: "shopper", Datatype: oip.Uint64, Shape: c.shapes[:1], Raw: ids[:8]},
 		oip.Tensor{Name: "products", Datatype: oip.Uint64, Shape: c.shapes[1:2], Raw: ids[8:]})
-	if rows.Format.Features > 0 {
-		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "features", Datatype: oip.Float(rows.Format.Precision), Shape: c.shapes[1:3], Raw: rows.Features})
-	}
-	if request := tensor.RequestBytes(rows); len(request) > 0 {
-		c.shapes[3] = int64(len(request))
-		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "request_bytes", Datatype: tensor.Uint8, Shape: c.shapes[3:], Raw: request})
+	if !c.hollow {
+		c.addTensors(rows.Features, int(rows.Format.Features), rows.Format.Precision, tensor.RequestBytes(rows))
 	}
 	return c
+}
+
+// addTensors adds a ranking query's optional inputs, if they aren't empty.
+func (c *call) addTensors(features []byte, perProduct int, precision wire.Precision, request []byte) {
+	c.shapes[2], c.shapes[3] = int64(perProduct), int64(len(request))
+	if perProduct > 0 {
+		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "features", Datatype: oip.Float(precision), Shape: c.shapes[1:3], Raw: features})
+	}
+	if len(request) > 0 {
+		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "request_bytes", Datatype: tensor.Uint8, Shape: c.shapes[3:], Raw: request})
+	}
 }
 
 // predicted returns the result for an answer with scores. If the answer is for another ID, or a ranking query's scores aren't
@@ -109,6 +122,12 @@ func (c *call) predicted(id, version string, parameter func(name string) string,
 		if precision, err := outputs[0].Precision(); err == nil {
 			r.Model.Scores, r.Body = precision, outputs[0].Raw
 		}
+	}
+	switch { // the right answer to hollow rows has no body
+	case c.hollow && len(r.Body) > 0:
+		r.Body = nil
+	case c.hollow:
+		r.Body = []byte("the answer has another ID, or the wrong shape")
 	}
 	return r
 }

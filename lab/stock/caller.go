@@ -2,6 +2,7 @@
 //
 // A Caller stands for one calling process, and never retries. By gRPC it has one channel, which the dispatchers steer through
 // grpc-go's own xDS. By REST it has a pool of HTTP/1.1 connections to each dispatcher, and plays the balancer in front of them.
+// With Options.Simulation it does the same in virtual time.
 package stock
 
 import (
@@ -45,6 +46,8 @@ type Options struct {
 	Writes *atomic.Uint64
 	// Passed, if set, is told of the bytes of each read and write, from any goroutine.
 	Passed func(gateway node.Peer, bytes int)
+	// Simulation is nil in real time. With it, Credentials, Reach, Writes and Passed are not used.
+	Simulation *Simulation
 	// Done is called once for each query, and Stray with each further answer to one. Both run on the Env's goroutine.
 	// A result is Local if the call timed out or its connection broke. Its outcome is then wire.DeadlineExceeded.
 	Done, Stray func(*route.Result)
@@ -64,6 +67,8 @@ type transport interface {
 type Caller struct {
 	env       node.Env
 	opts      Options
+	post      func(func()) // hands a result to the Env's goroutine
+	now       func() time.Time
 	ctx       context.Context // ends at Close
 	cancel    func()
 	workers   workers
@@ -78,7 +83,7 @@ func New(env node.Env, o Options) (*Caller, error) {
 	if len(o.Gateways) == 0 {
 		return nil, errors.New("no gateway's address is given")
 	}
-	c := &Caller{env: env, opts: o, workers: make(workers)}
+	c := &Caller{env: env, opts: o, post: env.Post, now: time.Now, workers: make(workers)}
 	for _, name := range slices.Sorted(maps.Keys(o.Gateways)) {
 		addr, err := net.ResolveTCPAddr("tcp", o.Gateways[name])
 		if err != nil {
@@ -93,6 +98,10 @@ func New(env node.Env, o Options) (*Caller, error) {
 		c.bearer = "Bearer " + o.Token
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	if o.Simulation != nil {
+		c.simulate()
+		return c, nil
+	}
 	var err error
 	switch o.Protocol {
 	case catalog.GRPC:
@@ -122,7 +131,10 @@ func (c *Caller) Settled() bool { return c.transport.settled() }
 // Send sends a query, whose ID is its key in hexadecimal. It ends by wire.GiveUpAfter its deadline, as the Go client's do.
 func (c *Caller) Send(q *route.Query) {
 	timeout := max(q.Due+wire.GiveUpAfter(q.Deadline)-c.env.Now(), 0)
-	call := newCall(q, cmp.Or(c.opts.Models[q.ModelVersion], modelName), time.Now().Add(timeout))
+	call := newCall(q, cmp.Or(c.opts.Models[q.ModelVersion], modelName), c.now().Add(timeout))
+	if s := c.opts.Simulation; call.hollow {
+		call.addTensors(c.filler(4*s.Features*q.Rows.Count), s.Features, wire.FP32, c.filler(s.RequestBytes))
+	}
 	call.anywhere = q.To == route.Random
 	c.transport.start(call)
 }

@@ -46,12 +46,8 @@ func newChannel(c *Caller) (*channel, error) {
 	if err != nil {
 		return nil, err
 	}
-	redial := backoff.DefaultConfig
-	redial.BaseDelay, redial.MaxDelay = maxRedial/4, maxRedial
-	// The callers of one target are taken to have like loads, so each tenant has its own.
-	target := fmt.Sprintf("xds:///tenant-%.8s", auth.Hash(c.opts.Token))
-	ch.conn, err = grpc.NewClient(target, grpc.WithResolvers(resolver), grpc.WithTransportCredentials(c.security()), grpc.WithDisableRetry(),
-		grpc.WithContextDialer(ch.dial), grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: dialTimeout}),
+	ch.conn, err = grpc.NewClient("xds:///"+c.target(), grpc.WithResolvers(resolver), grpc.WithTransportCredentials(c.security()), grpc.WithDisableRetry(),
+		grpc.WithContextDialer(ch.dial), grpc.WithConnectParams(connectParams()),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes))
 	if err != nil {
 		return nil, err
@@ -59,6 +55,15 @@ func newChannel(c *Caller) (*channel, error) {
 	ch.client = pb.NewGRPCInferenceServiceClient(ch.conn)
 	go ch.awaitReady()
 	return ch, nil
+}
+
+// target returns the caller's xDS target. The callers of one are taken to have like loads, so each tenant has its own.
+func (c *Caller) target() string { return fmt.Sprintf("tenant-%.8s", auth.Hash(c.opts.Token)) }
+
+func connectParams() grpc.ConnectParams {
+	redial := backoff.DefaultConfig
+	redial.BaseDelay, redial.MaxDelay = maxRedial/4, maxRedial
+	return grpc.ConnectParams{Backoff: redial, MinConnectTimeout: dialTimeout}
 }
 
 func (c *Caller) security() credentials.TransportCredentials {

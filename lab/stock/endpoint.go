@@ -18,6 +18,7 @@ type endpoint struct {
 	caller     *Caller
 	name, addr string
 	heard      atomic.Bool // bytes have come since the latest probe began
+	ready      atomic.Bool // by its probes; only REST callers make any
 }
 
 // finish delivers a call's result.
@@ -28,7 +29,7 @@ func (e *endpoint) deliver(c *call, r *route.Result, to func(*route.Result)) {
 	if r.Dispatcher == "" {
 		r.Dispatcher = e.name // only a prediction names the dispatcher that scored it
 	}
-	e.caller.env.Post(func() { to(r) })
+	e.caller.post(func() { to(r) })
 }
 
 func (e *endpoint) dial(ctx context.Context) (net.Conn, error) {

@@ -66,11 +66,14 @@ func (p *pool) do(x *exchange) {
 	}
 	b := requestBuffers.Get().(*bytes.Buffer)
 	defer requestBuffers.Put(b)
-	x.write(b, p.endpoint.addr)
+	x.writeHead(b, p.endpoint.addr)
+	for _, part := range x.body {
+		b.Write(part)
+	}
 	_, _ = l.Write(b.Bytes()) // its reader finds the failure, or an answer that came first
 }
 
-func (x *exchange) write(b *bytes.Buffer, host string) {
+func (x *exchange) writeHead(b *bytes.Buffer, host string) {
 	length := 0
 	for _, part := range x.body {
 		length += len(part)
@@ -81,9 +84,6 @@ func (x *exchange) write(b *bytes.Buffer, host string) {
 	}
 	_ = x.header.Write(b) // a buffer takes everything
 	b.WriteString("\r\n")
-	for _, part := range x.body {
-		b.Write(part)
-	}
 }
 
 func (l *line) begin(x *exchange) *line {

@@ -5,8 +5,8 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"sync/atomic"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/route"
 )
@@ -14,30 +14,31 @@ import (
 // rest posts each query over HTTP/1.1, as tritonclient and curl do. That takes a connection for each open query.
 type rest struct {
 	*endpoint
-	pool   pool
-	binary bool
-	ready  atomic.Bool
-	cold   int // connections that are still to be opened in advance
+	pool pool
+	cold int // connections that are still to be opened in advance
 }
 
-func newREST(e *endpoint, binary bool, warmConns int) *rest {
-	return &rest{endpoint: e, pool: pool{endpoint: e}, binary: binary, cold: warmConns}
+const readyPath = "/v2/health/ready"
+
+func newREST(e *endpoint, warmConns int) *rest {
+	return &rest{endpoint: e, pool: pool{endpoint: e}, cold: warmConns}
 }
 
 func (r *rest) close() { r.pool.close() }
 
-func (r *rest) start(c *call) {
-	r.caller.workers.run(func() {
-		header := http.Header{}
-		if r.caller.bearer != "" {
-			header.Set("Authorization", r.caller.bearer)
-		}
-		c.request.Binary = r.binary
-		r.pool.do(&exchange{
-			method: http.MethodPost, path: "/v2/models/" + c.request.Model + "/infer", header: header, body: c.request.WriteParts(header), by: c.giveUp,
-			done: func(response *http.Response, body []byte) { r.finish(c, c.fromHTTP(response, body)) },
-		})
-	})
+func (r *rest) start(c *call) { r.caller.workers.run(func() { r.pool.do(r.inference(c)) }) }
+
+// inference returns the HTTP request for a query.
+func (e *endpoint) inference(c *call) *exchange {
+	header := http.Header{}
+	if e.caller.bearer != "" {
+		header.Set("Authorization", e.caller.bearer)
+	}
+	c.request.Binary = e.caller.opts.Protocol == catalog.RESTBinary
+	return &exchange{
+		method: http.MethodPost, path: "/v2/models/" + c.request.Model + "/infer", header: header, body: c.request.WriteParts(header), by: c.giveUp,
+		done: func(response *http.Response, body []byte) { e.finish(c, c.fromHTTP(response, body)) },
+	}
 }
 
 func (c *call) fromHTTP(response *http.Response, body []byte) *route.Result {
@@ -58,7 +59,7 @@ func (c *call) fromHTTP(response *http.Response, body []byte) *route.Result {
 func (r *rest) probe(ctx context.Context) error {
 	by, _ := ctx.Deadline()
 	ready := make(chan bool, 1)
-	go r.pool.do(&exchange{method: http.MethodGet, path: "/v2/health/ready", by: by, done: func(response *http.Response, _ []byte) {
+	go r.pool.do(&exchange{method: http.MethodGet, path: readyPath, by: by, done: func(response *http.Response, _ []byte) {
 		ready <- response != nil && response.StatusCode == http.StatusOK
 	}})
 	if !<-ready {

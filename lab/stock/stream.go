@@ -30,15 +30,21 @@ type stream struct {
 	giveUp   time.Time // the latest of its calls'
 	unsent   []*streamed
 	wake     chan struct{}
-	// waiting has the calls that the gateway has yet to answer, by ID, oldest first. Those that timed out are still there.
-	waiting map[string][]*streamed
+	waiting  unanswered
 }
+
+// unanswered has the calls that the gateway has yet to answer, by ID, oldest first. Those that timed out are still there.
+type unanswered map[string][]*streamed
+
+func (u unanswered) add(sc *streamed) { u[sc.request.ID] = append(u[sc.request.ID], sc) }
+
+// streamAt says which stream takes a query. A millisecond's queries share a stream, and so a write.
+func streamAt(now time.Duration) int { return int(now / time.Millisecond % openStreams) }
 
 type streamed struct {
 	*call
-	stream  *stream
-	timeout *time.Timer
-	ended   bool
+	stopTimeout func()
+	ended       bool
 }
 
 func newStreaming(c *Caller) (*streaming, error) {
@@ -50,23 +56,23 @@ func (t *streaming) start(c *call) {
 	c.keep()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// A millisecond's queries share a stream, and so a write.
-	turn := int(t.caller.env.Now() / time.Millisecond % openStreams)
+	turn := streamAt(t.caller.env.Now())
 	s := t.current[turn]
 	if s == nil || s.retired {
-		s = &stream{endpoint: t.nowhere, wake: make(chan struct{}, 1), waiting: map[string][]*streamed{}}
+		s = &stream{endpoint: t.nowhere, wake: make(chan struct{}, 1), waiting: unanswered{}}
 		t.current[turn] = s
 		go t.run(s)
 	}
 	if c.giveUp.After(s.giveUp) {
 		s.giveUp = c.giveUp
 	}
-	sc := &streamed{call: c, stream: s}
-	sc.timeout = time.AfterFunc(time.Until(c.giveUp), func() {
+	sc := &streamed{call: c}
+	timeout := time.AfterFunc(time.Until(c.giveUp), func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.end(sc, lost())
+		sc.end(s.endpoint, lost())
 	})
+	sc.stopTimeout = func() { timeout.Stop() }
 	s.unsent = append(s.unsent, sc)
 	s.wakeWriter()
 }
@@ -78,12 +84,12 @@ func (s *stream) wakeWriter() {
 	}
 }
 
-// end gives a call its result, unless it has one. The lock is held.
-func (t *streaming) end(sc *streamed, r *route.Result) {
+// end gives a call its result, unless it has one.
+func (sc *streamed) end(e *endpoint, r *route.Result) {
 	if !sc.ended {
 		sc.ended = true
-		sc.timeout.Stop()
-		sc.stream.endpoint.finish(sc.call, r)
+		sc.stopTimeout()
+		e.finish(sc.call, r)
 	}
 }
 
@@ -104,7 +110,9 @@ func (t *streaming) run(s *stream) {
 		var answer *pb.ModelStreamInferResponse
 		answer, err = rpc.Recv()
 		if err == nil {
-			t.answered(s, answer)
+			t.mu.Lock()
+			s.waiting.answer(s.endpoint, answer)
+			t.mu.Unlock()
 		}
 	}
 	t.mu.Lock()
@@ -114,7 +122,7 @@ func (t *streaming) run(s *stream) {
 		s.unsent = append(s.unsent, calls...)
 	}
 	for _, sc := range s.unsent {
-		t.end(sc, failedRPC(err))
+		sc.end(s.endpoint, failedRPC(err))
 	}
 }
 
@@ -157,15 +165,15 @@ func (t *streaming) next(s *stream) (_ *streamed, retired bool) {
 		sc := s.unsent[0]
 		s.unsent[0], s.unsent = nil, s.unsent[1:]
 		if !sc.ended {
-			s.waiting[sc.request.ID] = append(s.waiting[sc.request.ID], sc)
+			s.waiting.add(sc)
 			return sc, false
 		}
 	}
 	return nil, s.retired
 }
 
-// answered matches an answer to its call by ID. Where two copies of an ID wait, "duplicate ID" is taken to be for the later.
-func (t *streaming) answered(s *stream, answer *pb.ModelStreamInferResponse) {
+// answer matches an answer to its call by ID. Where two copies of an ID wait, "duplicate ID" is taken to be for the later.
+func (u unanswered) answer(e *endpoint, answer *pb.ModelStreamInferResponse) {
 	id, text := answer.GetInferResponse().GetId(), answer.GetErrorMessage()
 	result := func(c *call) *route.Result {
 		if text != "" {
@@ -173,20 +181,18 @@ func (t *streaming) answered(s *stream, answer *pb.ModelStreamInferResponse) {
 		}
 		return c.fromProto(answer.GetInferResponse())
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	calls, i := s.waiting[id], 0
+	calls, i := u[id], 0
 	if len(calls) == 0 {
-		s.endpoint.deliver(&call{}, result(&call{}), t.caller.opts.Stray)
+		e.deliver(&call{}, result(&call{}), e.caller.opts.Stray)
 		return
 	}
 	r := result(calls[0].call)
 	if r.Outcome == wire.Duplicate {
 		i = len(calls) - 1
 	}
-	t.end(calls[i], r)
-	s.waiting[id] = slices.Delete(calls, i, i+1)
+	calls[i].end(e, r)
+	u[id] = slices.Delete(calls, i, i+1)
 	if len(calls) == 1 {
-		delete(s.waiting, id)
+		delete(u, id)
 	}
 }
