@@ -22,6 +22,8 @@ var watch struct {
 	lost         time.Duration
 }
 
+var started = time.Now()
+
 func init() {
 	watch.looked = time.Now()
 	keepLooking()
@@ -38,6 +40,9 @@ func look() (woke time.Time, lost time.Duration) {
 	watch.Lock()
 	defer watch.Unlock()
 	now := time.Now()
+	if now.Before(started) { // it is in a testing/synctest bubble, whose clock starts in 2000 and never stalls
+		return time.Time{}, 0
+	}
 	if gap := now.Sub(watch.looked); gap > shortestStall {
 		watch.woke, watch.lost = now, watch.lost+gap
 	}

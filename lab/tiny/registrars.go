@@ -1,7 +1,6 @@
 package tiny
 
 import (
-	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/registrar"
 )
@@ -12,7 +11,7 @@ func (c *Cluster) RestartRegistrars() {
 		r.Kill()
 	}
 	for i, addr := range c.snapshot.Registrars {
-		c.Registrars[i] = c.start(node.Registrar, i, func(loop *netloop.Loop) {
+		c.Registrars[i] = c.startAnywhere(node.Registrar, i, func(loop node.Env) {
 			Eventually(c.t, "the registrar's address is free", func() bool {
 				_, err := registrar.New(loop, registrar.Options{Listen: addr})
 				return err == nil

@@ -1,5 +1,6 @@
 // Package tiny runs a small cluster inside a test's process, on real sockets, with a fixed configuration in place of
-// controllers. It is for testing what clients see.
+// controllers. It is for testing what clients see. In a test that package bubble has started, it runs in virtual time instead. Real
+// model servers and a proxy's credentials need real time.
 package tiny
 
 import (
@@ -7,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -18,14 +20,16 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/process"
+	"larkspur/internal/serve/colocate"
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/policy"
-	"larkspur/internal/serve/proxy"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/loopback"
 	"larkspur/lab/machine"
+	"larkspur/lab/virtual/bubble"
 )
 
 // Deadline is that of the cluster's workload. It is long, so that a busy test machine meets it.
@@ -55,10 +59,20 @@ type Options struct {
 }
 
 // Node is one role on its own loop.
-type Node struct{ *netloop.Loop }
+type Node struct{ Loop }
+
+// Loop is a *netloop.Loop or a *bubble.Node.
+type Loop interface {
+	node.Env
+	Stop()
+	Done() <-chan struct{}
+}
 
 // Freeze stalls the loop until thaw is called, or the test ends.
 func (n Node) Freeze(t testing.TB) (thaw func()) {
+	if virtual, ok := n.Loop.(*bubble.Node); ok {
+		return virtual.Freeze()
+	}
 	frozen, thawed := make(chan struct{}), make(chan struct{})
 	n.Post(func() {
 		close(frozen)
@@ -104,6 +118,7 @@ type Cluster struct {
 	servers    int
 	leader     *leader
 	leaderNode Node
+	building   bool // a virtual node is being built, so the world is borrowed
 }
 
 // Start returns once both gateways accept queries, and are ready if there are machines.
@@ -122,14 +137,14 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	c.listShared()
 	for i := range 3 {
-		c.Registrars = append(c.Registrars, c.start(node.Registrar, i, func(loop *netloop.Loop) {
+		c.Registrars = append(c.Registrars, c.startAnywhere(node.Registrar, i, func(loop node.Env) {
 			s, err := registrar.New(loop, registrar.Options{Listen: c.anyPort(), Fresh: true})
 			c.check(err)
 			c.snapshot.Registrars = append(c.snapshot.Registrars, s.Addr())
 		}))
 	}
 	// The leader runs only once the membership is complete.
-	c.leaderNode = c.start(node.Controller, 0, func(loop *netloop.Loop) {
+	c.leaderNode = c.startAnywhere(node.Controller, 0, func(loop node.Env) {
 		l := &leader{snapshot: &c.snapshot, summarized: o.Summarized}
 		c.leader = l
 		addr, err := loop.Listen(c.anyPort(), func(node.Conn) node.Handler { return l })
@@ -147,7 +162,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	for seat := range runs {
 		var m *machine.Machine
-		c.start(node.Worker, seat, func(loop *netloop.Loop) {
+		c.startAnywhere(node.Worker, seat, func(loop node.Env) {
 			m = machine.New(loop, machine.Spec{Name: loop.Self().Name, Type: box, Seat: seat, Membership: c.snapshot.Membership, Runs: runs[seat]})
 		}).await(t, "it is attached", func() bool { return m.Dispatcher() != "" })
 	}
@@ -165,6 +180,36 @@ func (c *Cluster) check(err error) {
 
 func (c *Cluster) start(role node.Role, i int, build func(*netloop.Loop)) Node {
 	return c.run(c.options(role, i), build)
+}
+
+// startAnywhere is start for a role that can run in virtual time too.
+func (c *Cluster) startAnywhere(role node.Role, i int, build func(node.Env)) Node {
+	world := bubble.Of(c.t)
+	if world == nil {
+		return c.start(role, i, func(loop *netloop.Loop) { build(loop) })
+	}
+	if !c.building {
+		c.building = true
+		defer world.Borrow()()
+		defer func() { c.building = false }()
+	}
+	n := world.Start(c.options(role, i).Self)
+	build(n)
+	c.t.Cleanup(Node{n}.Kill)
+	return Node{n}
+}
+
+// StartNode starts a node of no cluster, in the test's time. Its loop runs once build has returned.
+func StartNode(t testing.TB, role node.Role, build func(node.Env)) Node {
+	return (&Cluster{t: t}).startAnywhere(role, 0, build)
+}
+
+// ProcessOf returns the process of one of this package's loops.
+func ProcessOf(loop node.Env) process.Process {
+	if virtual, ok := loop.(*bubble.Node); ok {
+		return virtual.Process
+	}
+	return process.OS{}
 }
 
 func (c *Cluster) options(role node.Role, i int) netloop.Options {
@@ -192,17 +237,13 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 		listen, forNodes = ":0", ":0"
 	}
 	var d Dispatcher
-	d.Node = c.start(node.Dispatcher, i, func(loop *netloop.Loop) {
-		g, err := gateway.Listen(gateway.Options{HTTP: listen, GRPC: listen, Credentials: loop.Credentials(), NotReadyFor: c.opts.NotReadyFor})
+	d.Node = c.startAnywhere(node.Dispatcher, i, func(loop node.Env) {
+		g, err := gateway.Listen(gateway.Options{HTTP: listen, GRPC: listen, Credentials: c.options(node.Dispatcher, i).Credentials, NotReadyFor: c.opts.NotReadyFor, Process: ProcessOf(loop)})
 		c.check(err)
 		c.t.Cleanup(g.Close)
 		role, err := dispatch.New(loop, dispatch.Options{Listen: forNodes, Advertise: onLoopback, Controllers: []string{controller}})
 		c.check(err)
-		g.Serve(loop, gateway.Dispatcher{
-			Addr: role.Addr(), ConfigSnapshot: role.ConfigSnapshot, Accept: role.Accept, SetIntake: role.SetIntake, SetState: role.SetGatewayState, Ejected: role.Ejected,
-			Detour: func() gateway.Backend { return proxy.New(loop, []string{role.Addr()}, "") },
-			Hooks:  gateway.Hooks{Explain: role.Explain, Refused: role.CountRefused},
-		})
+		colocate.Serve(loop, g, role, nil)
 		rest, grpc := g.Addrs()
 		d.Role = role
 		d.Gateway, d.Dispatcher = g, config.Dispatcher{Name: loop.Self().Name, Addr: role.Addr(), HTTP: onLoopback(rest), GRPC: onLoopback(grpc)}
@@ -212,14 +253,14 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 
 // anyPort is where a node listens for others. All tests' nodes have the same names, so only its address keeps theirs out.
 func (c *Cluster) anyPort() string {
-	if c.opts.Credentials != "" {
+	if c.opts.Credentials != "" || bubble.Of(c.t) != nil {
 		return "127.0.0.1:0"
 	}
 	return loopback.AnyPort()
 }
 
 func onLoopback(bound string) string {
-	if strings.HasPrefix(bound, "127.") {
+	if host, _, _ := net.SplitHostPort(bound); host != "" && !net.ParseIP(host).IsUnspecified() {
 		return bound
 	}
 	return "127.0.0.1" + bound[strings.LastIndex(bound, ":"):]

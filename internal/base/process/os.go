@@ -82,6 +82,8 @@ func (l osLoop) Start(main node.Env) {
 	}()
 }
 
+func (osLoop) OnKill(func()) {}
+
 func (l osLoop) RunOn(host Thread) { l.MoveTo(unwrap(host)) }
 
 func (l osLoop) NewSignal() Signal { return &signal{raised: make(chan struct{}, 1), ended: l.Done()} }

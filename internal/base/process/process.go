@@ -65,6 +65,9 @@ type Loop interface {
 	// Stop ends a loop that was started, once it has run what has been posted. Close releases one that wasn't.
 	Stop()
 	Close()
+	// OnKill adds a function that frees what the garbage collector can't, such as coroutines. Only a simulation calls it, since
+	// there a program outlives the processes that it kills.
+	OnKill(fn func())
 	// NewSignal returns a signal whose Wait also returns false once the loop has ended.
 	NewSignal() Signal
 	// Adopt takes over a connection, after a TLS handshake if there is a config. Call it on a goroutine, since it may block. Unless it

@@ -20,13 +20,14 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"larkspur/internal/base/netloop"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // padder is a backend that answers every query with that many bytes of scores.
@@ -34,7 +35,7 @@ type padder struct {
 	bytes, started atomic.Int64
 	pause          atomic.Int64 // of the loop, before it does
 	age            atomic.Int64 // of the latest, by when it was sent
-	loop           *netloop.Loop
+	loop           node.Env
 }
 
 var padderModel = wire.Model{Name: "two-tower", Version: "1", Scores: wire.FP32}
@@ -56,37 +57,30 @@ func (*padder) Close() {}
 func beforeAPadder(t testing.TB, bytes int64) (*padder, tiny.Dispatcher) {
 	p := new(padder)
 	p.bytes.Store(bytes)
-	return p, before(t, func(loop *netloop.Loop) gateway.Backend { p.loop = loop; return p })
+	return p, before(t, func(loop node.Env) gateway.Backend { p.loop = loop; return p })
 }
 
 // before starts a gateway in front of a backend.
-func before(t testing.TB, backend func(*netloop.Loop) gateway.Backend) tiny.Dispatcher {
-	g, err := gateway.Listen(gateway.Options{HTTP: "127.0.0.1:0", GRPC: "127.0.0.1:0"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	loop, err := netloop.New(netloop.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	d := tiny.Dispatcher{Node: tiny.Node{Loop: loop}, Gateway: g}
-	g.ServeBackend(loop, backend(loop), gateway.Hooks{})
-	go func() { _ = loop.Run(context.Background()) }()
-	t.Cleanup(d.Kill)
-	t.Cleanup(g.Close)
-	d.HTTP, d.GRPC = g.Addrs()
-	tiny.Eventually(t, "it is ready", g.Ready)
+func before(t testing.TB, backend func(node.Env) gateway.Backend) tiny.Dispatcher {
+	var d tiny.Dispatcher
+	d.Node = tiny.StartNode(t, node.Dispatcher, func(loop node.Env) {
+		d.Gateway = orPanic(gateway.Listen(gateway.Options{HTTP: "127.0.0.1:0", GRPC: "127.0.0.1:0", Process: tiny.ProcessOf(loop)}))
+		d.Gateway.ServeBackend(loop, backend(loop), gateway.Hooks{})
+	})
+	t.Cleanup(d.Gateway.Close)
+	d.HTTP, d.GRPC = d.Gateway.Addrs()
+	tiny.Eventually(t, "it is ready", d.Gateway.Ready)
 	return d
 }
 
-func dial(t *testing.T, addr string) *net.TCPConn {
-	c, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
+func dial(t *testing.T, addr string) tcpConn {
+	c, err := bubble.Dial(t.Context(), t, addr)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = c.Close() })
 	_ = c.SetDeadline(time.Now().Add(patience))
-	return c.(*net.TCPConn)
+	return c.(tcpConn)
 }
 
 func post(body string) string {
@@ -213,13 +207,13 @@ func (l slowLink) Read(b []byte) (int, error) {
 
 // askSlowly makes that many calls at once over a slow link, and returns their ends.
 func askSlowly(t *testing.T, d tiny.Dispatcher, calls int) (pb.GRPCInferenceServiceClient, chan error) {
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(4<<20),
+	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(4<<20),
 		grpc.WithStaticConnWindowSize(1<<30), grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-			c, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			c, err := bubble.Dial(ctx, t, addr)
 			if err != nil {
 				return nil, err
 			}
-			return slowLink{c}, c.(*net.TCPConn).SetReadBuffer(128 << 10)
+			return slowLink{c}, c.(tcpConn).SetReadBuffer(128 << 10)
 		}))
 	if err != nil {
 		t.Fatal(err)
@@ -349,7 +343,7 @@ func (*counter) Start(j *gateway.Job) {
 
 // They leave from pooled buffers, which tests poison once they are released, and wait for the client's small window meanwhile.
 func TestRawAnswersThatLeaveByReferenceKeepTheirBytes(t *testing.T) {
-	d := before(t, func(*netloop.Loop) gateway.Backend { return new(counter) })
+	d := before(t, func(node.Env) gateway.Backend { return new(counter) })
 	service := dialGRPC(t, d, insecure.NewCredentials())
 	var all sync.WaitGroup
 	for seed := range uint64(8) {

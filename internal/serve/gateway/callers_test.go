@@ -108,7 +108,7 @@ func TestWatchesWithoutATokenShutOutNeitherQueriesNorProbes(t *testing.T) {
 	long.Test(t)
 	c, creds, web, _ := withTokens(t)
 	connect := func() *grpc.ClientConn {
-		conn, err := grpc.NewClient(c.Dispatchers[0].GRPC, grpc.WithTransportCredentials(credentials.NewTLS(creds.ClientTLS(node.Dispatcher))))
+		conn, err := newChannel(t, c.Dispatchers[0].GRPC, grpc.WithTransportCredentials(credentials.NewTLS(creds.ClientTLS(node.Dispatcher))))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -138,7 +138,7 @@ func TestWatchesWithoutATokenShutOutNeitherQueriesNorProbes(t *testing.T) {
 func TestACallerThatNeverReadsLeavesRoomForOthers(t *testing.T) {
 	const streams, each = 18, 1000
 	_, d := beforeAPadder(t, 1000)
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,7 +4,6 @@ import (
 	"compress/zlib"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -20,9 +19,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/lab/calm"
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 func TestAShedQueryIsRefusedOnceAndSpendsItsID(t *testing.T) {
@@ -86,108 +84,105 @@ func (deflate) Decompress(r io.Reader) (io.Reader, error)    { return zlib.NewRe
 func init() { encoding.RegisterCompressor(deflate{}) }
 
 func TestDeflateAndPriorityAreAcceptedAndCounted(t *testing.T) {
-	untilPremiseHolds(t, func() bool { return countTwoCalls(t) })
-}
-
-func countTwoCalls(t *testing.T) (held bool) {
-	d, span := start(t, tiny.Options{}).Dispatchers[0], calm.Begin()
-	service, r := dialGRPC(t, d, insecure.NewCredentials()), message("a")
-	r.Parameters = map[string]*pb.InferParameter{"priority": {ParameterChoice: &pb.InferParameter_Uint64Param{Uint64Param: 1}}}
-	for _, want := range []codes.Code{codes.OK, codes.AlreadyExists} {
-		if _, err := service.ModelInfer(t.Context(), r, grpc.UseCompressor("deflate")); status.Code(err) != want {
-			t.Fatalf("got %v, want %v", err, want)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers[0]
+		service, r := dialGRPC(t, d, insecure.NewCredentials()), message("a")
+		r.Parameters = map[string]*pb.InferParameter{"priority": {ParameterChoice: &pb.InferParameter_Uint64Param{Uint64Param: 1}}}
+		for _, want := range []codes.Code{codes.OK, codes.AlreadyExists} {
+			if _, err := service.ModelInfer(t.Context(), r, grpc.UseCompressor("deflate")); status.Code(err) != want {
+				t.Fatalf("got %v, want %v", err, want)
+			}
 		}
-	}
-	if span.Disturbed() { // there may have been more
-		return false
-	}
-	tiny.Eventually(t, "both are in the statistics", func() bool {
-		all, _ := service.ModelStatistics(t.Context(), &pb.ModelStatisticsRequest{})
-		if len(all.GetModelStats()) != 1 {
-			return false
+		tiny.Eventually(t, "both are in the statistics", func() bool {
+			all, _ := service.ModelStatistics(t.Context(), &pb.ModelStatisticsRequest{})
+			if len(all.GetModelStats()) != 1 {
+				return false
+			}
+			s := all.GetModelStats()[0].GetInferenceStats()
+			return s.GetSuccess().GetCount() == 1 && s.GetSuccess().GetNs() > 0 && s.GetFail().GetCount() == 1
+		})
+		for _, path := range []string{"/v2/models/stats", "/v2/models/ranker/stats", "/v2/models/ranker/versions/1/stats"} {
+			expect(t, d, path, "", 200, `"success":{"count":1,`)
 		}
-		s := all.GetModelStats()[0].GetInferenceStats()
-		return s.GetSuccess().GetCount() == 1 && s.GetSuccess().GetNs() > 0 && s.GetFail().GetCount() == 1
+		expect(t, d, "/v2/models/other/stats", "", 404, "ranker")
 	})
-	for _, path := range []string{"/v2/models/stats", "/v2/models/ranker/stats", "/v2/models/ranker/versions/1/stats"} {
-		expect(t, d, path, "", 200, `"success":{"count":1,`)
-	}
-	expect(t, d, "/v2/models/other/stats", "", 404, "ranker")
-	return true
 }
 
 func TestALowPriorityYieldsWhileAHigherOneIsRefused(t *testing.T) {
-	d := start(t, tiny.Options{}).Dispatchers[0]
-	service := dialGRPC(t, d, insecure.NewCredentials())
-	for name, send := range map[string]func(priority uint64) string{
-		"rest": func(priority uint64) string {
-			_, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, strings.Replace(body("", 0), `"timeout"`, fmt.Sprintf(`"priority":%d,"timeout"`, priority), 1))
-			return text
-		},
-		"grpc": func(priority uint64) string {
-			r := message("")
-			r.Parameters = map[string]*pb.InferParameter{"priority": {ParameterChoice: &pb.InferParameter_Uint64Param{Uint64Param: priority}}}
-			_, err := service.ModelInfer(t.Context(), r)
-			return fmt.Sprint(err)
-		},
-	} {
-		tiny.Eventually(t, name+" is answered while there is room", func() bool { return !strings.Contains(send(2), "overloaded") })
-		tiny.Eventually(t, name+" yields", func() bool {
-			d.Gateway.NoteRefusals(30)
-			return strings.Contains(send(2), "higher priority")
-		})
-		for _, priority := range []uint64{0, 1} {
-			if text := send(priority); strings.Contains(text, "higher priority") {
-				t.Errorf("%s, priority %d: %s", name, priority, text)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers[0]
+		service := dialGRPC(t, d, insecure.NewCredentials())
+		for name, send := range map[string]func(priority uint64) string{
+			"rest": func(priority uint64) string {
+				_, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, strings.Replace(body("", 0), `"timeout"`, fmt.Sprintf(`"priority":%d,"timeout"`, priority), 1))
+				return text
+			},
+			"grpc": func(priority uint64) string {
+				r := message("")
+				r.Parameters = map[string]*pb.InferParameter{"priority": {ParameterChoice: &pb.InferParameter_Uint64Param{Uint64Param: priority}}}
+				_, err := service.ModelInfer(t.Context(), r)
+				return fmt.Sprint(err)
+			},
+		} {
+			tiny.Eventually(t, name+" is answered while there is room", func() bool { return !strings.Contains(send(2), "overloaded") })
+			tiny.Eventually(t, name+" yields", func() bool {
+				d.Gateway.NoteRefusals(30)
+				return strings.Contains(send(2), "higher priority")
+			})
+			for _, priority := range []uint64{0, 1} {
+				if text := send(priority); strings.Contains(text, "higher priority") {
+					t.Errorf("%s, priority %d: %s", name, priority, text)
+				}
 			}
 		}
-	}
+	})
 }
 
 // grpc-go's own rule would hang up at the fourth ping.
 func TestAClientThatPingsWithoutCallsIsKept(t *testing.T) {
-	t.Parallel()
-	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", start(t, tiny.Options{}).Dispatchers[0].GRPC)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	_, _ = conn.Write([]byte(http2.ClientPreface))
-	framer := http2.NewFramer(conn, conn)
-	_ = framer.WriteSettings()
-	for range 5 {
-		_ = framer.WritePing(false, [8]byte{})
-		for acked := false; !acked; {
-			frame, err := framer.ReadFrame()
-			if _, goAway := frame.(*http2.GoAwayFrame); goAway || err != nil {
-				t.Fatalf("got %v, %v", frame, err)
-			}
-			ping, ok := frame.(*http2.PingFrame)
-			acked = ok && ping.IsAck()
+	inVirtualTime(t, func(t *testing.T) {
+		conn, err := bubble.Dial(t.Context(), t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
+		if err != nil {
+			t.Fatal(err)
 		}
-		time.Sleep(700 * time.Millisecond)
-	}
+		defer conn.Close()
+		_, _ = conn.Write([]byte(http2.ClientPreface))
+		framer := http2.NewFramer(conn, conn)
+		_ = framer.WriteSettings()
+		for range 5 {
+			_ = framer.WritePing(false, [8]byte{})
+			for acked := false; !acked; {
+				frame, err := framer.ReadFrame()
+				if _, goAway := frame.(*http2.GoAwayFrame); goAway || err != nil {
+					t.Fatalf("got %v, %v", frame, err)
+				}
+				ping, ok := frame.(*http2.PingFrame)
+				acked = ok && ping.IsAck()
+			}
+			time.Sleep(700 * time.Millisecond)
+		}
+	})
 }
 
 func TestAWatchedGatewayServesForAWhileAfterTurningNotReady(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	d := start(t, tiny.Options{NotReadyFor: 12 * time.Second}).Dispatchers[0]
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	watch, _ := grpc_health_v1.NewHealthClient(conn).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
-	if r, err := watch.Recv(); r.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
-		t.Fatalf("got %v, %v", r, err)
-	}
-	stopped := make(chan struct{})
-	d.Post(func() { d.Gateway.Stop(func() { close(stopped) }) })
-	if r, err := watch.Recv(); r.GetStatus() != grpc_health_v1.HealthCheckResponse_NOT_SERVING {
-		t.Fatalf("got %v, %v", r, err)
-	}
-	expect(t, d, "/v2/health/ready", "", 503, "not ready")
-	expect(t, d, inferPath, body("a", 0), 200, scores)
-	<-stopped
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{NotReadyFor: 12 * time.Second}).Dispatchers[0]
+		conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		watch, _ := grpc_health_v1.NewHealthClient(conn).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+		if r, err := watch.Recv(); r.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
+			t.Fatalf("got %v, %v", r, err)
+		}
+		stopped := make(chan struct{})
+		d.Post(func() { d.Gateway.Stop(func() { close(stopped) }) })
+		if r, err := watch.Recv(); r.GetStatus() != grpc_health_v1.HealthCheckResponse_NOT_SERVING {
+			t.Fatalf("got %v, %v", r, err)
+		}
+		expect(t, d, "/v2/health/ready", "", 503, "not ready")
+		expect(t, d, inferPath, body("a", 0), 200, scores)
+		<-stopped
+	})
 }

@@ -64,53 +64,56 @@ func daters(t *testing.T, d tiny.Dispatcher) map[string]func(id string, at time.
 }
 
 func TestADatedRequestIsRememberedOrUnavailable(t *testing.T) {
-	t.Parallel()
-	c := start(t, tiny.Options{})
-	var proxy tiny.Dispatcher
-	proxy.HTTP, proxy.GRPC = readyProxy(t, c)
-	for server, d := range map[string]tiny.Dispatcher{"a dispatcher": c.Dispatchers[0], "a proxy": proxy} {
-		for way, send := range daters(t, d) {
-			id := way + " to " + server
-			for _, step := range []struct {
-				id   string
-				age  time.Duration
-				want string
-			}{
-				{id, 61 * time.Second, "its date"},
-				{"", 61 * time.Second, "its date"},
-				{id, -time.Minute, "ahead"},
-				{id, 50 * time.Second, ""},
-				{id, 50 * time.Second, "duplicate ID"},
-				{id + " from a fast clock", -900 * time.Millisecond, ""},
-			} {
-				got := send(step.id, time.Now().Add(-step.age))
-				refused := step.want == "its date" || step.want == "ahead"
-				if !strings.Contains(got, step.want) || (got == "") != (step.want == "") || refused != strings.Contains(got, "unavailable") {
-					t.Errorf("%s, %v old: got %q, want %q", id, step.age, got, step.want)
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		var proxy tiny.Dispatcher
+		proxy.HTTP, proxy.GRPC = readyProxy(t, c)
+		for server, d := range map[string]tiny.Dispatcher{"a dispatcher": c.Dispatchers[0], "a proxy": proxy} {
+			for way, send := range daters(t, d) {
+				id := way + " to " + server
+				for _, step := range []struct {
+					id   string
+					age  time.Duration
+					want string
+				}{
+					{id, 61 * time.Second, "its date"},
+					{"", 61 * time.Second, "its date"},
+					{id, -time.Minute, "ahead"},
+					{id, 50 * time.Second, ""},
+					{id, 50 * time.Second, "duplicate ID"},
+					{id + " from a fast clock", -900 * time.Millisecond, ""},
+				} {
+					got := send(step.id, time.Now().Add(-step.age))
+					refused := step.want == "its date" || step.want == "ahead"
+					if !strings.Contains(got, step.want) || (got == "") != (step.want == "") || refused != strings.Contains(got, "unavailable") {
+						t.Errorf("%s, %v old: got %q, want %q", id, step.age, got, step.want)
+					}
 				}
 			}
 		}
-	}
-	expect(t, c.Dispatchers[0], inferPath, body("a", 0), 400, sentAtHeader, sentAtHeader, "yesterday")
+		expect(t, c.Dispatchers[0], inferPath, body("a", 0), 400, sentAtHeader, sentAtHeader, "yesterday")
+	})
 }
 
 // Overloaded is a response, so shedding must not skip the date.
 func TestAQueryWhoseDateIsTooOldIsNotShedAsOverloaded(t *testing.T) {
-	t.Parallel()
-	d := start(t, tiny.Options{}).Dispatchers[0]
-	defer d.Gateway.FillBacklog()()
-	for way, send := range daters(t, d) {
-		if got := send(way, time.Now().Add(-time.Hour)); !strings.Contains(got, "its date") {
-			t.Errorf("%s: got %q", way, got)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers[0]
+		defer d.Gateway.FillBacklog()()
+		for way, send := range daters(t, d) {
+			if got := send(way, time.Now().Add(-time.Hour)); !strings.Contains(got, "its date") {
+				t.Errorf("%s: got %q", way, got)
+			}
 		}
-	}
+	})
 }
 
 func TestADateMakesNoRequestNewerThanItsConnectionProves(t *testing.T) {
-	t.Parallel()
-	backend, d := beforeAPadder(t, 4)
-	conn := dial(t, d.HTTP)
-	time.Sleep(2 * time.Second)
-	byHTTP1(conn, fmt.Sprintf("%s: %d\r\n", sentAtHeader, time.Now().UnixMicro()))("a")
-	backend.expectAge(t, 1900*time.Millisecond)
+	inVirtualTime(t, func(t *testing.T) {
+		backend, d := beforeAPadder(t, 4)
+		conn := dial(t, d.HTTP)
+		time.Sleep(2 * time.Second)
+		byHTTP1(conn, fmt.Sprintf("%s: %d\r\n", sentAtHeader, time.Now().UnixMicro()))("a")
+		backend.expectAge(t, 1900*time.Millisecond)
+	})
 }

@@ -17,8 +17,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/lab/calm"
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -32,64 +30,59 @@ func trickle(w io.Writer, text string, over time.Duration) {
 }
 
 func TestASlowBodyIsAnsweredUnlessItsIDHasBeen(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	c := start(t, tiny.Options{Deadline: 4 * time.Second}) // the body takes over two
+	cases := map[string]func(*testing.T){}
 	for name, repeated := range map[string]bool{"new": false, "repeated": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		cases[name] = func(t *testing.T) {
+			c := start(t, tiny.Options{Deadline: 4 * time.Second}) // the body takes over two
 			if repeated {
 				expect(t, c.Dispatchers[1], inferPath, body(name, 0), 200, scores)
 			}
-			got := calm.Try(func() (reply, bool) {
-				conn := dial(t, c.Dispatchers[0].HTTP)
-				trickle(conn, post(body(name, 0)+strings.Repeat(" ", 5000)), 8600*time.Millisecond)
-				got, _ := readHTTP1(bufio.NewReader(conn))
-				return got, got == gotNoResponse && !repeated
-			})
+			conn := dial(t, c.Dispatchers[0].HTTP)
+			trickle(conn, post(body(name, 0)+strings.Repeat(" ", 5000)), 8600*time.Millisecond)
+			got, _ := readHTTP1(bufio.NewReader(conn))
 			if (got == gotPrediction) == repeated {
 				t.Errorf("got %s", got)
 			}
-		})
+		}
 	}
+	eachInVirtualTime(t, cases)
 }
 
 // Only a renewed hold lets the first attempt be answered after the ID window. Package dispatch has repeats that come past all memory.
 func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	c := start(t, tiny.Options{BatchTime: 9500 * time.Millisecond})
-	conn := dial(t, c.Dispatchers[0].HTTP)
-	_, _ = io.WriteString(conn, post(body("a", time.Minute)))
-	time.Sleep(8700 * time.Millisecond)
-	expect(t, c.Dispatchers[1], inferPath, body("a", time.Minute), 409, "duplicate")
-	if code, text := readAnswer(t, conn); code != http.StatusOK {
-		t.Errorf("the first attempt got %d %s", code, text)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{BatchTime: 9500 * time.Millisecond})
+		conn := dial(t, c.Dispatchers[0].HTTP)
+		_, _ = io.WriteString(conn, post(body("a", time.Minute)))
+		time.Sleep(8700 * time.Millisecond)
+		expect(t, c.Dispatchers[1], inferPath, body("a", time.Minute), 409, "duplicate")
+		if code, text := readAnswer(t, conn); code != http.StatusOK {
+			t.Errorf("the first attempt got %d %s", code, text)
+		}
+	})
 }
 
 func TestQueriesThatReachAFullStreamDoNotWaitUnseen(t *testing.T) {
-	t.Parallel()
-	const queries = 2500
-	p, d := beforeAPadder(t, 1000)
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	stream, _ := pb.NewGRPCInferenceServiceClient(conn).ModelStreamInfer(t.Context())
-	span := calm.Begin()
-	for i := range queries {
-		_ = stream.Send(message(fmt.Sprint(i)))
-	}
-	tiny.Eventually(t, "all are taken, though no answer is read", func() bool { return p.started.Load() == queries })
-	for range queries {
-		r, err := stream.Recv()
-		lapsed := span.Disturbed() && strings.Contains(r.GetErrorMessage(), "could not be held") // a padder holds no IDs
-		if err != nil || (r.GetErrorMessage() != "" && !lapsed) {
-			t.Fatalf("got %v, %v", r, err)
+	inVirtualTime(t, func(t *testing.T) {
+		const queries = 2500
+		p, d := beforeAPadder(t, 1000)
+		conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
+		defer conn.Close()
+		stream, _ := pb.NewGRPCInferenceServiceClient(conn).ModelStreamInfer(t.Context())
+		for i := range queries {
+			_ = stream.Send(message(fmt.Sprint(i)))
+		}
+		tiny.Eventually(t, "all are taken, though no answer is read", func() bool { return p.started.Load() == queries })
+		for range queries {
+			r, err := stream.Recv()
+			if err != nil || r.GetErrorMessage() != "" {
+				t.Fatalf("got %v, %v", r, err)
+			}
+		}
+	})
 }
 
 func writeCall(framer *http2.Framer, stream uint32, id string) {
@@ -128,85 +121,89 @@ func lazyClient(conn net.Conn) (ask asker) {
 }
 
 func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	ask := lazyClient(dial(t, start(t, tiny.Options{}).Dispatchers[0].GRPC))
-	for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
-		time.Sleep(idle)
-		if served(ask, fmt.Sprint(i)) != gotPrediction {
-			t.Errorf("no answer after %v", idle)
+	inVirtualTime(t, func(t *testing.T) {
+		ask := lazyClient(dial(t, start(t, tiny.Options{}).Dispatchers[0].GRPC))
+		for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
+			time.Sleep(idle)
+			if served(ask, fmt.Sprint(i)) != gotPrediction {
+				t.Errorf("no answer after %v", idle)
+			}
 		}
-	}
-	for _, id := range []string{"", "", "", "last"} {
-		time.Sleep(900 * time.Millisecond)
-		if got := served(ask, id); id != "" && got != gotPrediction {
-			t.Error("no answer after it had read between its calls")
+		for _, id := range []string{"", "", "", "last"} {
+			time.Sleep(900 * time.Millisecond)
+			if got := served(ask, id); id != "" && got != gotPrediction {
+				t.Error("no answer after it had read between its calls")
+			}
 		}
-	}
+	})
 }
 
 // Its host takes the pings, and its process answers them late.
 func TestAClientThatIsBusyForAMomentIsServed(t *testing.T) {
-	t.Parallel()
-	p, d := new(partition), start(t, tiny.Options{}).Dispatchers[0]
-	d.GRPC = p.before(t, d.GRPC)
-	send := grpcClients["gRPC"](t, d)
-	send("first")
-	time.Sleep(time.Second)
-	p.Lock()
-	time.AfterFunc(900*time.Millisecond, p.Unlock)
-	if served(send, "second") != gotPrediction {
-		t.Error("it was refused")
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		p, d := new(partition), start(t, tiny.Options{}).Dispatchers[0]
+		d.GRPC = p.before(t, d.GRPC)
+		send := grpcClients["gRPC"](t, d)
+		send("first")
+		time.Sleep(time.Second)
+		p.Lock()
+		time.AfterFunc(900*time.Millisecond, p.Unlock)
+		if served(send, "second") != gotPrediction {
+			t.Error("it was refused")
+		}
+	})
 }
 
 func TestGatewaysStayReadyWhileAllLackTheRegistrars(t *testing.T) {
-	c := start(t, tiny.Options{})
-	d := c.Dispatchers[0]
-	for _, r := range c.Registrars {
-		r.Kill()
-	}
-	accepting := make(chan bool)
-	tiny.Eventually(t, "it has noticed", func() bool {
-		d.Post(func() { accepting <- d.Gateway.Accepting() })
-		return !<-accepting
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		d := c.Dispatchers[0]
+		for _, r := range c.Registrars {
+			r.Kill()
+		}
+		accepting := make(chan bool)
+		tiny.Eventually(t, "it has noticed", func() bool {
+			d.Post(func() { accepting <- d.Gateway.Accepting() })
+			return !<-accepting
+		})
+		tiny.Eventually(t, "it is ready", d.Gateway.Ready)
 	})
-	tiny.Eventually(t, "it is ready", d.Gateway.Ready)
 }
 
 // Its bytes come without a break, so only the late answers to pings show how long they have waited.
 func TestARequestIsAsOldAsTheQueueOfACongestedConnection(t *testing.T) {
-	t.Parallel()
-	const calls = 40
-	backend, d := beforeAPadder(t, 4)
-	conn, written := dial(t, d.GRPC), bytes.NewBufferString(http2.ClientPreface)
-	framer := http2.NewFramer(written, conn)
-	_ = framer.WriteSettings()
-	for i := range uint32(calls) {
-		writeCall(framer, 2*i+1, fmt.Sprint(i))
-	}
-	trickle(conn, written.String(), heldFor)
-	tiny.Eventually(t, "all have come", func() bool { return backend.started.Load() == calls })
-	backend.expectAge(t, heldFor*39/40)
+	inVirtualTime(t, func(t *testing.T) {
+		const calls = 40
+		backend, d := beforeAPadder(t, 4)
+		conn, written := dial(t, d.GRPC), bytes.NewBufferString(http2.ClientPreface)
+		framer := http2.NewFramer(written, conn)
+		_ = framer.WriteSettings()
+		for i := range uint32(calls) {
+			writeCall(framer, 2*i+1, fmt.Sprint(i))
+		}
+		trickle(conn, written.String(), heldFor)
+		tiny.Eventually(t, "all have come", func() bool { return backend.started.Load() == calls })
+		backend.expectAge(t, heldFor*39/40)
+	})
 }
 
 func TestAConnectionThatHasLongBeenIdleIsServed(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	ask := reconnecting(t, start(t, tiny.Options{}).Dispatchers[0])
-	for i, idle := range []time.Duration{0, 4500 * time.Millisecond, 3500 * time.Millisecond} {
-		time.Sleep(idle)
-		if got := served(ask, fmt.Sprint(i)); got != gotPrediction {
-			t.Fatalf("after %v: got %s", idle, got)
+	inVirtualTime(t, func(t *testing.T) {
+		ask := reconnecting(t, start(t, tiny.Options{}).Dispatchers[0])
+		for i, idle := range []time.Duration{0, 4500 * time.Millisecond, 3500 * time.Millisecond} {
+			time.Sleep(idle)
+			if got := served(ask, fmt.Sprint(i)); got != gotPrediction {
+				t.Fatalf("after %v: got %s", idle, got)
+			}
 		}
-	}
+	})
 }
 
 func TestAnIDIsHeldWhileItsAnswerWaitsForItsReader(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	c := start(t, tiny.Options{})
-	rudeClient(t, c.Dispatchers[0].GRPC)(pb.GRPCInferenceService_ModelInfer_FullMethodName, framed(0, message("a")), true)
-	time.Sleep(8700 * time.Millisecond)
-	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		rudeClient(t, c.Dispatchers[0].GRPC)(pb.GRPCInferenceService_ModelInfer_FullMethodName, framed(0, message("a")), true)
+		time.Sleep(8700 * time.Millisecond)
+		expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
+	})
 }

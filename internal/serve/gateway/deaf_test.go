@@ -16,6 +16,7 @@ import (
 	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 func liveBytes() int64 {
@@ -29,15 +30,15 @@ func liveBytes() int64 {
 // A stock client sends for as long as it can, and reads nothing.
 func TestClientThatStopsReadingCostsBoundedMemoryAndTime(t *testing.T) {
 	long.Test(t)
-	untilPremiseHolds(t, func() bool { return sendAndNeverRead(t) })
+	bubble.Test(t, sendAndNeverRead) // not in parallel, since it measures the heap
 }
 
-func sendAndNeverRead(t *testing.T) (held bool) {
+func sendAndNeverRead(t *testing.T) {
 	const products, most = 2000, 48 << 20
 	const underWay = 256<<10/products + 1 // queries that the window has room for
 	d := start(t, tiny.Options{}).Dispatchers[0]
 	// A fixed window keeps the client's own buffers out of the count.
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +49,7 @@ func sendAndNeverRead(t *testing.T) (held bool) {
 	}
 	request := message("")
 	request.Inputs[1].Shape[0], request.Inputs[1].Contents.Uint64Contents = products, make([]uint64, products)
-	before, began := liveBytes(), time.Now()
+	before := liveBytes()
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		for stream.Send(request) == nil {
@@ -59,9 +60,6 @@ func sendAndNeverRead(t *testing.T) (held bool) {
 	tiny.Eventually(t, "unread answers count as open", func() bool { open, _ := d.Gateway.Load(); return open >= 1024 })
 	time.Sleep(3 * time.Second)
 	open, _ := d.Gateway.Load()
-	if time.Since(began) >= gateway.TransferTimeout {
-		return false
-	}
 	if open < 1024 || open > 1024+underWay || liveBytes()-before > most {
 		t.Errorf("%d queries are open, and memory has grown by %d MiB", open, (liveBytes()-before)>>20)
 	}
@@ -74,5 +72,4 @@ func sendAndNeverRead(t *testing.T) (held bool) {
 	if status.Code(err) != codes.Unavailable {
 		t.Errorf("the stream ended with %v", err)
 	}
-	return true
 }

@@ -12,6 +12,17 @@ func (g *Gateway) FreezeFronts() (thaw func()) {
 	})
 	<-apart
 	g.onFronts(func(*front) {})
+	type virtualLoop interface{ Hold(on bool) }
+	if _, isVirtual := g.fronts[0].loop.(virtualLoop); isVirtual {
+		g.onFronts(func(f *front) { f.loop.(virtualLoop).Hold(true) })
+		return func() {
+			g.process.Go(func() {
+				for _, f := range g.fronts {
+					f.loop.(virtualLoop).Hold(false)
+				}
+			})
+		}
+	}
 	var frozen sync.WaitGroup
 	thawed := make(chan struct{})
 	for _, f := range g.fronts {

@@ -91,6 +91,7 @@ func (g *Gateway) newFronts() error {
 		f.discoveries.next = loop.NewTimer(f.pollSome)
 		f.releases = loop.NewTimer(func() {})
 		f.server = httploop.New(loop, connLimits)
+		loop.OnKill(f.server.Close)
 		g.fronts = append(g.fronts, f)
 	}
 	g.decoders.free, g.inquiries.free = len(g.fronts), 1

@@ -57,7 +57,7 @@ func fetchOnce(t *testing.T, c *http.Client, url, body string, headers ...string
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
-	response, err := c.Do(r)
+	response, err := inWorldOf(t, c).Do(r)
 	if err != nil {
 		return 0, err.Error()
 	}
@@ -74,7 +74,7 @@ func expect(t *testing.T, d tiny.Dispatcher, path, body string, code int, text s
 }
 
 func dialGRPC(t testing.TB, d tiny.Dispatcher, creds credentials.TransportCredentials) pb.GRPCInferenceServiceClient {
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(creds), againAfterAStall)
+	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(creds), againAfterAStall)
 	if err != nil {
 		t.Fatal(err)
 	}

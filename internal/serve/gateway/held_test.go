@@ -3,23 +3,22 @@ package gateway_test
 import (
 	"bufio"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/credentials/insecure"
 
-	"larkspur/client"
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/registrar"
+	"larkspur/internal/serve/route"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -93,19 +92,8 @@ func (p *partition) relay(t *testing.T, d tiny.Dispatcher) tiny.Dispatcher {
 	return d
 }
 
-// atOnce runs the cases side by side, however few cores there are, since they only wait.
-func atOnce(t *testing.T, cases map[string]func(*testing.T)) {
-	var all sync.WaitGroup
-	for name, run := range cases {
-		all.Go(func() { t.Run(name, run) })
-	}
-	all.Wait()
-}
-
 // The proxy's host acknowledges every packet, so TCP shows nothing. To the gateway, any partition is this case or an easier one.
 func TestARequestIsAsOldAsItsWaitInATCPProxy(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
 	cases := map[string]func(*testing.T){}
 	for name, connect := range stockClients {
 		for _, idle := range []time.Duration{0, 1500 * time.Millisecond} {
@@ -124,11 +112,10 @@ func TestARequestIsAsOldAsItsWaitInATCPProxy(t *testing.T) {
 			}
 		}
 	}
-	atOnce(t, cases)
+	eachInVirtualTime(t, cases)
 }
 
 func TestARequestIsAsOldAsItsWaitForAPausedGateway(t *testing.T) {
-	t.Parallel()
 	cases := map[string]func(*testing.T){}
 	for name, connect := range stockClients {
 		cases[name] = func(t *testing.T) {
@@ -140,38 +127,41 @@ func TestARequestIsAsOldAsItsWaitForAPausedGateway(t *testing.T) {
 			backend.expectAge(t, heldFor)
 		}
 	}
-	atOnce(t, cases)
+	eachInVirtualTime(t, cases)
 }
 
 // It may have waited in a balancer, where no connection of ours can see it.
 func TestAnUndatedRequestIsNeverTakenForANewOne(t *testing.T) {
-	backend, d := beforeAPadder(t, 4)
-	byHTTP1(dial(t, d.HTTP), "")("a")
-	backend.expectAge(t, 3*time.Second)
+	inVirtualTime(t, func(t *testing.T) {
+		backend, d := beforeAPadder(t, 4)
+		byHTTP1(dial(t, d.HTTP), "")("a")
+		backend.expectAge(t, 3*time.Second)
+	})
 }
 
 // grpc-js answers no ping while its event loop is busy, and then writes its request before it reads.
 func TestAClientThatHasStoodStillIsServed(t *testing.T) {
-	t.Parallel()
-	ask, read := cCore(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
-	ask("first")
-	read(1000, 500*time.Millisecond)
-	time.Sleep(2200 * time.Millisecond)
-	for i := range 10 {
-		if served(ask, fmt.Sprint(i)) != gotPrediction {
-			t.Fatalf("query %d got no prediction", i)
+	inVirtualTime(t, func(t *testing.T) {
+		ask, read := cCore(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
+		ask("first")
+		read(1000, 500*time.Millisecond)
+		time.Sleep(2200 * time.Millisecond)
+		for i := range 10 {
+			if served(ask, fmt.Sprint(i)) != gotPrediction {
+				t.Fatalf("query %d got no prediction", i)
+			}
 		}
-	}
+	})
 }
 
 // A balancer that speaks HTTP opens a connection of its own once it wakes, so the request looks new in every way.
 func TestACopyThatABalancerHeldUpForNineSecondsIsADuplicate(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	c := start(t, tiny.Options{})
-	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 200, scores)
-	time.Sleep(9 * time.Second)
-	expect(t, c.Dispatchers[0], inferPath, body("a", 0), 409, "duplicate")
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		expect(t, c.Dispatchers[1], inferPath, body("a", 0), 200, scores)
+		time.Sleep(9 * time.Second)
+		expect(t, c.Dispatchers[0], inferPath, body("a", 0), 409, "duplicate")
+	})
 }
 
 // lateFinish holds up the last message of a TLS handshake.
@@ -191,9 +181,7 @@ func (c *lateFinish) Write(b []byte) (int, error) {
 
 // A handshake may take only 10 s. So the registrars restart, and are back in time to serve a request that passes for new.
 func TestACopyThatWaitsWithTheEndOfATLSHandshakeGetsNoSecondResponse(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	untilPremiseHolds(t, func() bool {
+	inVirtualTime(t, func(t *testing.T) {
 		c, creds := withTLS(t, 0)
 		direct := func(id string) reply { return resending(t, c.Dispatchers[1].HTTP, creds)(id) }
 		if got := served(direct, "a"); got != gotPrediction {
@@ -209,27 +197,42 @@ func TestACopyThatWaitsWithTheEndOfATLSHandshakeGetsNoSecondResponse(t *testing.
 			})
 		}}
 		expectRefusedForItsAge(t, "a", byHTTP1(tls.Client(late, config), token)("a"), direct)
-		return time.Since(began) < gateway.TransferTimeout
+		if took := time.Since(began); took >= gateway.TransferTimeout {
+			t.Errorf("the case shows nothing, since the handshake took %v", took)
+		}
 	})
 }
 
 // untilWhole is a wait after which registrars that have lost their memory vouch for any request that is under a minute old.
 const untilWhole = registrar.Recent + 2*time.Second
 
+// byGoClient sends by the router that the Go client is built on, since the client itself can't run in virtual time.
 func byGoClient(t *testing.T, d tiny.Dispatcher) asker {
-	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: longDeadline})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { c.Close() })
+	var router *route.Router
+	outcomes := make(chan wire.Outcome, 1)
+	n := tiny.StartNode(t, node.Client, func(loop node.Env) {
+		router = route.New(loop, route.Options{Seeds: []string{d.Addr}, Done: func(r *route.Result) { outcomes <- r.Outcome }})
+	})
+	settled := make(chan bool, 1)
+	tiny.Eventually(t, "the client has connected", func() bool {
+		n.Post(func() { settled <- router.Settled() })
+		return <-settled
+	})
 	return func(id string) reply {
-		if _, err := c.Score(t.Context(), client.Query{ID: id, Products: []uint64{1}}); errors.Is(err, client.ErrUnavailable) {
+		n.Post(func() {
+			q := orPanic(route.Pack(id, 0, []uint64{1}, nil, longDeadline))
+			q.Due = n.Now()
+			router.Send(&q)
+		})
+		switch outcome := <-outcomes; outcome {
+		case wire.Predicted:
+			return gotPrediction
+		case wire.Unavailable:
 			return gotNoResponse
-		} else if err != nil {
-			t.Log(err)
+		default:
+			t.Log(outcome)
 			return gotOther
 		}
-		return gotPrediction
 	}
 }
 
@@ -301,13 +304,15 @@ func (p *partition) cut() (heal func()) {
 func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testing.T) {
 	long.Test(t)
 	long.Unraced(t)
-	t.Parallel()
-	c := start(t, tiny.Options{})
-	d, other := c.Dispatchers[0], c.Dispatchers[1]
+	pair := func(t *testing.T) (d, other tiny.Dispatcher) {
+		c := start(t, tiny.Options{})
+		return c.Dispatchers[0], c.Dispatchers[1]
+	}
 	cases := map[string]func(*testing.T){
 		"REST by HTTP/2 in a TCP proxy": heldByHTTP2((*partition).cut),
 		"REST by HTTP/2 in a partition": heldByHTTP2((*partition).losePackets),
 		"undated, in a balancer for 50 s": func(t *testing.T) {
+			d, other := pair(t)
 			if got := served(byGoClient(t, other), "undated"); got != gotPrediction {
 				t.Fatalf("the first attempt got %s", got)
 			}
@@ -317,6 +322,7 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 			}
 		},
 		"dated, in a balancer": func(t *testing.T) {
+			d, other := pair(t)
 			request := dated(body("dated", 0), time.Now())
 			direct := byGoClient(t, other)
 			if got := served(direct, "dated"); got != gotPrediction {
@@ -328,6 +334,7 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 			expect(t, d, inferPath, request, 503, "its date")
 		},
 		"a long-lived channel": func(t *testing.T) {
+			d, _ := pair(t)
 			service := dialGRPC(t, d, insecure.NewCredentials())
 			for i := range 70 {
 				if _, err := service.ModelInfer(t.Context(), message(fmt.Sprint("lives", i))); err != nil {
@@ -349,19 +356,17 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 		}
 		if name != "HTTP/1.1" { // whose connection ends first
 			cases[name+" stands still for two minutes"] = func(t *testing.T) {
-				untilPremiseHolds(t, func() bool {
-					ask, began := connect(t, d), time.Now()
-					ask(fmt.Sprint(name, " before ", began))
-					time.Sleep(untilWhole)
-					got, held := served(ask, fmt.Sprint(name, " after ", began)), time.Since(began) < gateway.IdleTimeout
-					if held && got != gotPrediction {
-						t.Errorf("a new ID got %s", got)
-					}
-					return held
-				})
+				d, _ := pair(t)
+				ask, began := connect(t, d), time.Now()
+				ask(fmt.Sprint(name, " before ", began))
+				time.Sleep(untilWhole)
+				if got := served(ask, fmt.Sprint(name, " after ", began)); got != gotPrediction || time.Since(began) >= gateway.IdleTimeout {
+					t.Errorf("a new ID got %s, after %v", got, time.Since(began))
+				}
 			}
 		}
 		cases[name+" stands still"] = func(t *testing.T) {
+			d, _ := pair(t)
 			ask := connect(t, d)
 			for i, still := range []time.Duration{0, 38 * time.Second, 32 * time.Second} {
 				time.Sleep(still)
@@ -371,5 +376,5 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 			}
 		}
 	}
-	atOnce(t, cases)
+	eachInVirtualTime(t, cases)
 }

@@ -43,8 +43,6 @@ func (w twoWaits) play(t *testing.T, c *tiny.Cluster, connect func() asker, lock
 func TestACopyThatWaitsInABalancerAndThenBehindAPartitionOrAPauseGetsNoSecondResponse(t *testing.T) {
 	long.Test(t)
 	long.Unraced(t)
-	t.Parallel()
-	shared := start(t, tiny.Options{})
 	cases := map[string]func(*testing.T){}
 	for _, w := range []twoWaits{
 		{50 * time.Second, 20 * time.Second, false},
@@ -54,10 +52,7 @@ func TestACopyThatWaitsInABalancerAndThenBehindAPartitionOrAPauseGetsNoSecondRes
 		for client, connect := range stockClients {
 			name := fmt.Sprint(client, " for ", w.onConnection)
 			cases[name+" in a partition"] = func(t *testing.T) {
-				p, c := new(partition), shared
-				if w.forgotten {
-					c = start(t, tiny.Options{})
-				}
+				p, c := new(partition), start(t, tiny.Options{})
 				w.play(t, c, func() asker { return connect(t, p.relay(t, c.Dispatchers[0])) }, p.cut)
 			}
 			cases[name+" in a pause"] = func(t *testing.T) {
@@ -66,5 +61,5 @@ func TestACopyThatWaitsInABalancerAndThenBehindAPartitionOrAPauseGetsNoSecondRes
 			}
 		}
 	}
-	atOnce(t, cases)
+	eachInVirtualTime(t, cases)
 }

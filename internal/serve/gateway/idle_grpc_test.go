@@ -12,7 +12,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -44,17 +43,18 @@ func cCore(t *testing.T, addr string) (ask asker, read func(frames int, within t
 }
 
 func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime(t *testing.T) {
-	long.Test(t)
-	servedAfterEachIdleTime(t, strconv.Itoa)
+	inVirtualTime(t, func(t *testing.T) {
+		servedAfterEachIdleTime(t, strconv.Itoa)
+	})
 }
 
 func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTimeIfItGivesNoIDs(t *testing.T) {
-	long.Test(t)
-	servedAfterEachIdleTime(t, func(int) string { return "" })
+	inVirtualTime(t, func(t *testing.T) {
+		servedAfterEachIdleTime(t, func(int) string { return "" })
+	})
 }
 
 func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
-	t.Parallel()
 	ask, read := cCore(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	for i, polls := range []int{0, 0, 3} {
 		for range polls {
@@ -69,8 +69,7 @@ func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
 }
 
 func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
+	cases := map[string]func(*testing.T){}
 	for name, connect := range map[string]func(t *testing.T, ask asker, read func(int, time.Duration) reply){
 		"after a call": func(t *testing.T, ask asker, _ func(int, time.Duration) reply) {
 			if served(ask, "first") != gotPrediction {
@@ -81,8 +80,7 @@ func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testi
 			read(1, 10*time.Second) // the settings
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		cases[name] = func(t *testing.T) {
 			p := new(partition)
 			backend, d := beforeAPadder(t, 4)
 			ask, read := cCore(t, p.before(t, d.GRPC))
@@ -93,16 +91,18 @@ func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testi
 			read(1000, 50*time.Millisecond)
 			ask("held")
 			backend.expectAge(t, heldFor-50*time.Millisecond)
-		})
+		}
 	}
+	eachInVirtualTime(t, cases)
 }
 
 func TestAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *testing.T) {
-	t.Parallel()
-	ask, read := cCore(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
-	read(1, 10*time.Second) // the settings
-	time.Sleep(2500 * time.Millisecond)
-	if served(ask, "first") != gotPrediction {
-		t.Error("it got no prediction")
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		ask, read := cCore(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
+		read(1, 10*time.Second) // the settings
+		time.Sleep(2500 * time.Millisecond)
+		if served(ask, "first") != gotPrediction {
+			t.Error("it got no prediction")
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"testing"
@@ -18,25 +19,25 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/lab/known"
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 func TestAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
-	t.Parallel()
-	conn := dial(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
-	_, _ = io.WriteString(conn, http2.ClientPreface)
-	framer, stream := http2.NewFramer(conn, conn), uint32(1)
-	_ = framer.WriteSettings()
-	time.Sleep(3 * time.Second)
-	ask := func(id string) reply {
-		writeCall(framer, stream, id)
-		stream += 2
-		return readReply(framer, 1000)
-	}
-	if got := served(ask, "a"); got != gotPrediction {
-		t.Errorf("it got %s", got)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		conn := dial(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
+		_, _ = io.WriteString(conn, http2.ClientPreface)
+		framer, stream := http2.NewFramer(conn, conn), uint32(1)
+		_ = framer.WriteSettings()
+		time.Sleep(3 * time.Second)
+		ask := func(id string) reply {
+			writeCall(framer, stream, id)
+			stream += 2
+			return readReply(framer, 1000)
+		}
+		if got := served(ask, "a"); got != gotPrediction {
+			t.Errorf("it got %s", got)
+		}
+	})
 }
 
 // restByHTTP2 returns what posts a query and reads until its answer has ended, as httpx does, and what tells whether the
@@ -78,29 +79,29 @@ func withTLS(t *testing.T, batchTime time.Duration) (*tiny.Cluster, *auth.Creden
 }
 
 func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	c, creds := withTLS(t, 0)
-	ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
-	for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
-		time.Sleep(idle)
-		if served(ask, fmt.Sprint(i)) != gotPrediction {
-			t.Fatalf("query %d got no prediction after %v", i, idle)
+	inVirtualTime(t, func(t *testing.T) {
+		c, creds := withTLS(t, 0)
+		ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
+		for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
+			time.Sleep(idle)
+			if served(ask, fmt.Sprint(i)) != gotPrediction {
+				t.Fatalf("query %d got no prediction after %v", i, idle)
+			}
 		}
-	}
+	})
 }
 
 func TestAnsweringPingsDuringASlowCallShowsNothingOfAnIdleClient(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	c, creds := withTLS(t, 1200*time.Millisecond)
-	ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
-	for i, idle := range []time.Duration{0, 2500 * time.Millisecond} {
-		time.Sleep(idle)
-		if served(ask, fmt.Sprint(i)) != gotPrediction {
-			t.Fatalf("query %d got no prediction after %v", i, idle)
+	inVirtualTime(t, func(t *testing.T) {
+		c, creds := withTLS(t, 1200*time.Millisecond)
+		ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
+		for i, idle := range []time.Duration{0, 2500 * time.Millisecond} {
+			time.Sleep(idle)
+			if served(ask, fmt.Sprint(i)) != gotPrediction {
+				t.Fatalf("query %d got no prediction after %v", i, idle)
+			}
 		}
-	}
+	})
 }
 
 // dropped counts the packets that a socket's filter has dropped.
@@ -114,7 +115,7 @@ func dropped(fd uintptr) uint32 {
 func TestALostPacketOfAnAnswerIsSentAgainWithinTwoDeadlines(t *testing.T) {
 	const shortestRetry = 45
 	addr := start(t, tiny.Options{Deadline: shortDeadline}).Dispatchers[0].HTTP
-	raw, _ := dial(t, addr).SyscallConn()
+	raw, _ := dial(t, addr).(*net.TCPConn).SyscallConn()
 	var err error
 	_ = raw.Control(func(fd uintptr) { _, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, shortestRetry) })
 	if err != nil {
@@ -138,7 +139,7 @@ func resendsSoon(t *testing.T, addr string) {
 	quickest := time.Hour
 	for try := 0; try < 20 && quickest > 2*shortDeadline; try++ {
 		conn := dial(t, addr)
-		raw, _ := conn.SyscallConn()
+		raw, _ := conn.(*net.TCPConn).SyscallConn()
 		_, _ = io.WriteString(conn, post(body("", time.Minute)))
 		readAnswer(t, conn)
 		var sent time.Time

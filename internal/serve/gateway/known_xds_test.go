@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"encoding/json"
 	"testing"
 	"time"
 
@@ -10,10 +9,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
-	grpcxds "google.golang.org/grpc/xds"
 
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/internal/serve/xds"
 	"larkspur/lab/calm"
 	"larkspur/lab/known"
 	"larkspur/lab/tiny"
@@ -21,8 +18,7 @@ import (
 
 // steeredService returns once a first call has been answered.
 func steeredService(t *testing.T, servers ...string) pb.GRPCInferenceServiceClient {
-	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.Plaintext(), servers...)))
-	steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
+	steered := steeredThrough(t, "", servers...)
 	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials())))
 	orPanic(service.ServerLive(t.Context(), &pb.ServerLiveRequest{}))
 	return service
@@ -41,35 +37,41 @@ func steeredBy(t *testing.T, servers ...string) (call func(time.Duration) error)
 
 func TestKnownIssueACallerWithAListOfServersAsksTheNext(t *testing.T) {
 	known.Issue(t, "by gRFC A71 a library does so only while it lacks some resource")
-	d := start(t, tiny.Options{}).Dispatchers
-	steeredBy(t, d[0].GRPC, d[1].GRPC)
-	d[0].Kill()
-	d[0].Gateway.Close()
-	calm.Within(t, 5*time.Second, "it asks the second", d[1].Gateway.Steers)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers
+		steeredBy(t, d[0].GRPC, d[1].GRPC)
+		d[0].Kill()
+		d[0].Gateway.Close()
+		calm.Within(t, 5*time.Second, "it asks the second", d[1].Gateway.Steers)
+	})
 }
 
 func TestKnownIssueACallerLeavesItsFrozenXDSServerInTime(t *testing.T) {
 	known.Issue(t, "its library ejects a gateway only after a whole round of failures")
-	d := start(t, tiny.Options{}).Dispatchers
-	call := steeredBy(t, d[0].GRPC)
-	for began := time.Now(); time.Since(began) < 500*time.Millisecond; {
-		_ = call(time.Second)
-	}
-	defer d[0].Gateway.FreezeFronts()()
-	for frozen := time.Now(); time.Since(frozen) < time.Second; {
-		if sent := time.Since(frozen); call(30*time.Millisecond) != nil && sent > 250*time.Millisecond {
-			t.Fatalf("a call failed that was sent %v after the freeze", sent)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers
+		call := steeredBy(t, d[0].GRPC)
+		for began := time.Now(); time.Since(began) < 500*time.Millisecond; {
+			_ = call(time.Second)
 		}
-	}
+		defer d[0].Gateway.FreezeFronts()()
+		for frozen := time.Now(); time.Since(frozen) < time.Second; {
+			if sent := time.Since(frozen); call(30*time.Millisecond) != nil && sent > 250*time.Millisecond {
+				t.Fatalf("a call failed that was sent %v after the freeze", sent)
+			}
+		}
+	})
 }
 
 func TestKnownIssueACallerWhoseXDSServerStaysFrozenFindsAnother(t *testing.T) {
 	known.Issue(t, "its library's keepalive takes 320 s, and no server can set that")
-	d := start(t, tiny.Options{}).Dispatchers
-	name := manual.NewBuilderWithScheme("frozen")
-	name.InitialState(resolver.State{Addresses: []resolver.Address{{Addr: d[0].GRPC}, {Addr: d[1].GRPC}}})
-	resolver.Register(name)
-	steeredBy(t, "frozen:///")
-	defer d[0].Gateway.FreezeFronts()()
-	calm.Within(t, 10*time.Second, "it asks the other", d[1].Gateway.Steers)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers
+		name := manual.NewBuilderWithScheme("frozen")
+		name.InitialState(resolver.State{Addresses: []resolver.Address{{Addr: d[0].GRPC}, {Addr: d[1].GRPC}}})
+		resolver.Register(name)
+		steeredBy(t, "frozen:///")
+		defer d[0].Gateway.FreezeFronts()()
+		calm.Within(t, 10*time.Second, "it asks the other", d[1].Gateway.Steers)
+	})
 }

@@ -1,30 +1,42 @@
 package gateway_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"net"
 	"net/http"
-	"sync"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"larkspur/internal/base/node"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
-// partition relays connections to an address, and holds their bytes and closes up while it is locked.
+// partition relays connections to an address from a virtual host of its own, and holds their bytes and closes up while it is locked.
 type partition struct {
-	sync.RWMutex
-	delay time.Duration               // of each write
-	from  net.Addr                    // of its connections to the address, if set
-	far   atomic.Pointer[net.TCPConn] // its latest connection to the address
+	delay time.Duration // of each write
+	from  netip.Addr    // the host's, if not the usual one
+	host  *bubble.Host
+	// healed is nil unless it is locked. Waiting for a mutex would stop a bubble's clock.
+	healed atomic.Pointer[chan struct{}]
+}
+
+func (p *partition) Lock()   { p.healed.Store(new(make(chan struct{}))) }
+func (p *partition) Unlock() { close(*p.healed.Swap(nil)) }
+
+func (p *partition) await() {
+	if healed := p.healed.Load(); healed != nil {
+		<-*healed
+	}
 }
 
 type heldWriter struct {
@@ -34,28 +46,25 @@ type heldWriter struct {
 
 func (w heldWriter) Write(b []byte) (int, error) {
 	time.Sleep(w.delay)
-	w.RLock()
-	defer w.RUnlock()
+	w.await()
 	return w.Writer.Write(b)
 }
 
 func (p *partition) before(t *testing.T, addr string) string {
 	t.Helper()
-	l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	if p.host == nil {
+		p.host = bubble.Of(t).NewHost(cmp.Or(p.from, bubble.Loopback))
 	}
+	l := orPanic(p.host.Listen())
 	t.Cleanup(func() { _ = l.Close() })
 	relay := func(to, from net.Conn) {
 		_, _ = io.Copy(heldWriter{to, p}, from)
-		p.RLock()
-		defer p.RUnlock()
+		p.await()
 		_ = to.Close()
 	}
 	go func() {
 		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
-			if far, err := (&net.Dialer{LocalAddr: p.from}).DialContext(t.Context(), "tcp", addr); err == nil {
-				p.far.Store(far.(*net.TCPConn))
+			if far, err := p.host.Dial(t.Context(), addr, 0); err == nil {
 				go relay(near, far)
 				go relay(far, near)
 			}
@@ -67,13 +76,9 @@ func (p *partition) before(t *testing.T, addr string) string {
 // losePackets is a cut in which the server's packets aren't acknowledged either.
 func (p *partition) losePackets() (heal func()) {
 	p.Lock()
-	socket, _ := p.far.Load().SyscallConn()
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	_ = socket.Control(func(fd uintptr) {
-		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-	})
+	rejoin := p.host.Cut(node.Dispatcher)
 	return func() {
-		_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
+		rejoin()
 		p.Unlock()
 	}
 }
@@ -81,7 +86,7 @@ func (p *partition) losePackets() (heal func()) {
 // grpcClients each open a connection.
 var grpcClients = map[string]func(*testing.T, tiny.Dispatcher) asker{
 	"gRPC": func(t *testing.T, d tiny.Dispatcher) asker {
-		conn := orPanic(grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))) // it sends nothing again
+		conn := orPanic(newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))) // it sends nothing again
 		t.Cleanup(func() { _ = conn.Close() })
 		service := pb.NewGRPCInferenceServiceClient(conn)
 		return func(id string) reply {
@@ -106,14 +111,15 @@ var grpcClients = map[string]func(*testing.T, tiny.Dispatcher) asker{
 }
 
 func TestTheRequestAfterASlowAnswerIsServed(t *testing.T) {
-	t.Parallel()
-	d := start(t, tiny.Options{BatchTime: 2 * time.Second}).Dispatchers[0]
-	c := &http.Client{Transport: &http.Transport{}}
-	for _, id := range []string{"a", "b"} {
-		if code, text := fetch(t, c, "http://"+d.HTTP+inferPath, body(id, 20*time.Second)); code != http.StatusOK {
-			t.Errorf("%s: got %d %s", id, code, text)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{BatchTime: 2 * time.Second}).Dispatchers[0]
+		c := &http.Client{Transport: &http.Transport{}}
+		for _, id := range []string{"a", "b"} {
+			if code, text := fetch(t, c, "http://"+d.HTTP+inferPath, body(id, 20*time.Second)); code != http.StatusOK {
+				t.Errorf("%s: got %d %s", id, code, text)
+			}
 		}
-	}
+	})
 }
 
 func TestGeneratedIDsNeedNoRegistrarAndCannotBeSentBack(t *testing.T) {

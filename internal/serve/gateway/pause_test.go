@@ -12,19 +12,17 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 func TestAConnectionWithALongQueryOpenIsServedAfterAPause(t *testing.T) {
-	long.Test(t)
+	t.Parallel()
 	for _, protocol := range []string{"gRPC", "REST by HTTP/2"} {
-		t.Run(protocol, func(t *testing.T) { servedAfterAPause(t, protocol) })
+		t.Run(protocol, func(t *testing.T) { inVirtualTime(t, func(t *testing.T) { servedAfterAPause(t, protocol) }) })
 	}
 }
 
 func servedAfterAPause(t *testing.T, protocol string) {
-	t.Parallel()
 	const deadline = time.Minute
 	dir := t.TempDir()
 	if err := auth.Generate(dir, "127.0.0.1"); err != nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -26,6 +25,7 @@ import (
 	"larkspur/lab/calm"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 func awaitIdle(t *testing.T, g *gateway.Gateway) {
@@ -56,7 +56,7 @@ func TestMessagesOfEverySizeAndEncoding(t *testing.T) {
 		messages[padding] = protowire.AppendBytes(protowire.AppendTag(b, 99, protowire.BytesType), make([]byte, padding))
 	}
 	d := start(t, tiny.Options{}).Dispatchers[0]
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(encoded{encoding.GetCodecV2("proto")})))
 	if err != nil {
 		t.Fatal(err)
@@ -113,7 +113,7 @@ func TestIdleStreamsLeaveRoomForOtherCalls(t *testing.T) {
 
 // rudeClient speaks HTTP/2 itself. It answers pings, and gives the server no room to send any message.
 func rudeClient(t *testing.T, addr string) (call func(method string, data []byte, end bool)) {
-	conn, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", addr)
+	conn, err := bubble.Dial(t.Context(), t, addr)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,6 @@ import (
 	"larkspur/internal/serve/registrar"
 	"larkspur/lab/calm"
 	"larkspur/lab/known"
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -30,43 +29,45 @@ func dialHTTP2(t *testing.T, addr string, creds *auth.Credentials) (*tls.Conn, *
 
 // curl reads one record before it uses an idle connection again. If that isn't a GOAWAY, its request is refused as too old.
 func TestAnIdleRESTConnectionsFirstFrameIsAGOAWAYThatDisownsNoRequest(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	c, creds := withTLS(t, 0)
-	_, framer := dialHTTP2(t, c.Dispatchers[0].HTTP, creds)
-	asked, stream := time.Now(), uint32(1)
-	ask := func(id string) reply {
-		writePost(framer, stream, id, creds)
-		stream += 2
-		return readReply(framer, 1000)
-	}
-	if got := served(ask, "a"); got != gotPrediction {
-		t.Fatalf("got %s", got)
-	}
-	answered := calm.Begin()
-	frame, err := framer.ReadFrame()
-	if goAway, ok := frame.(*http2.GoAwayFrame); !ok || goAway.LastStreamID != math.MaxInt32 {
-		t.Fatalf("got %v, %v", frame, err)
-	}
-	if idle := time.Since(asked); idle < 40*time.Second || answered.Ran() > 55*time.Second {
-		t.Errorf("it came after %v", idle)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		c, creds := withTLS(t, 0)
+		_, framer := dialHTTP2(t, c.Dispatchers[0].HTTP, creds)
+		asked, stream := time.Now(), uint32(1)
+		ask := func(id string) reply {
+			writePost(framer, stream, id, creds)
+			stream += 2
+			return readReply(framer, 1000)
+		}
+		if got := served(ask, "a"); got != gotPrediction {
+			t.Fatalf("got %s", got)
+		}
+		answered := calm.Begin()
+		frame, err := framer.ReadFrame()
+		if goAway, ok := frame.(*http2.GoAwayFrame); !ok || goAway.LastStreamID != math.MaxInt32 {
+			t.Fatalf("got %v, %v", frame, err)
+		}
+		if idle := time.Since(asked); idle < 40*time.Second || answered.Ran() > 55*time.Second {
+			t.Errorf("it came after %v", idle)
+		}
+	})
 }
 
 func TestACopyBehindAnUnacknowledgedAnswerGetsNoSecondResponseWhenTheRegistrarsRestart(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	copyBehindAnAnswer(t, (*tiny.Cluster).RestartRegistrars)
+	inVirtualTime(t, func(t *testing.T) {
+		copyBehindAnAnswer(t, (*tiny.Cluster).RestartRegistrars)
+	})
 }
 
 func TestKnownIssueACopyBehindAnAnswerOutlastsALongOutageOfTheRegistrars(t *testing.T) {
 	known.Issue(t, "only a reset takes that answer out of the kernel, and the caller's library then sends the copy again")
-	copyBehindAnAnswer(t, func(c *tiny.Cluster) {
-		for _, r := range c.Registrars {
-			r.Kill()
-		}
-		time.Sleep(registrar.Window)
-		c.RestartRegistrars()
+	inVirtualTime(t, func(t *testing.T) {
+		copyBehindAnAnswer(t, func(c *tiny.Cluster) {
+			for _, r := range c.Registrars {
+				r.Kill()
+			}
+			time.Sleep(registrar.Window)
+			c.RestartRegistrars()
+		})
 	})
 }
 

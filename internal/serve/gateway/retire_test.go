@@ -3,40 +3,39 @@ package gateway_test
 import (
 	"bufio"
 	"io"
-	"net"
 	"net/http"
 	"testing"
 	"time"
 
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // A client that sent a query just as the gateway closed its idle connection got no response.
 func TestAStoppingGatewayEndsAConnectionInUseByAnAnswer(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	const notice = 18 * time.Second // the last 3 s are slack, for a busy host
-	d := start(t, tiny.Options{NotReadyFor: notice}).Dispatchers[0]
-	fetch(t, http.DefaultClient, "http://"+d.HTTP+"/v2/health/ready", "")
-	stopped, began := make(chan struct{}), time.Now()
-	d.Post(func() { d.Gateway.Stop(func() { close(stopped) }) })
-	defer func() { <-stopped }()
+	inVirtualTime(t, func(t *testing.T) {
+		const notice = 18 * time.Second
+		d := start(t, tiny.Options{NotReadyFor: notice}).Dispatchers[0]
+		fetch(t, http.DefaultClient, "http://"+d.HTTP+"/v2/health/ready", "")
+		stopped, began := make(chan struct{}), time.Now()
+		d.Post(func() { d.Gateway.Stop(func() { close(stopped) }) })
+		defer func() { <-stopped }()
 
-	time.Sleep(notice / 2) // so that the connection doesn't end by its age
-	conn := orPanic(new(net.Dialer).DialContext(t.Context(), "tcp", d.HTTP))
-	defer conn.Close()
-	answers := bufio.NewReader(conn)
-	for last := false; !last; time.Sleep(100 * time.Millisecond) {
-		_, _ = io.WriteString(conn, "GET /v2/health/live HTTP/1.1\r\nHost: test\r\n\r\n")
-		answer, err := http.ReadResponse(answers, nil)
-		if err != nil {
-			t.Fatalf("a request got no answer: %v", err)
+		time.Sleep(notice / 2) // so that the connection doesn't end by its age
+		conn := orPanic(bubble.Dial(t.Context(), t, d.HTTP))
+		defer conn.Close()
+		answers := bufio.NewReader(conn)
+		for last := false; !last; time.Sleep(100 * time.Millisecond) {
+			_, _ = io.WriteString(conn, "GET /v2/health/live HTTP/1.1\r\nHost: test\r\n\r\n")
+			answer, err := http.ReadResponse(answers, nil)
+			if err != nil {
+				t.Fatalf("a request got no answer: %v", err)
+			}
+			_ = answer.Body.Close()
+			last = answer.Close
 		}
-		_ = answer.Body.Close()
-		last = answer.Close
-	}
-	if early := time.Since(began); early < notice*2/3 {
-		t.Errorf("the connection ended after %v, when a balancer may still send the next one here", early)
-	}
+		if early := time.Since(began); early < notice*2/3 {
+			t.Errorf("the connection ended after %v, when a balancer may still send the next one here", early)
+		}
+	})
 }

@@ -17,9 +17,10 @@ import (
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/calm"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
-// These tests run on hosts that stall for seconds. Long deadlines cover most of that. But a query with an ID is unavailable if a
+// The tests that judge time run in virtual time: see bubble_test.go. The others run on hosts that stall for seconds. Long deadlines cover most of that. But a query with an ID is unavailable if a
 // stall holds up the registrars' verdict, whatever its deadline. So it is sent again, though only if package calm saw such a stall.
 
 const (
@@ -37,8 +38,10 @@ func TestMain(m *testing.M) {
 var starting = make(chan struct{}, 4)
 
 func start(t testing.TB, o tiny.Options) *tiny.Cluster {
-	starting <- struct{}{}
-	defer func() { <-starting }()
+	if bubble.Of(t) == nil {
+		starting <- struct{}{}
+		defer func() { <-starting }()
+	}
 	o.Deadline = cmp.Or(o.Deadline, longDeadline)
 	c := tiny.Start(t, o)
 	calm.Await()

@@ -1,8 +1,6 @@
 package gateway_test
 
 import (
-	"encoding/json"
-	"net"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -20,15 +18,14 @@ import (
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
 	"google.golang.org/grpc/status"
-	grpcxds "google.golang.org/grpc/xds"
 	"google.golang.org/protobuf/proto"
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/xds"
-	"larkspur/lab/calm"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 func orPanic[T any](value T, err error) T {
@@ -39,7 +36,7 @@ func orPanic[T any](value T, err error) T {
 }
 
 func openChannel(t *testing.T, target string, options ...grpc.DialOption) *grpc.ClientConn {
-	conn := orPanic(grpc.NewClient(target, append(options, againAfterAStall)...))
+	conn := orPanic(newChannel(t, target, append(options, againAfterAStall)...))
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
 }
@@ -55,43 +52,42 @@ func startSecured(t *testing.T) (*tiny.Cluster, string, grpc.DialOption) {
 }
 
 func TestACallerWhoseEveryCallFailsEjectsNoGateway(t *testing.T) {
-	c, dir, security := startSecured(t)
-	server := c.Dispatchers[0].GRPC
-	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.TLS(filepath.Join(dir, auth.CAFile)), server)))
-	steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
-	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop.example", steered, security))
-	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+orPanic(auth.Load(dir, node.Client)).Token())
-	if _, err := service.ModelInfer(ctx, message("first")); err != nil {
-		t.Fatal(err)
-	}
-	// A caller that had ejected its gateways would go to its spares, and the server is not among those.
-	reachesServer := func() bool {
-		var picked peer.Peer
-		if _, err := service.ModelInfer(t.Context(), message(""), grpc.Peer(&picked)); status.Code(err) != codes.Unauthenticated {
-			t.Fatalf("a call with no token got %v", err)
+	inVirtualTime(t, func(t *testing.T) {
+		c, dir, security := startSecured(t)
+		server := c.Dispatchers[0].GRPC
+		steered := steeredThrough(t, filepath.Join(dir, auth.CAFile), server)
+		service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop.example", steered, security))
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+orPanic(auth.Load(dir, node.Client)).Token())
+		if _, err := service.ModelInfer(ctx, message("first")); err != nil {
+			t.Fatal(err)
 		}
-		return picked.Addr.String() == server
-	}
-	tiny.Eventually(t, "its token has had it steered, though its file has no key", func() bool { return !reachesServer() })
-	const calls = 600
-	reached := 0
-	for range calls {
-		time.Sleep(3 * time.Millisecond)
-		calm.Await() // a server that wakes has yet to hear the other gateway
-		if reachesServer() {
-			reached++
+		// A caller that had ejected its gateways would go to its spares, and the server is not among those.
+		reachesServer := func() bool {
+			var picked peer.Peer
+			if _, err := service.ModelInfer(t.Context(), message(""), grpc.Peer(&picked)); status.Code(err) != codes.Unauthenticated {
+				t.Fatalf("a call with no token got %v", err)
+			}
+			return picked.Addr.String() == server
 		}
-	}
-	if reached < calls*4/10 || reached > calls*7/10 {
-		t.Errorf("one of two gateways got %d of %d calls", reached, calls)
-	}
+		tiny.Eventually(t, "its token has had it steered, though its file has no key", func() bool { return !reachesServer() })
+		const calls = 600
+		reached := 0
+		for range calls {
+			time.Sleep(3 * time.Millisecond)
+			if reachesServer() {
+				reached++
+			}
+		}
+		if reached < calls*4/10 || reached > calls*7/10 {
+			t.Errorf("one of two gateways got %d of %d calls", reached, calls)
+		}
+	})
 }
 
 func TestANewChannelsFirstCallIsAnswered(t *testing.T) {
 	c := start(t, tiny.Options{})
-	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.Plaintext(), c.Dispatchers[0].GRPC)))
 	for range 100 {
-		steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
+		steered := steeredThrough(t, "", c.Dispatchers[0].GRPC)
 		conn := openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		if _, err := pb.NewGRPCInferenceServiceClient(conn).ModelInfer(t.Context(), message("")); err != nil {
 			t.Fatal(err)
@@ -101,55 +97,58 @@ func TestANewChannelsFirstCallIsAnswered(t *testing.T) {
 
 // A dispatcher that stood by is not ready between the death of the only cell and the arrival of its machines.
 func TestACallerReachesAServerThatIsNotReadyOnceTheOthersAreDead(t *testing.T) {
-	c := start(t, tiny.Options{RealModel: true}) // so it has no machines
-	server, dead := c.Dispatchers[0], c.Dispatchers[1]
-	dead.Kill()
-	dead.Gateway.Close()
-	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.Plaintext(), server.GRPC)))
-	steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
-	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials())))
-	for range 100 {
-		time.Sleep(5 * time.Millisecond)
-		if _, err := service.ServerLive(t.Context(), &pb.ServerLiveRequest{}); err != nil {
-			t.Fatal(err)
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{RealModel: true}) // so it has no machines
+		server, dead := c.Dispatchers[0], c.Dispatchers[1]
+		dead.Kill()
+		dead.Gateway.Close()
+		steered := steeredThrough(t, "", server.GRPC)
+		service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials())))
+		for range 100 {
+			time.Sleep(5 * time.Millisecond)
+			if _, err := service.ServerLive(t.Context(), &pb.ServerLiveRequest{}); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
+	})
 }
 
 func TestTheLoadTrailerSteersWeightedRoundRobinAwayFromAStoppingGateway(t *testing.T) {
-	c := start(t, tiny.Options{NotReadyFor: time.Minute})
-	stopping := c.Dispatchers[0]
-	both := manual.NewBuilderWithScheme("both")
-	both.InitialState(resolver.State{Addresses: []resolver.Address{{Addr: stopping.GRPC}, {Addr: c.Dispatchers[1].GRPC}}})
-	policy := grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"weighted_round_robin": {"blackoutPeriod": "0s", "weightUpdatePeriod": "0.1s"}}]}`)
-	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "both:///", grpc.WithResolvers(both), policy, grpc.WithTransportCredentials(insecure.NewCredentials())))
-	calls, reports := 0, 0
-	percent := func() (reached int) {
-		for range 100 {
-			var picked peer.Peer
-			var trailer metadata.MD
-			orPanic(service.ServerReady(t.Context(), &pb.ServerReadyRequest{}, grpc.Peer(&picked), grpc.Trailer(&trailer)))
-			calls++
-			for _, value := range trailer.Get(xds.LoadTrailer) {
-				var report orca.OrcaLoadReport
-				if err := proto.Unmarshal([]byte(value), &report); err != nil || report.GetRpsFractional() <= 0 {
-					t.Fatalf("the report is %v: %v", &report, err)
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{NotReadyFor: time.Minute})
+		stopping := c.Dispatchers[0]
+		both := manual.NewBuilderWithScheme("both")
+		both.InitialState(resolver.State{Addresses: []resolver.Address{{Addr: stopping.GRPC}, {Addr: c.Dispatchers[1].GRPC}}})
+		policy := grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"weighted_round_robin": {"blackoutPeriod": "0s", "weightUpdatePeriod": "0.1s"}}]}`)
+		service := pb.NewGRPCInferenceServiceClient(openChannel(t, "both:///", grpc.WithResolvers(both), policy, grpc.WithTransportCredentials(insecure.NewCredentials())))
+		calls, reports := 0, 0
+		percent := func() (reached int) {
+			for range 100 {
+				var picked peer.Peer
+				var trailer metadata.MD
+				orPanic(service.ServerReady(t.Context(), &pb.ServerReadyRequest{}, grpc.Peer(&picked), grpc.Trailer(&trailer)))
+				calls++
+				for _, value := range trailer.Get(xds.LoadTrailer) {
+					var report orca.OrcaLoadReport
+					if err := proto.Unmarshal([]byte(value), &report); err != nil || report.GetRpsFractional() <= 0 {
+						t.Fatalf("the report is %v: %v", &report, err)
+					}
+					reports++
 				}
-				reports++
+				if picked.Addr.String() == stopping.GRPC {
+					reached++
+				}
 			}
-			if picked.Addr.String() == stopping.GRPC {
-				reached++
-			}
+			return reached
 		}
-		return reached
-	}
-	began := time.Now()
-	tiny.Eventually(t, "equal cells get equal shares", func() bool { p := percent(); return p > 40 && p < 60 })
-	stopping.Post(func() { stopping.Gateway.Stop(func() {}) })
-	tiny.Eventually(t, "the stopping gateway gets next to nothing", func() bool { return percent() <= 1 })
-	if most := 2 * (2 + int(time.Since(began)/(50*time.Millisecond))); reports > most {
-		t.Errorf("%d of %d answers had a report, and %d would do", reports, calls, most)
-	}
+		began := time.Now()
+		tiny.Eventually(t, "equal cells get equal shares", func() bool { p := percent(); return p > 40 && p < 60 })
+		stopping.Post(func() { stopping.Gateway.Stop(func() {}) })
+		tiny.Eventually(t, "the stopping gateway gets next to nothing", func() bool { return percent() <= 1 })
+		if most := 2 * (2 + int(time.Since(began)/(50*time.Millisecond))); reports > most {
+			t.Errorf("%d of %d answers had a report, and %d would do", reports, calls, most)
+		}
+	})
 }
 
 func TestDiscoveryWithoutATokenIsBounded(t *testing.T) {
@@ -185,26 +184,30 @@ func TestDiscoveryWithoutATokenIsBounded(t *testing.T) {
 }
 
 func TestAStoppingServerSendsACallerWithAListToTheNext(t *testing.T) {
-	d := start(t, tiny.Options{}).Dispatchers
-	steeredBy(t, d[0].GRPC, d[1].GRPC)
-	d[0].Post(func() { d[0].Gateway.Stop(func() {}) })
-	tiny.Eventually(t, "it asks the second", d[1].Gateway.Steers)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers
+		steeredBy(t, d[0].GRPC, d[1].GRPC)
+		d[0].Post(func() { d[0].Gateway.Stop(func() {}) })
+		tiny.Eventually(t, "it asks the second", d[1].Gateway.Steers)
+	})
 }
 
 func TestACallerWhoseListHasNoServerLeftKeepsItsGateways(t *testing.T) {
-	d := start(t, tiny.Options{}).Dispatchers
-	gone := orPanic(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	t.Cleanup(func() { _ = gone.Close() })
-	var tries atomic.Int32
-	go func() {
-		for c, err := gone.Accept(); err == nil; c, err = gone.Accept() {
-			tries.Add(1)
-			_ = c.Close()
-		}
-	}()
-	call, stopped := steeredBy(t, d[0].GRPC, gone.Addr().String()), make(chan struct{})
-	d[0].Post(func() { d[0].Gateway.Stop(func() { close(stopped) }) })
-	<-stopped
-	tiny.Eventually(t, "the second server has failed it", func() bool { return tries.Load() > 1 })
-	tiny.Eventually(t, "a call is answered", func() bool { return call(longDeadline) == nil })
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers
+		gone := orPanic(bubble.Of(t).Callers().Listen())
+		t.Cleanup(func() { _ = gone.Close() })
+		var tries atomic.Int32
+		go func() {
+			for c, err := gone.Accept(); err == nil; c, err = gone.Accept() {
+				tries.Add(1)
+				_ = c.Close()
+			}
+		}()
+		call, stopped := steeredBy(t, d[0].GRPC, gone.Addr().String()), make(chan struct{})
+		d[0].Post(func() { d[0].Gateway.Stop(func() { close(stopped) }) })
+		<-stopped
+		tiny.Eventually(t, "the second server has failed it", func() bool { return tries.Load() > 1 })
+		tiny.Eventually(t, "a call is answered", func() bool { return call(longDeadline) == nil })
+	})
 }

@@ -12,7 +12,7 @@ import (
 
 	"google.golang.org/grpc/credentials/insecure"
 
-	"larkspur/internal/base/netloop"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
@@ -38,7 +38,7 @@ func TestOnAStreamOnlyQueriesWithoutIDsWaitForThoseBeforeThem(t *testing.T) {
 	t.Parallel()
 	const queries = 60 // each is known by its size, and those of even size have IDs
 	h := &hoarder{jobs: make(chan *gateway.Job, queries)}
-	d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
+	d := before(t, func(loop node.Env) gateway.Backend { h.loop = loop; return h })
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	stream, err := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(ctx)
@@ -83,7 +83,7 @@ func TestOnAStreamOnlyQueriesWithoutIDsWaitForThoseBeforeThem(t *testing.T) {
 func TestOnAStreamNoQueryWaitsBehindOneWithALongerDeadline(t *testing.T) {
 	t.Parallel()
 	h := &hoarder{jobs: make(chan *gateway.Job, 1)}
-	d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
+	d := before(t, func(loop node.Env) gateway.Backend { h.loop = loop; return h })
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	stream, err := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(ctx)
@@ -107,7 +107,7 @@ func TestOnAStreamNoQueryWaitsBehindOneWithALongerDeadline(t *testing.T) {
 func TestAStreamsOwnDeadlineKeepsItsAnswersInOrder(t *testing.T) {
 	t.Parallel()
 	h := &hoarder{jobs: make(chan *gateway.Job, 1)}
-	d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
+	d := before(t, func(loop node.Env) gateway.Backend { h.loop = loop; return h })
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	stream, err := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(ctx)
@@ -154,7 +154,7 @@ func TestOneOddDeadlineLeavesTheOtherAnswersOfAStreamInOrder(t *testing.T) {
 	t.Parallel()
 	for _, deadline := range []time.Duration{time.Minute, 15 * time.Second} {
 		h := &hoarder{jobs: make(chan *gateway.Job, 1)}
-		d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
+		d := before(t, func(loop node.Env) gateway.Backend { h.loop = loop; return h })
 		stream := orPanic(dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context()))
 		odd, first := h.send(t, stream, 1, deadline), h.send(t, stream, 2, 30*time.Second)
 		h.end(h.send(t, stream, 3, 30*time.Second))
@@ -171,7 +171,7 @@ func TestOneOddDeadlineLeavesTheOtherAnswersOfAStreamInOrder(t *testing.T) {
 func TestAQueryWithoutAnIDThatIsRefusedKeepsItsPlaceOnItsStream(t *testing.T) {
 	for want, fill := range map[string]func(*gateway.Gateway) func(){"overloaded": (*gateway.Gateway).FillBacklog, "unavailable": (*gateway.Gateway).Fill} {
 		h := &hoarder{jobs: make(chan *gateway.Job, 1)}
-		d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
+		d := before(t, func(loop node.Env) gateway.Backend { h.loop = loop; return h })
 		stream := orPanic(dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context()))
 		first, release := h.send(t, stream, 1, time.Minute), fill(d.Gateway)
 		_, _ = stream.Send(message("")), stream.Send(message(strings.Repeat("too long", 50)))

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"larkspur/internal/base/netloop"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
@@ -34,7 +34,7 @@ func TestAStreamsErrorIsAsTritonsClientsExpectIt(t *testing.T) {
 
 func TestAHalfClosedStreamEndsWithItsQuerysError(t *testing.T) {
 	h := &hoarder{jobs: make(chan *gateway.Job, 1)}
-	d := before(t, func(loop *netloop.Loop) gateway.Backend { h.loop = loop; return h })
+	d := before(t, func(loop node.Env) gateway.Backend { h.loop = loop; return h })
 	service := dialGRPC(t, d, insecure.NewCredentials())
 	stream := orPanic(service.ModelStreamInfer(metadata.AppendToOutgoingContext(t.Context(), "triton_grpc_error", "true")))
 	j := h.send(t, stream, 1, time.Minute)

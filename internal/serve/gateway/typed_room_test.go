@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"larkspur/internal/base/netloop"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
@@ -39,7 +39,7 @@ func (n *negatives) State() gateway.State {
 
 func TestATypedAnswerNeedsRoomForItsTypedSize(t *testing.T) {
 	for room, fits := range map[int64]bool{32 << 20: false, gateway.MaxHeldBytes: true} { // one answer may have only a share of the room
-		d := before(t, func(*netloop.Loop) gateway.Backend { return new(negatives) })
+		d := before(t, func(node.Env) gateway.Backend { return new(negatives) })
 		defer d.Gateway.FillBut(room)()
 		request := &pb.ModelInferRequest{ModelName: "m", Inputs: message("").GetInputs()[1:]}
 		_, err := dialGRPC(t, d, insecure.NewCredentials()).ModelInfer(t.Context(), request, grpc.MaxCallRecvMsgSize(64<<20))

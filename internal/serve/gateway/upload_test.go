@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -16,13 +15,14 @@ import (
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 func TestAStopWaitsForAQueryThatIsStillArriving(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	d := start(t, tiny.Options{}).Dispatchers[0]
-	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", d.Addr)
+	socket, err := bubble.Dial(t.Context(), t, d.Addr)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,28 +50,28 @@ func TestAStopWaitsForAQueryThatIsStillArriving(t *testing.T) {
 }
 
 func TestAStoppingGatewayAnswersProbesAndRefusesAStreamsFurtherQueries(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	d := start(t, tiny.Options{BatchTime: 10 * time.Second}).Dispatchers[0]
-	expect(t, d, "/v2/health/ready", "", 200, "true")
-	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
-	slow := message("slow")
-	slow.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: 30e6}}}
-	_ = stream.Send(slow)
-	tiny.Eventually(t, "it is open", func() bool { open, _ := d.Gateway.Load(); return open == 1 })
-	stopped := make(chan struct{})
-	d.Post(func() { d.Gateway.Stop(func() { close(stopped) }) })
-	tiny.Eventually(t, "it takes no more", d.Gateway.Draining)
-	time.Sleep(100 * time.Millisecond)
-	if code, text := fetch(t, &http.Client{Transport: &http.Transport{}}, "http://"+d.HTTP+"/v2/health/ready", ""); code != http.StatusServiceUnavailable {
-		t.Errorf("a probe got %d %s", code, text)
-	}
-	_ = stream.Send(message("next"))
-	for _, id := range []string{"next", "slow"} {
-		r, err := stream.Recv()
-		if err != nil || r.GetInferResponse().GetId() != id || strings.HasPrefix(r.GetErrorMessage(), "unavailable") != (id == "next") {
-			t.Fatalf("want the end of %s, got %v, %v", id, r, err)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{BatchTime: 10 * time.Second}).Dispatchers[0]
+		expect(t, d, "/v2/health/ready", "", 200, "true")
+		stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
+		slow := message("slow")
+		slow.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: 30e6}}}
+		_ = stream.Send(slow)
+		tiny.Eventually(t, "it is open", func() bool { open, _ := d.Gateway.Load(); return open == 1 })
+		stopped := make(chan struct{})
+		d.Post(func() { d.Gateway.Stop(func() { close(stopped) }) })
+		tiny.Eventually(t, "it takes no more", d.Gateway.Draining)
+		time.Sleep(100 * time.Millisecond)
+		if code, text := fetch(t, &http.Client{Transport: &http.Transport{}}, "http://"+d.HTTP+"/v2/health/ready", ""); code != http.StatusServiceUnavailable {
+			t.Errorf("a probe got %d %s", code, text)
 		}
-	}
-	<-stopped
+		_ = stream.Send(message("next"))
+		for _, id := range []string{"next", "slow"} {
+			r, err := stream.Recv()
+			if err != nil || r.GetInferResponse().GetId() != id || strings.HasPrefix(r.GetErrorMessage(), "unavailable") != (id == "next") {
+				t.Fatalf("want the end of %s, got %v, %v", id, r, err)
+			}
+		}
+		<-stopped
+	})
 }

@@ -31,6 +31,8 @@ type Network struct {
 	// Outside, if set, lets goroutines other than the world's use its processes. It must have fn run on the world's goroutine, at
 	// this same instant and in order. See package bubble.
 	Outside func(fn func())
+	// Cores, unless it is 0, is what every process reports in place of its node's.
+	Cores int
 
 	ports     map[netip.AddrPort]*listener // the latest on each, even if it is closed
 	processes []*Process
@@ -45,10 +47,10 @@ func (n *Network) Start(main *virtual.Node, ip netip.Addr) *Process {
 	return p
 }
 
-// Close ends every process's goroutines, which would otherwise keep the whole world in memory.
+// Close kills every process. Their goroutines would otherwise keep the whole world in memory.
 func (n *Network) Close() {
 	for _, p := range n.processes {
-		p.endTasks()
+		p.main.Kill()
 	}
 }
 

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"iter"
@@ -49,7 +50,9 @@ func (p *Process) do(fn func()) {
 
 // die does what Linux does once a process has gone.
 func (p *Process) die() {
-	p.endTasks()
+	for t := range p.tasks.All {
+		t.stop()
+	}
 	for _, l := range p.listeners {
 		l.close()
 	}
@@ -68,7 +71,7 @@ func (p *Process) Now() time.Time {
 }
 
 // Cores implements process.Process.
-func (p *Process) Cores() int { return p.main.Cores() }
+func (p *Process) Cores() int { return cmp.Or(p.network.Cores, p.main.Cores()) }
 
 // task is a goroutine.
 type task struct {
@@ -112,12 +115,6 @@ func (p *Process) resume(t *task) {
 	p.running = t
 	t.next()
 	p.running = nil
-}
-
-func (p *Process) endTasks() {
-	for t := range p.tasks.All {
-		t.stop()
-	}
 }
 
 // signal implements process.Signal.

@@ -21,7 +21,7 @@ type stream struct {
 
 const (
 	recordHeader = 12
-	// maxRecord is how far a window or a buffer may be overfilled, since records aren't split. It is a packet's size on loopback.
+	// maxRecord is a packet's size on loopback. A send buffer or a read may go over its size by as much.
 	maxRecord = 64 << 10
 )
 
@@ -94,6 +94,30 @@ func (s *stream) take(bytes int) (records []byte, size int) {
 		s.clear()
 	}
 	return records, size
+}
+
+// takeExactly is take that never goes over. A record that doesn't fit is split, if it is the first.
+func (s *stream) takeExactly(bytes int) (records []byte, size int) {
+	if s.size <= bytes || bytes <= 0 {
+		return s.take(bytes)
+	}
+	fits := 0
+	for r := record(s.buffer[s.head:]); fits+r.size() <= bytes; r = r[r.encodedLength():] {
+		fits += r.size()
+	}
+	if fits > 0 {
+		return s.take(fits)
+	}
+	first, _ := s.take(1)
+	data, calls := expand(nil, first)
+	var split stream
+	split.tail(true).add(callsField, calls)
+	split.write(data[:bytes])
+	split.open = false
+	split.write(data[bytes:])
+	split.append(s.buffer[s.head:], s.size)
+	*s = split
+	return s.take(bytes)
 }
 
 func (s *stream) clear() { *s = stream{buffer: s.buffer[:0]} }

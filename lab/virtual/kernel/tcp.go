@@ -13,8 +13,6 @@ import (
 // These are Linux's usual values, with buffers that have grown on a busy connection.
 const (
 	sendBuffer, usualReceiveBuffer = 4 << 20, 2 << 20
-	// firstWindow is what a sender may send before it has heard of its peer's buffer.
-	firstWindow = 64 << 10
 	// An acknowledgement waits for ackDelay, in case a segment can carry it, unless it is for promptAckBytes.
 	ackDelay, promptAckBytes = 40 * time.Millisecond, 2 * maxRecord
 	// usualRetryFor is how long unacknowledged bytes are sent again.
@@ -96,7 +94,7 @@ type tcp Conn
 
 func (c *tcp) init() {
 	k := c.process.kernel
-	c.dialed, c.window, c.promised, c.receiveBuffer, c.retryFor = k.Now(), firstWindow, firstWindow, usualReceiveBuffer, usualRetryFor
+	c.dialed, c.receiveBuffer, c.retryFor = k.Now(), usualReceiveBuffer, usualRetryFor
 	c.transmit, c.giveUp = c.send, k.NewTimer(c.checkProgress)
 	c.ack = k.NewTimer(func() {
 		c.ackPending = false
@@ -109,7 +107,7 @@ func (c *tcp) init() {
 func (c *tcp) limit() int64 { return c.received - int64(c.in.size) + c.receiveBuffer }
 
 // windowHasGrown reports whether the peer should be told of new room.
-func (c *tcp) windowHasGrown() bool { return c.limit()-c.promised >= c.receiveBuffer/2 }
+func (c *tcp) windowHasGrown() bool { return c.limit()-c.promised >= max(c.receiveBuffer/2, 1) }
 
 func (c *tcp) Opened(node.Conn) {
 	if c.listener != nil {
@@ -117,6 +115,7 @@ func (c *tcp) Opened(node.Conn) {
 	}
 	hello, _ := c.local.MarshalBinary() // it never fails
 	copy(c.link.Reserve(kindHello, len(hello), 0), hello)
+	c.window = usualReceiveBuffer // the server's, which its half of the handshake would carry
 	c.establish()
 	(*Conn)(c).notify()
 }
@@ -131,9 +130,11 @@ func (c *tcp) send() {
 	if !c.established || c.broken {
 		return
 	}
-	records, size := c.queued.take(int(c.window - c.transmitted))
-	if size > 0 || c.windowHasGrown() || c.received-c.told >= promptAckBytes {
-		c.sendSegment(records, size)
+	for c.queued.size > 0 && c.transmitted < c.window {
+		c.sendSegment(c.queued.takeExactly(int(c.window - c.transmitted)))
+	}
+	if c.windowHasGrown() || c.received-c.told >= promptAckBytes {
+		c.sendSegment(nil, 0)
 	}
 	if c.acknowledged < c.sent && !c.watching {
 		c.watching, c.progressed = true, c.process.kernel.Now()
@@ -176,7 +177,7 @@ func (c *tcp) Frame(_ node.Conn, kind byte, body []byte) {
 	case kindHello:
 		var remote netip.AddrPort
 		_ = remote.UnmarshalBinary(body) // we have written it
-		c.remote = remote
+		c.remote, c.promised = remote, usualReceiveBuffer
 		c.establish()
 		c.listener.complete((*Conn)(c))
 	case kindSegment:
