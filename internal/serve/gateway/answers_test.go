@@ -25,7 +25,6 @@ import (
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/route"
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 	"larkspur/lab/virtual/bubble"
 )
@@ -191,9 +190,11 @@ func TestALargeJSONAnswerIsNeverHeldWhole(t *testing.T) {
 }
 
 func TestAPredictionThatWaitedOutAPauseIsNotSent(t *testing.T) {
-	p, d := beforeAPadder(t, 12)
-	p.pause.Store(int64(300 * time.Millisecond))
-	expect(t, d, inferPath, body("", 100*time.Millisecond), 504, "held up")
+	inVirtualTime(t, func(t *testing.T) {
+		p, d := beforeAPadder(t, 12)
+		p.pause.Store(int64(300 * time.Millisecond))
+		expect(t, d, inferPath, body("", 100*time.Millisecond), 504, "held up")
+	})
 }
 
 // slowLink reads about 2 MB a second.
@@ -231,23 +232,24 @@ func askSlowly(t *testing.T, d tiny.Dispatcher, calls int) (pb.GRPCInferenceServ
 }
 
 func TestASlowLinkIsNotTakenForASilentOne(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	const calls = 150
-	p, d := beforeAPadder(t, 80_000)
-	service, ends := askSlowly(t, d, calls)
-	tiny.Eventually(t, "all are scored", func() bool { return p.started.Load() == calls })
-	time.Sleep(2500 * time.Millisecond)
-	if _, err := service.ModelInfer(t.Context(), message("later")); err != nil {
-		t.Error(err)
-	}
-	for range calls {
-		if err := <-ends; err != nil {
-			t.Fatal(err)
+	inVirtualTime(t, func(t *testing.T) {
+		const calls = 150
+		p, d := beforeAPadder(t, 80_000)
+		service, ends := askSlowly(t, d, calls)
+		tiny.Eventually(t, "all are scored", func() bool { return p.started.Load() == calls })
+		time.Sleep(2500 * time.Millisecond)
+		if _, err := service.ModelInfer(t.Context(), message("later")); err != nil {
+			t.Error(err)
 		}
-	}
+		for range calls {
+			if err := <-ends; err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
 }
 
+// It needs real sockets. In virtual time all the answers are written at one instant, ahead of the warning that the stop waits on.
 func TestAStopWaitsForASlowReader(t *testing.T) {
 	t.Parallel()
 	const calls = 50
@@ -292,29 +294,31 @@ func TestAConnectionIsInUseUntilItsAnswerHasLeft(t *testing.T) {
 }
 
 func TestACallerThatReadsItsAnswerLateIsServedAgain(t *testing.T) {
-	t.Parallel()
-	_, d := beforeAPadder(t, 2<<20)
-	conn := dial(t, d.HTTP)
-	for i, late := range []time.Duration{3 * time.Second, 0} {
-		_, _ = io.WriteString(conn, post(body(fmt.Sprint(i), 0)))
-		time.Sleep(late)
-		if code, text := readAnswer(t, conn); code != http.StatusOK {
-			t.Fatalf("got %d %s", code, text)
+	inVirtualTime(t, func(t *testing.T) {
+		_, d := beforeAPadder(t, 2<<20)
+		conn := dial(t, d.HTTP)
+		for i, late := range []time.Duration{3 * time.Second, 0} {
+			_, _ = io.WriteString(conn, post(body(fmt.Sprint(i), 0)))
+			time.Sleep(late)
+			if code, text := readAnswer(t, conn); code != http.StatusOK {
+				t.Fatalf("got %d %s", code, text)
+			}
 		}
-	}
+	})
 }
 
 func TestEveryBackendIsToldOfTheSilenceBeforeARequest(t *testing.T) {
-	t.Parallel()
-	const silence = heldFor
-	p, d := beforeAPadder(t, 12)
-	conn := dial(t, d.HTTP)
-	time.Sleep(silence)
-	_, _ = io.WriteString(conn, post(body("a", 0)))
-	readAnswer(t, conn)
-	if time.Duration(p.age.Load()) < silence*9/10 {
-		t.Errorf("it was sent %v before", time.Duration(p.age.Load()))
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		const silence = heldFor
+		p, d := beforeAPadder(t, 12)
+		conn := dial(t, d.HTTP)
+		time.Sleep(silence)
+		_, _ = io.WriteString(conn, post(body("a", 0)))
+		readAnswer(t, conn)
+		if time.Duration(p.age.Load()) < silence*9/10 {
+			t.Errorf("it was sent %v before", time.Duration(p.age.Load()))
+		}
+	})
 }
 
 func rawMessage() *pb.ModelInferRequest {

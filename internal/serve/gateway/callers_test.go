@@ -136,27 +136,29 @@ func TestWatchesWithoutATokenShutOutNeitherQueriesNorProbes(t *testing.T) {
 }
 
 func TestACallerThatNeverReadsLeavesRoomForOthers(t *testing.T) {
-	const streams, each = 18, 1000
-	_, d := beforeAPadder(t, 1000)
-	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	for range streams {
-		stream, _ := pb.NewGRPCInferenceServiceClient(conn).ModelStreamInfer(t.Context())
-		for i := range each {
-			_ = stream.Send(message(""))
-			if i%20 == 0 {
-				time.Sleep(time.Millisecond) // a burst of all would be a flood as well
+	inVirtualTime(t, func(t *testing.T) {
+		const streams, each = 18, 1000
+		_, d := beforeAPadder(t, 1000)
+		conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		for range streams {
+			stream, _ := pb.NewGRPCInferenceServiceClient(conn).ModelStreamInfer(t.Context())
+			for i := range each {
+				_ = stream.Send(message(""))
+				if i%20 == 0 {
+					time.Sleep(time.Millisecond) // a burst of all would be a flood as well
+				}
 			}
 		}
-	}
-	tiny.Eventually(t, "its answers wait", func() bool { open, _ := d.Gateway.Load(); return open >= gateway.MaxOpen/2 })
-	for range 10 {
-		time.Sleep(50 * time.Millisecond)
-		expect(t, d, inferPath, body("", 0), 200, "scores")
-	}
+		tiny.Eventually(t, "its answers wait", func() bool { open, _ := d.Gateway.Load(); return open >= gateway.MaxOpen/2 })
+		for range 10 {
+			time.Sleep(50 * time.Millisecond)
+			expect(t, d, inferPath, body("", 0), 200, "scores")
+		}
+	})
 }
 
 func TestACompressedMessageThatIsRefusedKeepsItsID(t *testing.T) {

@@ -24,54 +24,58 @@ import (
 )
 
 func TestAShedQueryIsRefusedOnceAndSpendsItsID(t *testing.T) {
-	c := start(t, tiny.Options{})
-	d := c.Dispatchers[0]
-	service := dialGRPC(t, d, insecure.NewCredentials())
-	stream, _ := service.ModelStreamInfer(t.Context())
-	expect(t, d, inferPath, body("answered", 0), 200, scores)
-	for name, send := range map[string]func(id string) string{
-		"rest": func(id string) string {
-			_, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, body(id, 0))
-			return text
-		},
-		"grpc": func(id string) string {
-			_, err := service.ModelInfer(t.Context(), message(id))
-			return status.Convert(err).Message()
-		},
-		"stream": func(id string) string {
-			r, _ := askOn(stream, message(id))
-			return r.GetErrorMessage()
-		},
-	} {
-		release := d.Gateway.FillBacklog()
-		for _, id := range []string{name, name + `"quoted"`} {
-			if got := send(id); !strings.Contains(got, "overloaded: query") {
-				t.Errorf("%s: got %q", id, got)
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		d := c.Dispatchers[0]
+		service := dialGRPC(t, d, insecure.NewCredentials())
+		stream, _ := service.ModelStreamInfer(t.Context())
+		expect(t, d, inferPath, body("answered", 0), 200, scores)
+		for name, send := range map[string]func(id string) string{
+			"rest": func(id string) string {
+				_, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, body(id, 0))
+				return text
+			},
+			"grpc": func(id string) string {
+				_, err := service.ModelInfer(t.Context(), message(id))
+				return status.Convert(err).Message()
+			},
+			"stream": func(id string) string {
+				r, _ := askOn(stream, message(id))
+				return r.GetErrorMessage()
+			},
+		} {
+			release := d.Gateway.FillBacklog()
+			for _, id := range []string{name, name + `"quoted"`} {
+				if got := send(id); !strings.Contains(got, "overloaded: query") {
+					t.Errorf("%s: got %q", id, got)
+				}
+				expect(t, c.Dispatchers[1], inferPath, body(id, 0), 409, "duplicate")
 			}
-			expect(t, c.Dispatchers[1], inferPath, body(id, 0), 409, "duplicate")
+			if !strings.Contains(send("answered"), "duplicate ID") {
+				t.Errorf("%s: an ID that has been answered got a second response", name)
+			}
+			release()
 		}
-		if !strings.Contains(send("answered"), "duplicate ID") {
-			t.Errorf("%s: an ID that has been answered got a second response", name)
-		}
-		release()
-	}
+	})
 }
 
 func TestAFloodIsTurnedAwayWithItsIDsUnspentButIsShedOnAStream(t *testing.T) {
-	c := start(t, tiny.Options{})
-	d := c.Dispatchers[0]
-	service := dialGRPC(t, d, insecure.NewCredentials())
-	stream, _ := service.ModelStreamInfer(t.Context())
-	defer d.Gateway.FillBacklog()()
-	d.Gateway.UseUpSheds()
-	if _, err := service.ModelInfer(t.Context(), message("a")); status.Code(err) != codes.Unavailable {
-		t.Errorf("a unary call got %v", err)
-	}
-	expect(t, d, inferPath, body("a", 0), 503, "short of CPU")
-	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 200, scores)
-	if r, err := askOn(stream, message("b")); !strings.HasPrefix(r.GetErrorMessage(), "overloaded") {
-		t.Errorf("a streamed query got %v %v", r, err)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		d := c.Dispatchers[0]
+		service := dialGRPC(t, d, insecure.NewCredentials())
+		stream, _ := service.ModelStreamInfer(t.Context())
+		defer d.Gateway.FillBacklog()()
+		d.Gateway.UseUpSheds()
+		if _, err := service.ModelInfer(t.Context(), message("a")); status.Code(err) != codes.Unavailable {
+			t.Errorf("a unary call got %v", err)
+		}
+		expect(t, d, inferPath, body("a", 0), 503, "short of CPU")
+		expect(t, c.Dispatchers[1], inferPath, body("a", 0), 200, scores)
+		if r, err := askOn(stream, message("b")); !strings.HasPrefix(r.GetErrorMessage(), "overloaded") {
+			t.Errorf("a streamed query got %v %v", r, err)
+		}
+	})
 }
 
 // deflate is the compression that gRPC's C core offers beside gzip.

@@ -28,7 +28,6 @@ import (
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/lab/calm"
 	"larkspur/lab/tiny"
 )
 
@@ -146,43 +145,47 @@ func TestBadRequestsAreNamedAndSpendNoID(t *testing.T) {
 }
 
 func TestARefusalIsTheOnlyResponse(t *testing.T) {
-	c := start(t, tiny.Options{BatchTime: 10 * time.Second})
-	if code, text := fetch(t, http.DefaultClient, "http://"+c.Dispatchers[0].HTTP+inferPath, body("a", 2*time.Second)); code != 429 && code != 504 {
-		t.Errorf("got %d %s, want a refusal", code, text)
-	}
-	expect(t, c.Dispatchers[1], inferPath, body("a", 2*time.Second), 409, "duplicate")
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{BatchTime: 10 * time.Second})
+		if code, text := fetch(t, http.DefaultClient, "http://"+c.Dispatchers[0].HTTP+inferPath, body("a", 2*time.Second)); code != 429 && code != 504 {
+			t.Errorf("got %d %s, want a refusal", code, text)
+		}
+		expect(t, c.Dispatchers[1], inferPath, body("a", 2*time.Second), 409, "duplicate")
+	})
 }
 
 func TestRacingCopiesGetOneResponse(t *testing.T) {
-	c := start(t, tiny.Options{})
-	for id := range 30 {
-		var wg sync.WaitGroup
-		got, span := make([]int, 4), calm.Begin()
-		for i := range got {
-			wg.Go(func() {
-				got[i], _ = fetch(t, http.DefaultClient, "http://"+c.Dispatchers[i%2].HTTP+inferPath, body(fmt.Sprint(id), 0))
-			})
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		for id := range 30 {
+			var wg sync.WaitGroup
+			got := make([]int, 4)
+			for i := range got {
+				wg.Go(func() {
+					got[i], _ = fetch(t, http.DefaultClient, "http://"+c.Dispatchers[i%2].HTTP+inferPath, body(fmt.Sprint(id), 0))
+				})
+			}
+			wg.Wait()
+			slices.Sort(got)
+			if !slices.Equal(got, []int{200, 409, 409, 409}) {
+				t.Fatalf("four copies got %v", got)
+			}
 		}
-		wg.Wait()
-		// A stall can take the verdict from the copy that the others have lost to.
-		slices.Sort(got)
-		noneWon := got[0] == 409 && span.Disturbed()
-		if !slices.Equal(got[1:], []int{409, 409, 409}) || (got[0] != 200 && !noneWon) {
-			t.Fatalf("four copies got %v", got)
-		}
-	}
+	})
 }
 
 func TestNoResponseWithoutRegistrarsAndARetryWorks(t *testing.T) {
-	c := start(t, tiny.Options{})
-	d := c.Dispatchers[0]
-	c.Registrars[0].Kill()
-	thaw := c.Registrars[1].Freeze(t)
-	expect(t, d, inferPath, body("a", 0), 503, "registrars")
-	thaw()
-	tiny.Eventually(t, "the retry is answered", func() bool {
-		code, _ := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, body("a", 0))
-		return code == 200
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		d := c.Dispatchers[0]
+		c.Registrars[0].Kill()
+		thaw := c.Registrars[1].Freeze(t)
+		expect(t, d, inferPath, body("a", 0), 503, "registrars")
+		thaw()
+		tiny.Eventually(t, "the retry is answered", func() bool {
+			code, _ := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, body("a", 0))
+			return code == 200
+		})
 	})
 }
 
@@ -212,30 +215,24 @@ func TestGRPC(t *testing.T) {
 }
 
 func TestStopAnswersWhatIsOpen(t *testing.T) {
-	untilPremiseHolds(t, func() bool { return stopWithTwoOpen(t) })
-}
-
-func stopWithTwoOpen(t *testing.T) (held bool) {
-	d, span := start(t, tiny.Options{BatchTime: 300 * time.Millisecond}).Dispatchers[0], calm.Begin()
-	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
-	_ = stream.Send(message("a"))
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	wg.Go(func() { expect(t, d, inferPath, body("b", 0), 200, scores) })
-	tiny.Eventually(t, "both are open", func() bool { open, _ := d.Gateway.Load(); return open == 2 || span.Disturbed() })
-	time.Sleep(50 * time.Millisecond) // for their verdicts
-	if span.Disturbed() {
-		return false
-	}
-	wg.Add(1)
-	d.Post(func() { d.Gateway.Stop(wg.Done) })
-	if r, err := stream.Recv(); err != nil || r.GetErrorMessage() != "" {
-		t.Errorf("the open query got %v, %v", r, err)
-	}
-	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
-		t.Errorf("the stream ended with %v", err)
-	}
-	return true
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{BatchTime: 300 * time.Millisecond}).Dispatchers[0]
+		stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
+		_ = stream.Send(message("a"))
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		wg.Go(func() { expect(t, d, inferPath, body("b", 0), 200, scores) })
+		tiny.Eventually(t, "both are open", func() bool { open, _ := d.Gateway.Load(); return open == 2 })
+		time.Sleep(50 * time.Millisecond) // for their verdicts
+		wg.Add(1)
+		d.Post(func() { d.Gateway.Stop(wg.Done) })
+		if r, err := stream.Recv(); err != nil || r.GetErrorMessage() != "" {
+			t.Errorf("the open query got %v, %v", r, err)
+		}
+		if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("the stream ended with %v", err)
+		}
+	})
 }
 
 func TestOffLoopbackNeedsTLSAndTheToken(t *testing.T) {

@@ -123,18 +123,20 @@ func TestTheRequestAfterASlowAnswerIsServed(t *testing.T) {
 }
 
 func TestGeneratedIDsNeedNoRegistrarAndCannotBeSentBack(t *testing.T) {
-	c := start(t, tiny.Options{})
-	d := c.Dispatchers[0]
-	for _, r := range c.Registrars {
-		r.Kill()
-	}
-	expect(t, d, inferPath, body("a", 0), 503, "unavailable")
-	code, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, body("", 0))
-	var answer struct {
-		ID string `json:"id"`
-	}
-	if err := json.Unmarshal([]byte(text), &answer); err != nil || code != http.StatusOK || answer.ID == "" {
-		t.Fatalf("got %d %s", code, text)
-	}
-	expect(t, c.Dispatchers[1], inferPath, body(answer.ID, 0), 409, "generated")
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		d := c.Dispatchers[0]
+		for _, r := range c.Registrars {
+			r.Kill()
+		}
+		expect(t, d, inferPath, body("a", 0), 503, "unavailable")
+		code, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, body("", 0))
+		var answer struct {
+			ID string `json:"id"`
+		}
+		if err := json.Unmarshal([]byte(text), &answer); err != nil || code != http.StatusOK || answer.ID == "" {
+			t.Fatalf("got %d %s", code, text)
+		}
+		expect(t, c.Dispatchers[1], inferPath, body(answer.ID, 0), 409, "generated")
+	})
 }

@@ -23,7 +23,6 @@ import (
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/calm"
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 	"larkspur/lab/virtual/bubble"
 )
@@ -146,41 +145,34 @@ func rudeClient(t *testing.T, addr string) (call func(method string, data []byte
 }
 
 func TestHalfSentMessagesAreDropped(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	d := start(t, tiny.Options{}).Dispatchers[0]
-	call := rudeClient(t, d.GRPC)
-	for _, method := range []string{pb.GRPCInferenceService_ModelInfer_FullMethodName, pb.GRPCInferenceService_ModelStreamInfer_FullMethodName} {
-		call(method, binary.BigEndian.AppendUint32([]byte{0}, gateway.MaxBodyBytes), false)
-	}
-	call(pb.GRPCInferenceService_ServerLive_FullMethodName, nil, false)
-	tiny.Eventually(t, "both queries are open", func() bool { open, _ := d.Gateway.Load(); return open == 2 })
-	if _, held := d.Gateway.Load(); held > 64<<10 {
-		t.Errorf("two declared lengths hold %d bytes", held)
-	}
-	awaitDropped(t, "nothing is held", func() bool { return holdsNothing(d.Gateway) })
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers[0]
+		call := rudeClient(t, d.GRPC)
+		for _, method := range []string{pb.GRPCInferenceService_ModelInfer_FullMethodName, pb.GRPCInferenceService_ModelStreamInfer_FullMethodName} {
+			call(method, binary.BigEndian.AppendUint32([]byte{0}, gateway.MaxBodyBytes), false)
+		}
+		call(pb.GRPCInferenceService_ServerLive_FullMethodName, nil, false)
+		tiny.Eventually(t, "both queries are open", func() bool { open, _ := d.Gateway.Load(); return open == 2 })
+		if _, held := d.Gateway.Load(); held > 64<<10 {
+			t.Errorf("two declared lengths hold %d bytes", held)
+		}
+		awaitDropped(t, "nothing is held", func() bool { return holdsNothing(d.Gateway) })
+	})
 }
 
 func TestUnreadUnaryAnswersCountUntilTheyAreDropped(t *testing.T) {
-	long.Test(t)
-	untilPremiseHolds(t, func() bool { return leaveAnswersUnread(t) })
-}
-
-// leaveAnswersUnread must fill the room before the first answers are dropped, so it can't share the CPU with other tests.
-func leaveAnswersUnread(t *testing.T) (held bool) {
-	d, began := start(t, tiny.Options{}).Dispatchers[0], time.Now()
-	late := func() bool { return time.Since(began) >= gateway.TransferTimeout }
-	for d.Gateway.CallBytes() < gateway.MaxCallBytes*3/4 {
-		call, before := rudeClient(t, d.GRPC), d.Gateway.CallBytes()
-		for range 1000 {
-			call(pb.GRPCInferenceService_ServerLive_FullMethodName, make([]byte, 5), true)
+	inVirtualTime(t, func(t *testing.T) {
+		d, began := start(t, tiny.Options{}).Dispatchers[0], time.Now()
+		for d.Gateway.CallBytes() < gateway.MaxCallBytes*3/4 {
+			call, before := rudeClient(t, d.GRPC), d.Gateway.CallBytes()
+			for range 1000 {
+				call(pb.GRPCInferenceService_ServerLive_FullMethodName, make([]byte, 5), true)
+			}
+			tiny.Eventually(t, "the answers count", func() bool { return d.Gateway.CallBytes() >= min(before+10<<20, gateway.MaxCallBytes*3/4) })
 		}
-		tiny.Eventually(t, "the answers count", func() bool { return d.Gateway.CallBytes() >= min(before+10<<20, gateway.MaxCallBytes*3/4) || late() })
-		if late() {
-			return false
+		if took := time.Since(began); took >= gateway.TransferTimeout {
+			t.Fatalf("the room was full only after %v, when the first answers were due to be dropped", took)
 		}
-	}
-	t.Log("the room was full after", time.Since(began))
-	awaitDropped(t, "there is room again", func() bool { return d.Gateway.CallBytes() <= gateway.MaxCallBytes/2 })
-	return true
+		awaitDropped(t, "there is room again", func() bool { return d.Gateway.CallBytes() <= gateway.MaxCallBytes/2 })
+	})
 }

@@ -12,7 +12,6 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/registrar"
-	"larkspur/lab/calm"
 	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
@@ -41,12 +40,12 @@ func TestAnIdleRESTConnectionsFirstFrameIsAGOAWAYThatDisownsNoRequest(t *testing
 		if got := served(ask, "a"); got != gotPrediction {
 			t.Fatalf("got %s", got)
 		}
-		answered := calm.Begin()
+		answered := time.Now()
 		frame, err := framer.ReadFrame()
 		if goAway, ok := frame.(*http2.GoAwayFrame); !ok || goAway.LastStreamID != math.MaxInt32 {
 			t.Fatalf("got %v, %v", frame, err)
 		}
-		if idle := time.Since(asked); idle < 40*time.Second || answered.Ran() > 55*time.Second {
+		if idle := time.Since(asked); idle < 40*time.Second || time.Since(answered) > 55*time.Second {
 			t.Errorf("it came after %v", idle)
 		}
 	})

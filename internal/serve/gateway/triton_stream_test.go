@@ -33,18 +33,20 @@ func TestAStreamsErrorIsAsTritonsClientsExpectIt(t *testing.T) {
 }
 
 func TestAHalfClosedStreamEndsWithItsQuerysError(t *testing.T) {
-	h := &hoarder{jobs: make(chan *gateway.Job, 1)}
-	d := before(t, func(loop node.Env) gateway.Backend { h.loop = loop; return h })
-	service := dialGRPC(t, d, insecure.NewCredentials())
-	stream := orPanic(service.ModelStreamInfer(metadata.AppendToOutgoingContext(t.Context(), "triton_grpc_error", "true")))
-	j := h.send(t, stream, 1, time.Minute)
-	_ = stream.CloseSend()
-	for range 2 { // the close has then been read
-		orPanic(service.ServerLive(t.Context(), &pb.ServerLiveRequest{}))
-	}
-	h.loop.Post(func() { j.Refuse(wire.Overloaded, nil) })
-	orPanic(stream.Recv())
-	if _, err := stream.Recv(); status.Code(err) != codes.ResourceExhausted {
-		t.Errorf("the stream ended with %v", err)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		h := &hoarder{jobs: make(chan *gateway.Job, 1)}
+		d := before(t, func(loop node.Env) gateway.Backend { h.loop = loop; return h })
+		service := dialGRPC(t, d, insecure.NewCredentials())
+		stream := orPanic(service.ModelStreamInfer(metadata.AppendToOutgoingContext(t.Context(), "triton_grpc_error", "true")))
+		j := h.send(t, stream, 1, time.Minute)
+		_ = stream.CloseSend()
+		for range 2 { // the close has then been read
+			orPanic(service.ServerLive(t.Context(), &pb.ServerLiveRequest{}))
+		}
+		h.loop.Post(func() { j.Refuse(wire.Overloaded, nil) })
+		orPanic(stream.Recv())
+		if _, err := stream.Recv(); status.Code(err) != codes.ResourceExhausted {
+			t.Errorf("the stream ended with %v", err)
+		}
+	})
 }
