@@ -8,10 +8,12 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/input"
 	"larkspur/internal/base/telemetry"
@@ -23,7 +25,7 @@ import (
 func init() {
 	register("apply", groupOperate, "Make the changes that a settings file has since the last one, as one version.", &applyCommand{})
 	register("diff", groupOperate, "Compare a settings file with the cluster. Exits with 0 if they agree, 2 if apply would change something, "+
-		"3 if apply would be refused, and 4 if only commands have made them differ.", &diffCommand{})
+		"3 if apply would be refused, 4 if only commands have made them differ, and 5 if a version of the file lacks its shoppers.", &diffCommand{})
 	register("export", groupOperate, "Print the cluster as a settings file, with no tokens.", &exportCommand{})
 }
 
@@ -74,13 +76,14 @@ func (c *applyCommand) Run(ctx context.Context) error {
 	if err != nil || !c.Wait || c.DryRun {
 		return err
 	}
-	if err := c.watch(ctx, progress{}.settled); err != nil {
+	said := progress{}
+	if err := c.watch(ctx, said.settled); err != nil {
 		return err
 	}
-	return c.checkNoRollback(ctx, change)
+	return c.checkNoRollback(ctx, change, said)
 }
 
-// progress has the last line that was printed of each model's rollout.
+// progress has the latest description of each model's rollout.
 type progress map[string]string
 
 // settled prints how the rollouts have moved. It reports whether all have ended, and every model has machines.
@@ -90,17 +93,20 @@ func (said progress) settled(s telemetry.Status) (bool, error) {
 		m := &s.Models[i]
 		moving := m.Rollout != nil && !hasEnded(m.Rollout.Phase)
 		settled = settled && !moving && m.RatedQPS > 0
-		followed := moving || (m.Rollout != nil && said[m.Name] != "")
-		if followed && said[m.Name] != describeRollout(m) {
-			said[m.Name] = describeRollout(m)
-			fmt.Fprintln(os.Stderr, said[m.Name])
+		if m.Rollout == nil {
+			continue
 		}
+		line := describeRollout(m)
+		if followed := moving || said[m.Name] != ""; followed && said[m.Name] != line {
+			fmt.Fprintln(os.Stderr, line)
+		}
+		said[m.Name] = line
 	}
 	return settled, nil
 }
 
 // checkNoRollback fails if a version that the file asks for has been rolled back. A rollback that the file asks for is no failure.
-func (c *applyCommand) checkNoRollback(ctx context.Context, change admin.Change) error {
+func (c *applyCommand) checkNoRollback(ctx context.Context, change admin.Change, said progress) error {
 	t, err := c.target()
 	if err != nil {
 		return err
@@ -109,10 +115,10 @@ func (c *applyCommand) checkNoRollback(ctx context.Context, change admin.Change)
 	if err != nil {
 		return fmt.Errorf("the change is saved, but its outcome is unknown: %w", err)
 	}
-	if len(r.Fields.RolledBack) > 0 {
-		return fmt.Errorf("%s was rolled back: see 'larkspur models'", strings.Join(r.Fields.RolledBack, " and "))
+	for _, id := range r.Fields.RolledBack {
+		err = errors.Join(err, fmt.Errorf("%s was rolled back (%s)", id, said[catalog.ParseModelID(id).Model]))
 	}
-	return nil
+	return err
 }
 
 func showApplied(t table, r admin.Result) {
@@ -121,17 +127,23 @@ func showApplied(t table, r admin.Result) {
 	switch {
 	case fields.Repeat:
 		t.row("Nothing to change: this file asks for the same as the last.")
-		t.row("A new canary or bake counts from the next version. 'larkspur rollout NAME/VERSION' changes a rollout that is under way.")
 	case len(fields.Changed) == 0:
 		showSaved(t, r)
 	default:
 		showResult(t, r)
+	}
+	if slices.ContainsFunc(fields.Changed, isPace) {
+		t.row("\nA new canary or bake counts from the next version. 'larkspur rollout NAME/VERSION' changes a rollout that is under way.")
 	}
 	for _, d := range fields.Changed {
 		if name, isTenant := strings.CutPrefix(d.Field, "tenants."); isTenant && d.Live == "" && name != config.DefaultTenant {
 			t.row("\nTenant %s has no token yet: 'larkspur tenant token %[1]s' makes one.", name)
 		}
 	}
+}
+
+func isPace(d manifest.Difference) bool {
+	return strings.HasPrefix(d.Field, "models.") && (strings.HasSuffix(d.Field, ".canary") || strings.HasSuffix(d.Field, ".bake"))
 }
 
 func showFields(t table, r *manifest.Report) {
@@ -154,7 +166,7 @@ func showFields(t table, r *manifest.Report) {
 }
 
 // The exit codes of diff, beside 0 for no difference and 1 for a failure to compare. A refused apply exits like its diff.
-const exitChanges, exitRefused, exitDrift = 2, 3, 4
+const exitChanges, exitRefused, exitDrift, exitNotServing = 2, 3, 4, 5
 
 // refusalOf returns the controllers' answer if they have refused a file, and otherwise nil.
 func refusalOf(err error) *admin.Error {
@@ -192,6 +204,10 @@ func (c *diffCommand) Run(ctx context.Context, cli *kong.Context) error {
 		showFields(t, r.Fields)
 		if len(r.Fields.Changed) > 0 {
 			showResult(t, r)
+			return
+		}
+		for _, id := range r.Fields.NotServing {
+			t.row("%s lacks shoppers that the file gives it. See 'larkspur models'.", id)
 		}
 	})
 	switch refusal := refusalOf(err); {
@@ -206,6 +222,8 @@ func (c *diffCommand) Run(ctx context.Context, cli *kong.Context) error {
 		cli.Exit(exitChanges)
 	case len(fields.Kept) > 0:
 		cli.Exit(exitDrift)
+	case len(fields.NotServing) > 0:
+		cli.Exit(exitNotServing)
 	}
 	return nil
 }

@@ -43,9 +43,6 @@ func (c *Catalog) ReadZoneShares(v input.Value, otherKeys ...string) ZoneShares 
 	v.Keys(slices.Concat(zones, otherKeys)...)
 	shares := ZoneShares{}
 	for _, zone := range zones {
-		if v.Get(zone).Blank() {
-			v.Get(zone).Failf("is empty; give it a share, or leave the zone out")
-		}
 		if share := v.Get(zone).Or("0").Float(0, maxShare); share > 0 {
 			shares[zone] = share
 		}

@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/shoppers"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 )
 
@@ -87,6 +88,8 @@ type VersionUsage struct {
 	// doesn't take their tensors. They are not among its Queries. A few are counted as the weights move.
 	Diverted uint64    `json:"diverted,omitempty"`
 	Latency  Latencies `json:"latency,omitzero"`
+	// Flawed counts the queries whose outputs weren't all finite, by tensor.Flaw. It stays zero while the model has one version.
+	Flawed [tensor.NumFlaws]uint64 `json:"flawed,omitzero"`
 }
 
 // Add adds the counts of another.
@@ -96,6 +99,9 @@ func (u *VersionUsage) Add(other *VersionUsage) {
 	u.Refused, u.Rejected, u.Lent = u.Refused+other.Refused, u.Rejected+other.Rejected, u.Lent+other.Lent
 	u.Diverted += other.Diverted
 	u.Latency.Add(other.Latency)
+	for flaw, n := range other.Flawed {
+		u.Flawed[flaw] += n
+	}
 }
 
 // Routes is what a client needs to tell which version scores a query. The first model is the default one.

@@ -39,9 +39,6 @@ func (v Value) Failed() bool { return v.doc.err != nil }
 // Given reports whether the file has a value here.
 func (v Value) Given() bool { return v.tree.kind != absent }
 
-// Blank reports whether the key is written, with nothing after it.
-func (v Value) Blank() bool { return v.tree.blank }
-
 // IsList reports whether the value is a list.
 func (v Value) IsList() bool { return v.tree.kind == list }
 
@@ -88,13 +85,18 @@ func (v Value) Keys(known ...string) {
 	}
 }
 
-// Get returns the value of a key, which may not be Given.
+// Get returns the value of a key, which may not be Given. A key that is written with no value fails, since a template leaves that
+// when a variable isn't set. Taking the default for it could lift a quota, or roll a version out.
 func (v Value) Get(key string) Value {
 	t := v.tree.find(key)
 	if t == nil {
 		t = &tree{line: v.tree.line}
 	}
-	return Value{v.doc, t, strings.TrimPrefix(v.path+"."+key, ".")}
+	inner := Value{v.doc, t, strings.TrimPrefix(v.path+"."+key, ".")}
+	if t.blank {
+		inner.Failf("is empty; give it a value, or leave the key out")
+	}
+	return inner
 }
 
 // OneOf returns which of the keys is given, and fails unless exactly one is.
@@ -132,7 +134,7 @@ func (v Value) Pair(form string) (first, second Value) {
 	return Value{v.doc, v.tree.items[0], v.path + "[0]"}, Value{v.doc, v.tree.items[1], v.path + "[1]"}
 }
 
-// Text returns the value as it was written.
+// Text returns the value as it was written. It fails if that differs from how it looks.
 func (v Value) Text() string {
 	if v.tree.kind == mapping {
 		v.Failf(`must be text; text that starts with a brace needs quotes, as in "{model}"`)
@@ -141,7 +143,19 @@ func (v Value) Text() string {
 	if v.is(scalar, "text") && v.tree.text == "" {
 		v.Failf("is empty")
 	}
+	for _, c := range v.tree.text {
+		if isDisguised(c) {
+			v.Failf("%+.60q has the character %U, which looks like a plain space or like nothing; type the line again", v.tree.text, c)
+			break
+		}
+	}
 	return v.tree.text
+}
+
+// isDisguised reports whether a character can't be told from a plain space, or from none. Text that is pasted from a web page has
+// these. YAML starts no comment after one, so "cpu # cheap" could be a name. The two joiners are part of ordinary words in some scripts.
+func isDisguised(c rune) bool {
+	return c != ' ' && unicode.In(c, unicode.Z, unicode.Cf) && !unicode.Is(unicode.Join_Control, c)
 }
 
 // Name returns text that is safe to show on one line and to pass as an argument.

@@ -10,6 +10,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/consensus/fixture"
+	"larkspur/internal/control/rollout"
 	"larkspur/internal/control/store"
 )
 
@@ -108,8 +109,12 @@ func TestALogAndBackupsOfFormat5OpenWhole(t *testing.T) {
 // 6f59a2f6 wrote these. Each run added three tenants, rolled version 2 out, and took the early backup on a budget of $5. It then
 // revoked a tenant, replaced another's token and cut to $3. The run without shared machines restored that backup. Each then added a
 // model, rolled version 3 out to 40%, set a price, and cut to $2.50.
-func TestLogsAndBackupsOfFormat6OpenWhole(t *testing.T) {
-	for _, name := range []string{"format6", "format6-shared"} {
+//
+// ad381864 wrote those of format 7. It was founded from a file with two models and three tenants, applied version 2, and took the early
+// backup. It then revoked a tenant, replaced another's token, applied version 3 and rolled that back, rolled the other model's next
+// version out to 40%, set a price, and cut to $2.50.
+func TestLogsAndBackupsOfFormats6And7OpenWhole(t *testing.T) {
+	for _, name := range []string{"format6", "format6-shared", "format7"} {
 		s := newStored(t, name)
 		final, early := backupIn(s, name+".backup"), backupIn(s, name+"-early.backup")
 		parse := func(snapshot []byte) (fields map[string]any) {
@@ -140,9 +145,27 @@ func TestLogsAndBackupsOfFormat6OpenWhole(t *testing.T) {
 		for _, x := range restored.Settings.Tenants {
 			tenants = append(tenants, fmt.Sprint(x.Name, " ", x.TokenHash != ""))
 		}
-		if cut := restored.Limits.Budget.Amount; cut != catalog.FromUSD(2.5) || restored.Format() != 7 ||
+		if cut := restored.Limits.Budget.Amount; cut != catalog.FromUSD(2.5) || restored.Format() != store.LatestFormat ||
 			!slices.Equal(tenants, []string{"default false", "kept true", "rotated false"}) {
 			t.Errorf("%s: the early backup gave format %d, a cut to $%.2f and the tenants %q", name, restored.Format(), cut.USD(), tenants)
 		}
+	}
+}
+
+// That release remembered no version as proven, and its last file has no canary.
+func TestRolloutsOfFormat7GoOnUnderTheNewRules(t *testing.T) {
+	s := newStored(t, "format7")
+	final, err := store.Open(backupIn(s, "format7.backup"))
+	s.must(err)
+	if !final.Settings.Model("search").Revives(map[string]int{"2": whole / 2, "3": whole / 2}) {
+		t.Error("a file may bring back the version that the release rolled back")
+	}
+	early, err := store.Open(backupIn(s, "format7-early.backup"))
+	s.must(err)
+	m := early.Settings.Model("search").Clone()
+	s.must(m.Prepare("1"))
+	m.Start(rollout.Command{Version: "1", Canary: whole / 20, Weight: whole})
+	if m.Rollout.Phase != rollout.Shifting {
+		t.Errorf("going back is in the phase %s", m.Rollout.Phase)
 	}
 }

@@ -108,7 +108,7 @@ func TestARolloutOutlastsItsLeaders(t *testing.T) {
 	restored := store.NewState()
 	r.must(restored.Restore(r.leader().Snapshot()))
 	r.expect(reflect.DeepEqual(restored.ConfigSnapshot(), r.leader().Config().ConfigSnapshot()), "a snapshot lost part of the models")
-	r.expect(strings.HasPrefix(string(r.leader().Snapshot()), `{"format":7,`), "an earlier release would open the snapshot, and ignore the models")
+	r.expect(strings.HasPrefix(string(r.leader().Snapshot()), fmt.Sprintf(`{"format":%d,`, store.LatestFormat)), "an earlier release would open the snapshot, and ignore the models")
 }
 
 func TestAFailingCanaryIsRolledBackAtOnce(t *testing.T) {

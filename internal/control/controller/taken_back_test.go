@@ -27,3 +27,23 @@ func TestAnOldFileBringsBackNoVersionThatWasTakenBack(t *testing.T) {
 		r.apply(second + "revision: 1")
 	}
 }
+
+func TestAnOldFileWithOtherWeightsBringsBackNoVersion(t *testing.T) {
+	for name, canary := range map[string]string{"in its canary": "canary: 0.05, bake: 1h", "once it has its share": "canary: 0"} {
+		t.Run(name, func(t *testing.T) {
+			first := modelsFile.with("canary: 0", canary)
+			r, arm := foundedFrom(t, first), first.with("v1", "{v1: 0.9, v2: 0.1}")
+			r.apply(arm)
+			r.RunFor(30 * time.Second)
+			if r.model("search").Rollout.Active() {
+				r.apply(first.with("v1", "v2"))
+			}
+			r.apply(first)
+			r.RunFor(30 * time.Second)
+			for _, old := range []settingsFile{arm, first.with("v1", "v2")} {
+				r.refuses(old, edits.ErrConflict, "it has been rolled back")
+			}
+			r.apply(arm + "revision: 1")
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -22,9 +23,9 @@ type applier struct {
 	Editor
 	d      *store.Draft
 	target *manifest.Cluster
-	// file and was have the models as the file gives them, and as the cluster had them.
-	file, was map[string]*manifest.Model
-	err       error // the first; no edit is written after it
+	// was has the models as the cluster had them.
+	was map[string]*manifest.Model
+	err error // the first; no edit is written after it
 }
 
 // run takes the steps in an order in which each finds what it needs. A model must be listed before it gets a demand, a
@@ -146,10 +147,9 @@ func (a *applier) listModels() {
 
 // rollout returns the edit that rolls a version out to its weight in the target, at the file's pace.
 func (a *applier) rollout(want *manifest.Model, v manifest.Version) Edit {
-	pace := cmp.Or(a.file[want.Name], want)
 	e := &RolloutEdit{
 		ModelID: catalog.ModelID{Model: want.Name, Version: v.Name}, Weight: want.Weights[v.Name], Footprint: store.Footprint{MemoryGB: v.MemoryGB},
-		Canary: rollout.WeightOf(*cmp.Or(pace.Canary, new(rollout.DefaultCanary))), Bake: *cmp.Or(pace.Bake, new(rollout.DefaultBake)),
+		Canary: rollout.WeightOf(*cmp.Or(want.Canary, new(rollout.DefaultCanary))), Bake: *cmp.Or(want.Bake, new(rollout.DefaultBake)),
 	}
 	if isOwn := v.Catalog != &a.target.Catalog; isOwn && a.d.Settings().Model(want.Name) == nil {
 		e.Catalog = v.Catalog
@@ -269,6 +269,16 @@ func (a *applier) setVersions() {
 	})
 	a.eachModel(a.setVersionDemands)
 	a.eachModel(a.setFootprint)
+	a.eachModel(a.setPace)
+}
+
+// setPace saves how later versions are to be rolled out. It leaves a rollout that is under way as it is.
+func (a *applier) setPace(want *manifest.Model, m *store.Model) {
+	if !reflect.DeepEqual(m.Canary, want.Canary) || !reflect.DeepEqual(m.Bake, want.Bake) {
+		m = a.d.EditModel(m.Name)
+		m.Canary, m.Bake = want.Canary, want.Bake
+		a.noteSet(store.ModelSetting+m.Name, "%s's canary and bake set, from its next version on", m.Name)
+	}
 }
 
 func (a *applier) setVersionDemands(want *manifest.Model, m *store.Model) {
@@ -276,14 +286,34 @@ func (a *applier) setVersionDemands(want *manifest.Model, m *store.Model) {
 	for _, v := range m.Versions {
 		demands[v.Version] = 0
 	}
-	for _, v := range want.Versions {
-		demands[v.Name] = v.DemandQPS
+	var unlisted []manifest.Version
+	for _, v := range a.target.VersionsOf(want) {
+		if m.Version(v.Name) == nil {
+			unlisted = append(unlisted, v)
+		} else {
+			demands[v.Name] = v.DemandQPS
+		}
 	}
 	for _, name := range sets.Sorted(demands) {
-		if v := m.Version(name); v == nil || v.DemandQPS != demands[name] {
+		if m.Version(name).DemandQPS != demands[name] {
 			a.do(Edit{Model: m.Name + "/" + name, DemandQPS: new(demands[name])})
 		}
 	}
+	for _, v := range unlisted { // last, since each unlists the versions that nothing wants
+		a.addWeightless(want, v)
+	}
+}
+
+// addWeightless lists a version that only the queries which name it will get. No weight moves, so it needs no rollout.
+func (a *applier) addWeightless(want *manifest.Model, v manifest.Version) {
+	if a.err == nil {
+		a.err = checkNoStrays(a.d)
+	}
+	if a.err == nil {
+		a.err = a.AddVersion(a.d, want.Name, a.rollout(want, v).Rollout)
+		a.noteSet(store.ModelSetting+want.Name, "%s/%s added, with no weight", want.Name, v.Name)
+	}
+	a.do(Edit{Model: want.Name + "/" + v.Name, DemandQPS: &v.DemandQPS})
 }
 
 func (a *applier) setFootprint(want *manifest.Model, m *store.Model) {

@@ -68,8 +68,8 @@ func (ed Editor) rollOut(d *store.Draft, edit *Edit) error {
 		return errors.New("a share of the queries is from 0 to 100%, and the time to bake can't be negative")
 	case len(d.Settings().Pool) > 0:
 		return errors.New("a fixed pool can't be shared among versions: set a demand first")
-	case !d.Settings().SharesMachines && len(d.Find(func(m store.Machine) bool { return m.Stray })) > 0:
-		return errors.New("the machines of a version that the restore gave up are still being replaced: try again once they have gone")
+	case checkNoStrays(d) != nil:
+		return checkNoStrays(d)
 	case d.Settings().Model("").Open():
 		if err := ed.nameOpenModel(d, e.ModelID); err != nil {
 			return err
@@ -105,6 +105,14 @@ func (ed Editor) rollOut(d *store.Draft, edit *Edit) error {
 	m.Start(rollout.Command{Version: e.Version, Canary: e.Canary, Weight: e.Weight, Bake: e.Bake})
 	ed.ForgetCanary(m)
 	d.Note("%s to be rolled out to %s of the shoppers", m.ID(m.Version(e.Version)), rollout.Percent(e.Weight))
+	return nil
+}
+
+// checkNoStrays fails while machines may be running a version that the settings don't list, and that could be the next one.
+func checkNoStrays(d *store.Draft) error {
+	if !d.Settings().SharesMachines && len(d.Find(func(m store.Machine) bool { return m.Stray })) > 0 {
+		return errors.New("the machines of a version that the restore gave up are still being replaced: try again once they have gone")
+	}
 	return nil
 }
 

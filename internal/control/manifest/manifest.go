@@ -18,7 +18,7 @@ import (
 
 // Cluster is all that operators have asked of a cluster. Its slices, maps and pointers are never changed in place.
 //
-// A field with the tag merge:"-" is written to a file, and never compared: it is only for founding, or only says how to make a change.
+// A field with the tag merge:"-" is written to a file, and never compared: it is only for founding, or puts files in order.
 type Cluster struct {
 	Name string `json:"name" merge:"-"`
 	// Revision puts files in order, for those who number them.
@@ -66,8 +66,8 @@ type Model struct {
 	MemoryGB float64 `json:"memory_gb,omitempty"`
 	MinZones int     `json:"min_zones,omitempty"`
 	// Canary, a share of the shoppers, and Bake say how a new version is rolled out. Nil stands for the default.
-	Canary *float64       `json:"canary,omitempty" merge:"-"`
-	Bake   *time.Duration `json:"bake,omitempty" merge:"-"`
+	Canary *float64       `json:"canary,omitempty"`
+	Bake   *time.Duration `json:"bake,omitempty"`
 	Floors []Floor        `json:"floors"`
 	// Each of these four is nil where the model has the cluster's.
 	Classes []catalog.Class  `json:"classes,omitempty"`

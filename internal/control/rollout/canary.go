@@ -23,7 +23,7 @@ const (
 	maxAbsence = 10
 	// routesSettle is how long routers may still go by the previous weights.
 	routesSettle = time.Second
-	// retrialFor is the most time that it bakes again for, after too many of its shoppers went unanswered.
+	// retrialFor is the most time that it bakes again for, after a trial that brought neither good news nor bad.
 	retrialFor = time.Minute
 	// The time baked is saved in bakeSteps steps, of at least minBakeStep.
 	bakeSteps, minBakeStep = 10, 10 * time.Second
@@ -103,10 +103,19 @@ func (b *baking) failure(machines int) string {
 	if bad, share, _ := b.all.worse(divertedQueries); bad >= minCanaryQueries && b.absence > maxAbsence {
 		return fmt.Sprintf("%.1f%% of the canary's queries were left to other versions, because it was down or doesn't take their inputs", 100*share)
 	}
+	if cause := b.all.flawFailure(); cause != "" {
+		return cause
+	}
 	if b.lost.condemns(machines) {
 		return fmt.Sprintf("%d of the canary's machines died or never came up", b.lost.machines)
 	}
 	return ""
+}
+
+// retry has a canary whose time is up compared again, for a while.
+func (b *baking) retry(bake time.Duration, why string) {
+	b.waitsFor = "it is compared again, since " + why
+	b.trial, b.baked = comparison{}, bake-min(max(bake, time.Second), retrialFor)
 }
 
 // judgeCanary ends the canary phase, one way or the other, when it is time to. The time runs while the canary has its
@@ -133,16 +142,18 @@ func (s *step) judgeCanary(b *baking) {
 	b.asOf = max(b.asOf, s.Heard)
 
 	unanswered, share, usual := b.trial.worse(unansweredQueries)
+	flaw, isNew := b.newFlaw()
 	switch bake := m.Rollout.Bake; {
 	case !b.running:
 	case b.baked < bake:
-		if unanswered == 0 && b.baked >= m.Rollout.Baked+max(minBakeStep, bake/bakeSteps) {
+		if unanswered == 0 && !isNew && b.baked >= m.Rollout.Baked+max(minBakeStep, bake/bakeSteps) {
 			m.Rollout.Baked = b.baked.Truncate(time.Second)
 			s.note("%s has been a canary for %v", m.ID(v), b.baked.Truncate(time.Second))
 		}
 	case unanswered > 0:
-		b.waitsFor = fmt.Sprintf("it is compared again, since it left %.1f%% of its shoppers' queries unanswered, against %.1f%% of the others", 100*share, 100*usual)
-		b.trial, b.baked = comparison{}, bake-min(max(bake, time.Second), retrialFor)
+		b.retry(bake, fmt.Sprintf("it left %.1f%% of its shoppers' queries unanswered, against %.1f%% of the others", 100*share, 100*usual))
+	case isNew:
+		b.retry(bake, fmt.Sprintf("it gave %v, and the others haven't", flaw))
 	case b.trial.canary.InTime < minCanaryQueries:
 		b.waitsFor = fmt.Sprintf("waiting for it to answer %d queries. Without traffic, roll it out with --canary 0", minCanaryQueries)
 	default:

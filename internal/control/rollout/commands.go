@@ -3,7 +3,6 @@ package rollout
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +11,8 @@ import (
 
 // This file has what an operator's commands do to a model. Each method changes the model in place.
 
-// Command starts a rollout. The version has the weight Canary for the time Bake, and then Weight. A Canary of 0 leaves that phase out.
+// Command starts a rollout. The version has the weight Canary for the time Bake, and then Weight. A Canary of 0 leaves that phase out,
+// and so does going back to a version that has proved itself.
 type Command struct {
 	Version        string
 	Canary, Weight int
@@ -29,6 +29,7 @@ func (m *Model) Prepare(version string) error {
 	case r.Active() && r.Phase != RollingBack && r.Version != version:
 		return fmt.Errorf("%s/%s is still being rolled out: wait for that, or roll it back", m.Name, r.Version)
 	}
+	m.closeRollout()
 	if !r.Active() {
 		m.markStart()
 	}
@@ -50,8 +51,10 @@ func (m *Model) Hold(ratedQPS, demandQPS float64) {
 
 // Start sets the goals for a rollout that has been prepared, and whose version is listed.
 func (m *Model) Start(c Command) {
-	m.noteTakenBack(c)
-	was, v := m.Rollout, m.Version(c.Version)
+	was, aims, v := m.Rollout, m.Aims(), m.Version(c.Version)
+	if m.isProven(c.Version) {
+		c.Canary = 0
+	}
 	m.Rollout = Rollout{Version: c.Version, Weight: c.Weight, Bake: c.Bake, Phase: Shifting}
 	// A version that has a larger share already is compared at that. One that is to gain nothing needs no canary.
 	first, canary := c.Weight, max(min(c.Canary, c.Weight), v.Before)
@@ -61,29 +64,7 @@ func (m *Model) Start(c Command) {
 		m.Rollout.Phase, first = Canary, canary
 	}
 	m.aim(first)
-}
-
-// maxTakenBack bounds Model.TakenBack.
-const maxTakenBack = 64
-
-// noteTakenBack comes before a rollout takes the place of the latest one.
-func (m *Model) noteTakenBack(next Command) {
-	fresh := slices.Clone(m.AllTakenBack()[len(m.TakenBack):])
-	place := slices.IndexFunc(m.Versions, func(v Version) bool { return v.Version == next.Version })
-	for _, later := range m.Versions[place+1:] {
-		if later.Before > 0 && next.Weight == config.WholeWeight && !slices.Contains(fresh, later.Version) {
-			fresh = append(fresh, later.Version)
-		}
-	}
-	all := append(slices.DeleteFunc(slices.Clone(m.TakenBack), func(v string) bool { return slices.Contains(fresh, v) }), fresh...)
-	all = slices.DeleteFunc(all, func(v string) bool { return v == next.Version })
-	m.TakenBack = append([]string(nil), all[max(0, len(all)-maxTakenBack):]...)
-}
-
-// Revives reports whether some weights would bring back a rollout or a version that was taken back.
-func (m *Model) Revives(weights map[string]int) bool {
-	aims := m.Aims()
-	return maps.Equal(weights, m.Abandoned()) || slices.ContainsFunc(m.TakenBack, func(v string) bool { return weights[v] > aims[v] })
+	m.noteAims(aims, m.Aims())
 }
 
 // RollBack aims for the weights from before the latest rollout. With now, it moves them at once, whatever that does to the rating.
@@ -128,6 +109,7 @@ func (m *Model) Retire(v *Version) error {
 	if v != nil && needed() {
 		return fmt.Errorf("%s has a share of the queries, or may get one back: roll another version out first, or this one back", m.ID(v))
 	}
+	m.closeRollout()
 	waived := 0
 	for i := range m.Versions {
 		if old := &m.Versions[i]; v == nil || old.Version == v.Version {
@@ -140,7 +122,7 @@ func (m *Model) Retire(v *Version) error {
 		m.Versions[i].Ahead, waived = m.Versions[i].Ahead-earned, waived-earned
 	}
 	if v == nil || v.Version == m.Rollout.Version {
-		m.TakenBack, m.Rollout = m.AllTakenBack(), Rollout{}
+		m.Rollout = Rollout{}
 	}
 	return nil
 }

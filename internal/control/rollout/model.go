@@ -39,6 +39,11 @@ type Model struct {
 	Rollout  Rollout       `json:"rollout,omitzero"` // the latest
 	// TakenBack names the versions that were rolled back, or left for an earlier one, as of the latest rollout's start. The oldest is first.
 	TakenBack []string `json:"taken_back,omitempty"`
+	// Proven names the versions that have had all the queries and weren't taken back, as of then too. The oldest is first.
+	Proven []string `json:"proven,omitempty"`
+	// Canary, a share of the shoppers, and Bake are how a file asks for its new versions to be rolled out. Nil stands for the default.
+	Canary *float64       `json:"canary,omitempty"`
+	Bake   *time.Duration `json:"bake,omitempty"`
 	// Share is its declared part of a demand that several models have in common. It is 0 if its demand is its own.
 	Share float64 `json:"share,omitempty"`
 	// GivenShare is its Share as a file gave it, before the shares were scaled to sum to 1.

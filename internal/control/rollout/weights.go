@@ -202,14 +202,6 @@ func (s *step) followMachines() {
 // byRestore is the cause of a rollback that only returns to a backup's weights. Nobody has found fault with either side of it.
 const byRestore = "the backup that was restored gives it no weight"
 
-// AllTakenBack returns TakenBack, and then the latest rollout's version if that was rolled back.
-func (m *Model) AllTakenBack() []string {
-	if r := &m.Rollout; (r.Phase == RollingBack || r.Phase == RolledBack) && r.Cause != byRestore {
-		return append(slices.Clip(m.TakenBack), r.Version)
-	}
-	return m.TakenBack
-}
-
 // StartFrom gives the versions the weights that a restore has found machines for. They then move to the goals as in a rollback.
 func (m *Model) StartFrom(weights []int) {
 	m.SetWeights(weights)

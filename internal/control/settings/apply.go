@@ -12,10 +12,5 @@ func ReadManifest(f input.File) (*manifest.Cluster, error) {
 	if err := input.ReadYAML(f, s.ReadValue); err != nil {
 		return nil, err
 	}
-	c := new(s.FirstVersion("", nil)).Describe()
-	byName := c.ModelsByName()
-	for _, own := range s.OwnModels {
-		byName[own.Name].Canary, byName[own.Name].Bake = own.Canary, own.Bake
-	}
-	return c, nil
+	return new(s.FirstVersion("", nil)).Describe(), nil
 }

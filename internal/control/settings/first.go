@@ -9,7 +9,7 @@ import (
 // FirstVersion returns what the settings put in a cluster's first version.
 func (s *Cluster) FirstVersion(policy string, registrars []string) store.Settings {
 	first := store.Settings{
-		Budget: s.Budget, Catalog: s.Catalog, Policy: policy, Protocol: s.Protocol,
+		Name: s.Name, Budget: s.Budget, Catalog: s.Catalog, Policy: policy, Protocol: s.Protocol,
 		Pool: s.Pool, Registrars: registrars, Revision: s.Revision,
 		Tenants: s.Tenants, InTime: s.InTime, ClientZones: s.ClientZones, InsureZone: s.InsureZone,
 		Traffic: store.Traffic{Workload: s.Workload, DemandQPS: s.DemandQPS, Auto: s.AutoDemand, Floors: s.Floors, Reserve: new(reserve.Initial())},

@@ -67,7 +67,7 @@ func TestASizesFileIsReadRightlyOrRefused(t *testing.T) {
 
 func TestAnEmptyKeyDoesNotSpendTheWholeBudget(t *testing.T) {
 	for more, refused := range map[string]bool{
-		"demand_qps:\n": true, "demand_qps: ~\n": true, "pool:\n#  small: 3\n": true, "": false, "demand_qps: 10\npool:\n": false,
+		"demand_qps:\n": true, "demand_qps: ~\n": true, "pool:\n#  small: 3\n": true, "": false, "demand_qps: 10\npool:\n": true,
 	} {
 		if _, err := readWithSizes(t, more, "10,1\n"); (err != nil) != refused || (refused && !strings.Contains(err.Error(), "is empty")) {
 			t.Errorf("%q: got %v", more, err)

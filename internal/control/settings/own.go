@@ -10,15 +10,13 @@ import (
 	"larkspur/internal/base/input"
 	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 )
 
 // This file reads what one model has of its own, in place of the cluster's.
 
 // readWeights reads a version, or each version's share of the shoppers. It always returns at least one.
 func readWeights(v input.Value) manifest.Weights {
-	if v.Blank() { // as when a pipeline's variable isn't set, which must not roll the default version out
-		v.Failf("is empty; give it a version, or leave the key out")
-	}
 	if !v.IsMapping() {
 		return manifest.Weights{v.Or(catalog.FirstModel.Version).Text(): config.WholeWeight}
 	}
@@ -59,10 +57,10 @@ func (s *Cluster) readOwn(v input.Value, weights manifest.Weights) *manifest.Mod
 	}
 	plain := m
 	if canary := v.Get("canary"); canary.Given() {
-		m.Canary = new(canary.Float(0, 1))
+		m.Canary = store.Unless(canary.Float(0, 1), rollout.DefaultCanary)
 	}
 	if bake := v.Get("bake"); bake.Given() {
-		m.Bake = new(bake.Duration(0, rollout.MaxBake))
+		m.Bake = store.Unless(bake.Duration(0, rollout.MaxBake), rollout.DefaultBake)
 	}
 	own := Cluster{Catalog: s.Catalog, Workload: s.Workload} // so that the cluster's readers serve for the model
 	if c := v.Get("catalog"); c.Given() {
@@ -72,6 +70,13 @@ func (s *Cluster) readOwn(v input.Value, weights manifest.Weights) *manifest.Mod
 	own.readOwnWorkload(v, &m)
 	own.readOwnDemand(v, &m)
 	m.Versions = s.readVersions(v.Get("versions"), weights)
+	versions := (&manifest.Cluster{Catalog: s.Catalog}).VersionsOf(&m)
+	for _, other := range versions[1:] {
+		if first, features := versions[0], other.Catalog.Features; features != 0 && features != first.Catalog.Features {
+			v.Failf("the catalog of version %s has %d features, and that of %s has %d: a version that takes other inputs needs another model's name",
+				other.Name, features, first.Name, first.Catalog.Features)
+		}
+	}
 	if len(weights) == 1 && reflect.DeepEqual(m, plain) {
 		return nil
 	}

@@ -67,11 +67,6 @@ func (s *Cluster) ReadValue(v input.Value) {
 	if models := v.Get("models"); models.IsList() || (models.Given() && (s.running || !models.Get("count").Given())) {
 		s.readModels(models)
 	}
-	for _, key := range []string{"demand_qps", "pool"} {
-		if v.Get(key).Blank() && !v.Get("demand_qps").Given() && !v.Get("pool").Given() {
-			v.Get(key).Failf("is empty; give it a value, or write demand_qps: max to spend the whole budget")
-		}
-	}
 }
 
 // readDemand reads a rate, "max" or "auto". Auto starts from first, or else from a scenario's first load point.

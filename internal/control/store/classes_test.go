@@ -14,7 +14,7 @@ const (
 		Settings.Budget Settings.Catalog Settings.Policy Settings.Protocol Settings.InTime Settings.Pool Settings.InsureZone
 		Settings.Tenants Settings.Revision Settings.Vacating Settings.SharedQPS Settings.SharesMachines Settings.Traffic
 		Model.Aliases Model.Features Model.Bytes Model.Traffic Model.Rollout Model.Share Model.GivenShare Model.MinZones
-		Model.Control Model.Seed Model.Salt
+		Model.Control Model.Seed Model.Salt Model.Proven Model.Canary Model.Bake Settings.Name
 		Version.Tag Version.Goal Version.Before Version.PlacesBefore Version.PlacesSettled Version.DemandQPS Version.MemoryGB
 		Version.Bytes Version.Configs Version.Profiled Version.ByName Version.Retired
 		State.Controllers State.NextControllers restoration.GivenRegistrars annals.Applied`

@@ -21,7 +21,7 @@ func (s *Settings) DescribeWith(aims func(*Model) map[string]int) *manifest.Clus
 	s = new(s.Listed())
 	w := PlainWorkload(&s.Traffic)
 	c := &manifest.Cluster{
-		Name: s.Catalog.Name, Revision: s.Revision, Budget: s.Budget, Demand: s.CommonDemand(), InTime: s.InTimeTarget(),
+		Name: cmp.Or(s.Name, s.Catalog.Name), Revision: s.Revision, Budget: s.Budget, Demand: s.CommonDemand(), InTime: s.InTimeTarget(),
 		Protocol: s.Protocol, InsureZone: s.InsureZone, ClientZones: s.ClientZones,
 		Classes: w.Classes, GapCV: w.GapCV, Delay: w.Delay, Floors: floorsInForce(&s.Traffic), Tenants: s.DescribeTenants(),
 	}
@@ -40,7 +40,7 @@ func (s *Settings) DescribeWith(aims func(*Model) map[string]int) *manifest.Clus
 
 func (s *Settings) describeModel(c *manifest.Cluster, m *Model, weights manifest.Weights) manifest.Model {
 	heaviest, t := m.Version(weights.Heaviest()), s.TrafficOf(m)
-	out := manifest.Model{Name: m.Name, Weights: weights, Share: s.ShareOf(m), MemoryGB: heaviest.MemoryGB}
+	out := manifest.Model{Name: m.Name, Weights: weights, Share: s.ShareOf(m), MemoryGB: heaviest.MemoryGB, Canary: m.Canary, Bake: m.Bake}
 	if m.MinZones > 1 && s.SharesMachines {
 		out.MinZones = m.MinZones
 	}
@@ -168,6 +168,7 @@ func (s *Settings) Refine(c *manifest.Cluster) {
 	for i := range c.Models {
 		given := &c.Models[i]
 		m := s.Model(given.Name)
+		m.Canary, m.Bake = given.Canary, given.Bake
 		t := s.TrafficOf(m)
 		t.Workload, t.Floors = c.Workload(given), slices.Concat(t.Floors, manifest.Scheduled(given.Floors))
 		if given.Demand != nil {

@@ -20,6 +20,8 @@ func (s *Settings) AddRetiring(t catalog.Type) {
 
 // Settings are what a cluster is asked to do. Their slices and maps are never changed in place.
 type Settings struct {
+	// Name is the founding file's, if the release that founded the cluster kept it.
+	Name string `json:"name,omitempty"`
 	// Budget is the most that all the pools together may cost for an hour.
 	Budget catalog.Money `json:"budget"`
 	// Catalog has every pool's types, each under its pool's tag.

@@ -261,6 +261,7 @@ func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 	}
 	for _, p := range b.parts {
 		q := owner(p)
+		q.noteFlaws(b.holding.version, model, p.Count, scores)
 		if q.format.IsColumnar() {
 			scores = q.collect(now, model, p, scores, r.Buffer)
 		} else {

@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/base/node/prefetch"
 	"larkspur/internal/base/payload"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/share"
@@ -63,6 +64,8 @@ type query struct {
 	retried   bool // after a failed batch
 	unplaced  bool // it waits for a machine. See place.go.
 	passedOn  bool // it was sent on to another cell, which counts it in its summary
+
+	flaws tensor.Flaws // of its outputs so far
 }
 
 // queryPool reuses queries and their buffers, so that steady load allocates nothing.
@@ -97,6 +100,7 @@ func (p *queryPool) put(q *query) {
 	q.leaveVersion()
 	q.client, q.model, q.hasScore, q.hedged = nil, nil, nil, false
 	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
+	q.flaws = 0
 	p.free = append(p.free, q)
 }
 

@@ -1,0 +1,66 @@
+package controller
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/control/rollout"
+)
+
+func TestACanaryMayGiveNaNOrInfinityOnlyWhereTheOthersDo(t *testing.T) {
+	t.Parallel()
+	type flawed = [tensor.NumFlaws]uint64
+	for name, c := range map[string]struct {
+		old, canary flawed // of 19,000 answers in a summary, and of 1,000
+		says        string // if it is rolled back
+	}{
+		"all are NaN":           {canary: flawed{tensor.HasNaN: 1000}, says: "100% of the canary's answers had NaN, against 0%"},
+		"one in 1,000 is":       {canary: flawed{tensor.HasInfinity: 1}, says: "had infinity"},
+		"both mask products":    {old: flawed{tensor.HasMinusInfinity: 19000}, canary: flawed{tensor.HasMinusInfinity: 1000}},
+		"both get bad inputs":   {old: flawed{tensor.HasNaN: 190}, canary: flawed{tensor.HasNaN: 13}},
+		"NaN where masks were":  {old: flawed{tensor.HasMinusInfinity: 19000}, canary: flawed{tensor.HasNaN: 1000}, says: "had NaN"},
+		"every product, masked": {old: flawed{tensor.HasMinusInfinity: 19000}, canary: flawed{tensor.HasMinusInfinity: 1000, tensor.NoneFinite: 1000}, says: "no finite value"},
+	} {
+		r := ready(t, quick(40, 3000))
+		r.edit = func(s *config.Summary) {
+			s.Versions = []config.VersionUsage{
+				{ModelID: catalog.FirstModel, Queries: 19000, InTime: 19000, Flawed: c.old},
+				{ModelID: catalog.ParseModelID("ranker/2"), Queries: 1000, InTime: 1000, Flawed: c.canary},
+			}
+		}
+		r.change(rolloutOf("ranker/2"))
+		r.await("the verdict", time.Minute, func() bool { return r.model("").Rollout.Phase != rollout.Canary })
+		got := r.model("").Rollout
+		r.expect((got.Phase == rollout.Shifting) == (c.says == "") && strings.Contains(got.Cause, c.says), "%s: %+v", name, got)
+	}
+}
+
+func TestACanaryWithOneNaNIsComparedAgain(t *testing.T) {
+	t.Parallel()
+	r := ready(t, quick(40, 3000))
+	r.canaryGets(config.VersionUsage{Queries: 10, InTime: 10})
+	r.change(rolloutOf("ranker/2"))
+	r.awaitWeight("2", whole/20)
+	r.RunFor(2 * time.Second)
+	clean := r.edit
+	r.edit = func(s *config.Summary) {
+		clean(s)
+		s.Versions[1].Flawed[tensor.HasNaN], r.edit = 1, clean
+	}
+	r.await("a second trial", 15*time.Second, func() bool { return strings.Contains(r.leader().RolloutDetail(r.model("")), "it gave NaN") })
+	r.awaitPhase(rollout.Shifting, 15*time.Second)
+}
+
+func TestAFileThatGoesBackHasNoCanary(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, modelsFile)
+	r.apply(modelsFile.with("v1", "v2"))
+	r.await("the rollout", time.Minute, func() bool { return !r.model("search").Rollout.Active() })
+	r.nodes[r.leading()].Kill()
+	r.apply(modelsFile.with("canary: 0", "canary: 0.3, bake: 1h"))
+	r.await("the way back", time.Minute, func() bool { return r.model("search").Version("v1").Weight == whole })
+}

@@ -1,0 +1,53 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larkspur/internal/control/edits"
+)
+
+func TestAnExportKeepsTheCanaryAndTheBake(t *testing.T) {
+	file := modelsFile.with("canary: 0", "canary: 0.01, bake: 30m")
+	r := foundedFrom(t, modelsFile)
+	r.expect(fieldNames(r.apply(file).Changed) == "models.search.bake models.search.canary", "the new pace was no change")
+	r.nodes[r.leading()].Kill()
+	r.expectFaithfulExport()
+	r.apply(r.export().with("v1", "v2"))
+	m := r.model("search")
+	r.expect(m.Rollout.Bake == 30*time.Minute && m.Version("v2").Goal == whole/100, "the edited export began %+v", m)
+}
+
+func TestAReportNamesTheFilesVersionsThatLackTheirShoppers(t *testing.T) {
+	r, next := foundedFrom(t, modelsFile), modelsFile.with("v1", "v2")
+	expect := func(when string, want ...string) {
+		r.t.Helper()
+		got := r.apply(next).NotServing
+		r.expect(slices.Equal(got, want), "%s, it names %v", when, got)
+	}
+	r.apply(next)
+	expect("as the machines boot", "search/v2")
+	r.await("the rollout", time.Minute, func() bool { return !r.model("search").Rollout.Active() })
+	expect("after the rollout")
+	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
+	got := r.apply(next, "models.search.version").NotServing
+	r.expect(slices.Equal(got, []string{"search/v2"}), "in a rollback, it names %v", got)
+}
+
+func TestAFileAddsVersionsWithADemandAndNoWeight(t *testing.T) {
+	for _, first := range []settingsFile{modelsFile, sharedFile} {
+		r := foundedFrom(t, first)
+		dark := first.with("canary: 0", "canary: 0, versions: [{name: v2, demand_qps: 20}, {name: v3, demand_qps: 30}]")
+		r.apply(dark)
+		r.RunFor(30 * time.Second)
+		m := r.model("search")
+		for _, name := range []string{"v2", "v3"} {
+			v := m.Version(name)
+			r.expect(v.Weight == 0 && r.leader().Config().VersionRating(v).QPS > 0, "%s is %+v, rated %+v", name, v, r.leader().Config().VersionRating(v))
+		}
+		r.expect(r.apply(r.export()).Repeat, "the export differs from the file:\n%s", r.export())
+		r.apply(first.with("v1", "v2"))
+		r.await("its rollout", time.Minute, func() bool { return r.model("search").Version("v2").Weight == whole })
+	}
+}

@@ -1,0 +1,30 @@
+package dispatch
+
+import (
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
+)
+
+// noteFlaws counts a query under each way in which a version's outputs for it aren't finite, once however it was split. The body
+// starts with the outputs for some of its rows, and goes to the caller unchanged.
+//
+// Only a canary's comparison reads those counts, so a model with one version is spared the work. See journal/non-finite-outputs.md.
+func (q *query) noteFlaws(v *version, model *wire.Model, rows int, body []byte) {
+	if !model.Real || v.track == nil || len(v.track.model.Versions) < 2 {
+		return
+	}
+	var found tensor.Flaws
+	if q.format.IsColumnar() {
+		table, _, _ := wire.CutTable(body, rows) // deliver has checked it
+		found = tensor.FlawsOfOutputs(table, rows)
+	} else {
+		precision := tensor.Scoring(model, q.format).Scores
+		found = tensor.FlawsOfScores(precision, body[:rows*q.format.ScoreBytes(precision)])
+	}
+	for flaw := range tensor.NumFlaws {
+		if found.Has(flaw) && !q.flaws.Has(flaw) {
+			v.track.usage.Flawed[flaw]++
+		}
+	}
+	q.flaws |= found
+}

@@ -1,0 +1,36 @@
+package dispatch
+
+import (
+	"math"
+	"testing"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
+)
+
+func TestASplitQueryCountsOnceForEachFlawOfItsOutputs(t *testing.T) {
+	model := &wire.Model{Real: true}
+	v := &version{track: &track{model: &listedModel{Model: &config.Model{Versions: make([]config.ModelVersion, 2)}}}}
+	v.track.usage.ModelID = catalog.FirstModel
+	scores := func(values ...float64) (body []byte) {
+		for _, x := range values {
+			body = wire.FP32.Append(body, x)
+		}
+		return body
+	}
+	ranking, typed := new(query), new(query)
+	ranking.format.IDBytes = 8
+	ranking.noteFlaws(v, model, 2, scores(1, 2, math.Inf(1))) // the last is the next query's
+	ranking.noteFlaws(v, model, 2, scores(1, math.NaN()))
+	ranking.noteFlaws(v, model, 2, scores(math.NaN(), 1))
+
+	typed.format = wire.Columnar
+	output := tensor.Tensor{Name: "y", Datatype: tensor.Float32, Shape: []int64{2}, Raw: scores(math.NaN(), math.Inf(-1))}
+	typed.noteFlaws(v, model, 2, wire.NewTable(nil).Add(output.Column(true)))
+
+	if want := [tensor.NumFlaws]uint64{tensor.HasNaN: 2, tensor.HasMinusInfinity: 1, tensor.NoneFinite: 1}; v.track.usage.Flawed != want {
+		t.Errorf("the version counts %v, and not %v", v.track.usage.Flawed, want)
+	}
+}
