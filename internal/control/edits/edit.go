@@ -104,6 +104,9 @@ func (ed Editor) Write(d *store.Draft, e Edit) error {
 	if err := ed.write(d, e); err != nil {
 		return err
 	}
+	if err := replaceOutmoded(d); err != nil {
+		return err
+	}
 	d.KeepOwnDemands()
 	s := d.Settings()
 	if err := d.NewFault(); err != nil {

@@ -110,7 +110,7 @@ func (ed Editor) rollOut(d *store.Draft, edit *Edit) error {
 
 // checkNoStrays fails while machines may be running a version that the settings don't list, and that could be the next one.
 func checkNoStrays(d *store.Draft) error {
-	if !d.Settings().SharesMachines && len(d.Find(func(m store.Machine) bool { return m.Stray })) > 0 {
+	if !d.Settings().SharesMachines && len(d.Find(func(m store.Machine) bool { return m.Stray && !m.Outmoded })) > 0 {
 		return errors.New("the machines of a version that the restore gave up are still being replaced: try again once they have gone")
 	}
 	return nil

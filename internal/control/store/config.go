@@ -46,6 +46,8 @@ type Machine struct {
 	// Stray marks one that a restore found running what it gave up, or that is from before the models shared machines.
 	// It serves until it is replaced.
 	Stray bool `json:"stray,omitempty"`
+	// Outmoded marks a Stray that runs the right version, and whose instance type may have left the catalog.
+	Outmoded bool `json:"outmoded,omitempty"`
 	// Returned marks one that was evicted, and that the cloud wouldn't end. It is Booting until it serves again.
 	Returned bool `json:"returned,omitempty"`
 }
