@@ -80,6 +80,9 @@ type Batch struct {
 	// Alone says that the server must run nothing else meanwhile. Another batch can crash it, take its memory, or be merged with
 	// this one there, and this batch's failure may end its query.
 	Alone bool
+	// Control says that the batch only tests the server. The worker changes its rows slightly, so that no cache can have their scores.
+	// If it can't, it answers Expired.
+	Control bool
 	// Parts are slices of queries. The Result has their scores in this order.
 	Parts []Rows
 }
@@ -99,19 +102,19 @@ func (c *Batch) Send(conn node.Conn) {
 	putTime(b[16:], c.StartBy)
 	putTime(b[24:], c.FlushDelay)
 	copy(b[32:], c.Notes[:])
-	b[48], b[49] = flag(c.Unsplit), flag(c.Alone)
+	b[48], b[49] = flag(c.Unsplit), flag(c.Alone)|flag(c.Control)<<1
 	le.PutUint64(b[50:], c.Version)
 	appendParts(&d, c.Parts)
 }
 
 // Parse reads a batch in place, reusing Parts.
 func (c *Batch) Parse(b []byte) (err error) {
-	if len(b) < batchHeader || max(b[48], b[49]) > 1 {
+	if len(b) < batchHeader || b[48] > 1 || b[49] > 3 {
 		return ErrMalformed
 	}
 	*c = Batch{
 		ID: le.Uint64(b), Sent: getTime(b[8:]), StartBy: getTime(b[16:]), FlushDelay: getTime(b[24:]), Notes: Notes(b[32:48]),
-		Unsplit: b[48] == 1, Alone: b[49] == 1, Version: le.Uint64(b[50:]), Parts: c.Parts[:0],
+		Unsplit: b[48] == 1, Alone: b[49]&1 != 0, Control: b[49]&2 != 0, Version: le.Uint64(b[50:]), Parts: c.Parts[:0],
 	}
 	from := reader{piece: b[batchHeader:]}
 	if from.left() > 0 {
@@ -152,6 +155,7 @@ type Result struct {
 	End                        BatchEnd
 	Reshaped                   bool   // the model didn't get the batch's one part in one call and in its own shape
 	HungUp                     bool   // if Erred: the server closed the connection during the call, as one does that crashes and is back at once
+	Unfit                      bool   // if Rejected: the worker made no call, since the rows don't fit the model's declared inputs
 	Naming                     Naming // if Scored
 	Body                       []byte // every part's scores in order if Scored; otherwise the cause as text, or nothing
 	// Buffer is as in Rows, for Body.
@@ -169,7 +173,7 @@ func (r *Result) Send(c node.Conn) {
 	putTime(b[16:], r.Started)
 	putTime(b[24:], r.Finished)
 	putTime(b[32:], r.FlushWait)
-	b[40], b[41] = byte(r.End), flag(r.Reshaped)|flag(r.HungUp)<<1|byte(r.Naming)<<2
+	b[40], b[41] = byte(r.End), flag(r.Reshaped)|flag(r.HungUp)<<1|flag(r.Unfit)<<2|byte(r.Naming)<<3
 	le.PutUint64(b[42:], r.Version)
 	appendBytes(&d, &r.Buffer, r.Body)
 }
@@ -179,12 +183,12 @@ func (r *Result) Borrow(c node.Conn) { r.Buffer = bufferOf(c, r.Body) }
 
 // Parse reads a result in place.
 func (r *Result) Parse(b []byte) error {
-	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || Naming(b[41]>>2) > Unnamed {
+	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || Naming(b[41]>>3) > Unnamed {
 		return ErrMalformed
 	}
 	*r = Result{
 		ID: le.Uint64(b), Arrived: getTime(b[8:]), Started: getTime(b[16:]), Finished: getTime(b[24:]), FlushWait: getTime(b[32:]),
-		End: BatchEnd(b[40]), Reshaped: b[41]&1 == 1, HungUp: b[41]&2 != 0, Naming: Naming(b[41] >> 2),
+		End: BatchEnd(b[40]), Reshaped: b[41]&1 == 1, HungUp: b[41]&2 != 0, Unfit: b[41]&4 != 0, Naming: Naming(b[41] >> 3),
 		Version: le.Uint64(b[42:]), Body: b[resultHeader:],
 	}
 	return nil

@@ -90,7 +90,7 @@ func (q *Query) Parse(b []byte, later ...[]byte) error {
 	if len(b) >= 8 {
 		q.Tag = le.Uint64(b)
 	}
-	if len(b) < queryHeader || b[32] > 1+byte(StrikeRejectedTwice) || b[37] > queryGenerated|queryHasSent|queryUnpacked {
+	if len(b) < queryHeader || b[32] > 1+byte(StrikeRejectedBySome) || b[37] > queryGenerated|queryHasSent|queryUnpacked {
 		return ErrMalformed
 	}
 	q.Key, q.Due, q.Deadline, q.Reserved = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0

@@ -98,9 +98,10 @@ func (w *worker) noteWaste(b *batch, took time.Duration) {
 	}
 }
 
-// billSender charges what a query's failed batches have wasted, once the query is known to be their cause.
+// billSender charges what a query's failed batches have wasted, once the query is known to be their cause. An accused query has
+// paid in advance for its third call.
 func (q *query) billSender(now time.Duration) {
-	if s := q.setback; s != nil && s.wasted > 0 {
+	if s := q.setback; s != nil && s.wasted > 0 && !s.accused {
 		q.party.Failures.Charge(now, s.wasted)
 		s.wasted = 0
 	}

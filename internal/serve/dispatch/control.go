@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,12 +9,13 @@ import (
 	"larkspur/internal/serve/match"
 )
 
-// A control is a probe with a caller's rows that the version has lately scored. A witness that scores it is well (verdict.go). Its own
-// trial batch can't show that, since a sick server may have that one product in its cache.
+// A control is a probe with a caller's rows that the version has scored, which the worker changes slightly so that no cache has them.
+// A witness that scores it is well (verdict.go). Neither a trial batch nor another caller's query shows that, since a sick server may
+// answer those from a cache.
 const (
 	// A version keeps the rows of one part for controls. It takes newer ones every specimenEvery, and much smaller ones at once.
 	specimenEvery = time.Second
-	// specimenLasts is how long rows are taken to stay valid.
+	// specimenLasts is how long rows show that some machine of the version is well.
 	specimenLasts = time.Minute
 	// Rows of over usualSpecimenBytes are renewed as much more seldom, and all versions together keep at most mostLargeSpecimens of those.
 	usualSpecimenBytes, mostLargeSpecimens = 1 << 20, 64 << 20
@@ -54,47 +56,30 @@ func (vs *versions) largeSpecimens(except *version) (bytes int) {
 	return bytes
 }
 
-// awaitsControl reports whether one of the witnesses runs a control, or what will do as one. It sends one to the latest that needs it, if there is time.
+// awaitsControl reports whether one of the witnesses runs a control. It sends one to the first to be free of those that need it, if there is time.
 func (q *query) awaitsControl(now time.Duration, witnesses []witness) bool {
-	for _, x := range slices.Backward(witnesses) {
-		if !x.h.serving || x.h.lastFailedControl > x.batch {
-			continue
-		}
-		if slices.ContainsFunc(x.w.batches, func(b *batch) bool { return b.control && b.holding == x.h }) {
+	untested := slices.DeleteFunc(slices.Clone(witnesses), func(x witness) bool { return !x.h.serving || x.hasHadControl() })
+	if slices.ContainsFunc(untested, witness.runsControl) {
+		return true
+	}
+	slices.SortStableFunc(untested, func(a, b witness) int { return cmp.Compare(a.w.machine.FreeAt(now), b.w.machine.FreeAt(now)) })
+	for _, x := range untested {
+		if s := &x.h.version.specimen; s.rows.Count > 0 && max(now, x.w.machine.FreeAt(now))+x.w.predict(x.h, s.rows.Count) < q.Deadline {
+			x.sendControl(now, s)
 			return true
 		}
-		s := &x.h.version.specimen
-		if !s.isFresh(now) {
-			continue
-		}
-		if now+x.w.predict(x.h, s.rows.Count) >= q.Deadline {
-			continue
-		}
-		if !slices.ContainsFunc(witnesses, witness.runsLaterBatch) {
-			q.sendControl(now, x, s)
-		}
-		return true
 	}
 	return false
 }
 
-// runsLaterBatch reports whether the witness has the first ordinary batch since it rejected the query, which may save a control.
-func (x witness) runsLaterBatch() bool {
-	return x.h.lastFailed <= x.batch && slices.ContainsFunc(x.w.batches, func(b *batch) bool {
-		return b.id > x.batch && b.holding == x.h && len(b.parts) > 0 && !b.alone
-	})
+func (x witness) runsControl() bool {
+	return slices.ContainsFunc(x.w.batches, func(b *batch) bool { return b.control && b.holding == x.h })
 }
 
-// sendControl sends a witness its control at the cost of the query's tenant, unless that must wait for a slot.
-func (q *query) sendControl(now time.Duration, x witness, s *specimen) {
-	if q.lacksSlot(now) {
-		return
-	}
-	b := x.w.sendProbe(now, x.h, s.rows.Count, &wire.Batch{Unsplit: s.unsplit, Parts: []wire.Rows{s.rows}})
-	b.control, q.setback.wasted = true, q.setback.wasted+b.takes
-	if q.apart {
-		q.d.policy.lane.hold(b, q.slotShare())
-	}
+// sendControl needn't wait for a confined tenant's slot. The rejections that call for controls have waited, and a machine runs one at a time.
+func (x witness) sendControl(now time.Duration, s *specimen) {
+	b := x.w.sendProbe(now, x.h, s.rows.Count, &wire.Batch{Control: true, Unsplit: s.unsplit, Parts: []wire.Rows{s.rows}})
+	b.control = true
 	x.w.freed(now)
 	x.w.watch()
 }

@@ -19,15 +19,9 @@ const probeProducts = 16
 // noteResult counts a batch's end for the machine, or against it.
 func (w *worker) noteResult(now time.Duration, b *batch, end wire.BatchEnd) {
 	probe, onContent := len(b.parts) == 0, end == wire.Rejected || end == wire.Erred
-	if h := b.holding; end == wire.Scored && (!probe || b.copy || b.control) {
-		h.lastScored = max(h.lastScored, b.id)
-	} else if !probe {
-		h.lastFailed = max(h.lastFailed, b.id)
-	}
 	switch {
-	case b.control && end != wire.Scored: // which ejects no machine, since the rows may have become invalid on all
-		b.holding.lastFailedControl = b.id
-	case b.control:
+	case b.control: // which ejects no machine, since the rows may have become invalid on all
+		b.holding.lastControl, b.holding.controlEnd = b.id, end
 	case b.copy && onContent:
 		w.failedCopy(now, b.holding)
 	case onContent && !probe: // whether this is the machine's fault shows only if another scores the query

@@ -212,7 +212,7 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	}
 	step := s.strikes.Judge(f)
 	if step != retry.Stale && f.AsSent && f.Strike == wire.StrikeRejected {
-		s.witnesses = append(s.witnesses, witness{patient{w, b.holding}, b.id})
+		s.witnesses = append(s.witnesses, witness{patient{w, b.holding}, w.d.batches.last, r.Unfit})
 	}
 	if step != retry.Stale && f.AsSent && r.HungUp {
 		if b.alone && w.hangsUpSecond(now, q) {
@@ -233,8 +233,11 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	case retry.Stale:
 		w.retryUnlessCopied(now, p)
 	case retry.Invalid:
-		s.struckOn, s.reason, s.accused = w, s.strikes.Explain(r.Body), true
+		if len(q.version.machines) >= leastWitnesses {
+			s.wasted += max(0, r.Finished-r.Started) // for the third
+		}
 		q.billSender(now) // at once, or its sender's next queries would be let in meanwhile
+		s.struckOn, s.reason, s.accused = w, s.strikes.Explain(r.Body), true
 		w.d.policy.Retry(now, p)
 	case retry.ModelError:
 		s.reason = s.strikes.Explain(r.Body)

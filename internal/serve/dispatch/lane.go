@@ -104,7 +104,7 @@ func (q *query) sendRetry(now time.Duration, p match.Part) bool {
 	// A slice's failure ends nothing, and nor does the word of a version that only stands in for the query's own.
 	if s.strikes.Last() != wire.NoStrike && !q.hasStandIn() {
 		if to, ok := d.cellWith(now, v, d.env.Rand().Uint64()); ok {
-			q.passWith(to, q.rows(), v.target(), s.strikes.Last())
+			q.passWith(to, q.rows(), v.target(), q.strikeToPass(now))
 			q.release(p.Count)
 			return true
 		}
@@ -149,9 +149,9 @@ func (d *Dispatcher) mayHaveAnother(now time.Duration, v *version) bool {
 	return (d.relay.router != nil && d.relay.connecting(now)) || slices.ContainsFunc(d.workers, silent)
 }
 
-// hasLoneServer reports whether some real version has just one machine here, so that its retries need the relay.
-func (vs *versions) hasLoneServer() bool {
-	return slices.ContainsFunc(vs.list, (*version).hasLoneServer)
+// hasFewServers reports whether some real version has so few machines here that its retries need the relay.
+func (vs *versions) hasFewServers() bool {
+	return slices.ContainsFunc(vs.list, (*version).hasFewServers)
 }
 
 // candidates returns up to maxCandidates of the version's machines, but for one, which may have attached again since.

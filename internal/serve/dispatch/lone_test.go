@@ -41,10 +41,11 @@ func TestNoQueryIsInvalidWhileItsVersionsOtherMachineIsOutOfReach(t *testing.T) 
 func TestAMachineThatHasBeenAloneForAMinuteJudgesByItself(t *testing.T) {
 	t.Parallel()
 	c := newCourt(t, 1, 1, 2, func(int, uint64) wire.BatchEnd { return wire.Rejected })
+	first := c.warm()
 	c.nodes["cpu-1"].Kill()
 	c.world.RunFor(65 * time.Second)
 	c.offer(20, time.Second, 20)
-	if slices.ContainsFunc(c.sent, func(s sent) bool { return s.result.Outcome != wire.Invalid }) {
+	if slices.ContainsFunc(c.sent[first:], func(s sent) bool { return s.result.Outcome != wire.Invalid }) {
 		t.Error("a query that the only machine rejects twice isn't invalid")
 	}
 }

@@ -5,29 +5,8 @@ import (
 	"time"
 
 	"larkspur/internal/base/tensor"
-	"larkspur/internal/base/wire"
 	"larkspur/lab/known"
 )
-
-func TestKnownIssueASickPoolThatCachesScoresBlamesNoQuery(t *testing.T) {
-	known.Issue(t, "its servers score their controls, and so answer every call as well ones would that know no other product")
-	cached, sick := map[uint64]bool{}, false
-	c := newCourt(t, 1, 1, 3, func(_ int, shopper uint64) wire.BatchEnd {
-		if sick && !cached[shopper] {
-			return wire.Rejected
-		}
-		cached[shopper] = true
-		return wire.Scored
-	})
-	for _, sick = range []bool{false, true} {
-		c.offer(20, 2*time.Second, 20)
-	}
-	for i, s := range c.sent {
-		if s.result.Outcome == wire.Invalid {
-			t.Fatalf("query %d is invalid", i)
-		}
-	}
-}
 
 func TestKnownIssueQueriesThatShareNoCallAreRatedForFromTheFirst(t *testing.T) {
 	known.Issue(t, "only the queries themselves show that they differ")

@@ -62,7 +62,7 @@ func (d *Dispatcher) review() {
 	if s.serving > 0 {
 		s.idleReviews = 0
 	}
-	needsOthers := s.idleReviews > standbyAfter || d.policy.hasLoneServer()
+	needsOthers := s.idleReviews > standbyAfter || d.policy.hasFewServers()
 	if d.listing.split || (needsOthers && len(d.snapshot.Membership.Dispatchers) > 1) {
 		d.relayReady(now) // which keeps it open, for the queries that this cell has no machine for
 	}

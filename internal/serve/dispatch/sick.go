@@ -24,8 +24,9 @@ const (
 // sickness is what a dispatcher knows of a machine's version that has failed queries.
 type sickness struct {
 	overruledUntil, checkAfter time.Duration
-	// These are the IDs of its latest batch of a caller's rows that was scored, its latest that wasn't, and its latest such control.
-	lastScored, lastFailed, lastFailedControl uint64
+	// lastControl is the ID of its latest control that has ended, and controlEnd is how.
+	lastControl uint64
+	controlEnd  wire.BatchEnd
 }
 
 // patient is a machine that waits for a copy in one of its versions.

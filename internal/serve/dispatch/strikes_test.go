@@ -24,6 +24,7 @@ type court struct {
 	machines int
 	ruling   func(seat int, shopper uint64) wire.BatchEnd
 	said     map[uint64][]word // by shopper, which is the query's index
+	control  bool              // the batch that is being ruled on is one, so no cache has its rows
 }
 
 type word struct {
@@ -38,6 +39,7 @@ type judge struct {
 }
 
 func (g judge) Start(j *worker.Job) {
+	g.court.control = j.Control
 	for _, p := range j.Parts {
 		end := g.court.ruling(g.seat, p.Shopper)
 		if end == wire.Scored {
@@ -75,6 +77,21 @@ func newCourt(t *testing.T, seed uint64, cells, machines int, ruling func(seat i
 	})
 	c.world.RunFor(5 * time.Second)
 	return c
+}
+
+// warm has every cell score some queries, so that each has rows for a control, and returns how many it has sent.
+func (c *court) warm() int {
+	ruling := c.ruling
+	c.ruling = func(int, uint64) wire.BatchEnd { return wire.Scored }
+	c.offer(20, time.Second, 20)
+	warmed := uint64(len(c.sent))
+	c.ruling = func(seat int, shopper uint64) wire.BatchEnd {
+		if shopper < warmed {
+			return wire.Scored
+		}
+		return ruling(seat, shopper)
+	}
+	return len(c.sent)
 }
 
 // seats counts the machines that have ended a query, sent alone, in one of those ways.
@@ -126,14 +143,18 @@ func TestAQueryEndsAsEveryMachineEndsItWhereverTheMachinesAre(t *testing.T) {
 		for machines := 1; machines <= 5; machines++ {
 			what := fmt.Sprintf("%d machines in %d cells", machines, cells)
 			c := newCourt(t, 1, cells, machines, func(_ int, shopper uint64) wire.BatchEnd { return ends[shopper%10] })
+			first := c.warm()
 			c.offer(30*float64(machines), 3*time.Second, 5, 20)
 			hearings := cells * (4 + 3) // at once, and one for each second
-			for i, s := range c.sent {
-				calls := len(c.said[uint64(i)])
-				if calls > 2 && s.result.Outcome == wire.Invalid && calls <= machines && hearings > 0 {
-					hearings, calls = hearings-1, 2
+			for i := first; i < len(c.sent); i++ {
+				s, calls, most := c.sent[i], len(c.said[uint64(i)]), 2
+				if s.result.Outcome == wire.Invalid && machines > 2 {
+					most = 3 + (cells-1)*min(1, machines-3) // a cell knows only that the one before it had a witness
 				}
-				if s.result.Outcome != outcomes[i%10] || calls > 2 {
+				if calls > most && s.result.Outcome == wire.Invalid && calls <= machines && hearings > 0 {
+					hearings, calls = hearings-1, most
+				}
+				if s.result.Outcome != outcomes[i%10] || calls > most {
 					t.Errorf("%s: query %d ended as %v after %v: %.80q", what, i, s.result.Outcome, c.said[uint64(i)], s.result.Body)
 				}
 			}
@@ -182,9 +203,10 @@ func TestAListedVersionsSecondMachineIsFoundInAnotherCell(t *testing.T) {
 				s.Models = append(s.Models, config.Model{Name: name, Workload: &s.Workload, Versions: []config.ModelVersion{{Version: "1", Tag: tag, Weight: config.WholeWeight}}})
 			}
 		})
+		first := c.warm()
 		c.offer(40, 5*time.Second, 20)
 		for i, s := range c.sent {
-			if want := [10]wire.Outcome{3: wire.Invalid}[i%10]; s.result.Outcome != want {
+			if want := [10]wire.Outcome{3: wire.Invalid}[i%10]; i >= first && s.result.Outcome != want {
 				t.Errorf("%d models: query %d ended as %v after %v", listed, i, s.result.Outcome, c.said[uint64(i)])
 			}
 		}

@@ -3,6 +3,8 @@ package dispatch_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +12,6 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/worker"
-	"larkspur/lab/known"
 	"larkspur/lab/machine"
 )
 
@@ -81,13 +82,67 @@ func TestAPoolThatFallsSickAsAWholeBlamesNoQuery(t *testing.T) {
 	}
 }
 
-func TestABadQueryIsInvalidInTimeThoughNothingHasBeenScored(t *testing.T) {
+func TestABadQueryGetsTheModelsReasonInTimeThoughNothingHasBeenScored(t *testing.T) {
 	t.Parallel()
 	r := newJudges(t, 5, 11*ms, func(int, uint64) bool { return true })
 	i := r.send(0, "bad", 20, 55*ms, "")
 	r.world.RunFor(time.Second)
-	if got := r.sent[i].result; got.Outcome != wire.Invalid {
+	if got := r.sent[i].result; got.Outcome != wire.ModelError || !strings.Contains(string(got.Body), errUnknown.Error()) {
 		t.Errorf("it ended as %v: %s", got.Outcome, got.Body)
+	}
+}
+
+func TestASickPoolThatCachesScoresBlamesNoQuery(t *testing.T) {
+	t.Parallel()
+	cached, sick := map[uint64]bool{}, false
+	var c *court
+	c = newCourt(t, 1, 1, 3, func(_ int, shopper uint64) wire.BatchEnd {
+		if sick && (c.control || !cached[shopper]) {
+			return wire.Rejected
+		}
+		cached[shopper] = true
+		return wire.Scored
+	})
+	for _, sick = range []bool{false, true} {
+		for i := range uint64(100) { // callers repeat a third of the queries, and those are still scored
+			cached[3*i] = true
+		}
+		c.offer(20, 2*time.Second, 20)
+	}
+	c.checkNoneInvalid("a sick pool")
+}
+
+func TestTwoSickMachinesMakeNoQueryInvalidWhileTheThirdIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	for cells := 1; cells <= 2; cells++ {
+		for well := range 3 {
+			c := newCourt(t, 1, cells, 3, func(seat int, shopper uint64) wire.BatchEnd {
+				if seat != well && shopper >= 40 && shopper%10 == 9 {
+					return wire.Rejected
+				}
+				return wire.Scored
+			})
+			c.offer(20, time.Second, 20)
+			c.nodes[fmt.Sprint("cpu-", well)].Pause()
+			c.offer(20, 10*time.Second, 20)
+			c.checkNoneInvalid(fmt.Sprintf("machine %d paused in %d cells", well, cells))
+		}
+	}
+}
+
+func TestTwoSickMachinesMakeNoQueryInvalidThatHasNoTimeForAThird(t *testing.T) {
+	t.Parallel()
+	for takes := 60 * ms; takes <= 120*ms; takes += 10 * ms {
+		r := newJudges(t, 3, takes, func(seat int, shopper uint64) bool { return seat < 2 && shopper%10 == 9 })
+		r.offer(30, 3*time.Second, 20)
+		r.checkNoneInvalid(fmt.Sprint("a rejection takes ", takes))
+	}
+}
+
+func (r *rig) checkNoneInvalid(what string) {
+	r.t.Helper()
+	if i := slices.IndexFunc(r.sent, func(s sent) bool { return s.result.Outcome == wire.Invalid }); i >= 0 {
+		r.t.Errorf("%s: query %d is invalid", what, i)
 	}
 }
 
@@ -96,8 +151,8 @@ func TestTwoMachinesThatAreSickForAFewQueriesMakeNoneInvalid(t *testing.T) {
 	twoAreSickForAFew(t, func(uint64) bool { return false })
 }
 
-func TestKnownIssueTwoSickMachinesMakeNoQueryInvalidAmongManyBadOnes(t *testing.T) {
-	known.Issue(t, "the bad queries use up the full hearings")
+func TestTwoSickMachinesMakeNoQueryInvalidAmongManyBadOnes(t *testing.T) {
+	t.Parallel()
 	twoAreSickForAFew(t, func(shopper uint64) bool { return shopper%2 == 0 })
 }
 

@@ -40,7 +40,7 @@ type Strikes struct {
 
 // Told returns the Strikes of a query that another cell has passed on with one strike.
 func Told(s wire.Strike) Strikes {
-	if s == wire.StrikeRejectedTwice {
+	if s == wire.StrikeRejectedTwice || s == wire.StrikeRejectedBySome {
 		s = wire.StrikeRejected
 	}
 	return Strikes{last: s, any: true, whole: true}

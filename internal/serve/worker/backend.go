@@ -47,8 +47,9 @@ type Job struct {
 	// Model is the version that must score it.
 	Model    wire.Model
 	Parts    []wire.Rows
-	Products int  // in all parts
-	Alone    bool // as in wire.Batch
+	Products int // in all parts
+	// Alone and Control are as in wire.Batch.
+	Alone, Control bool
 	// Trace is for the model server, if a query in the batch is being traced.
 	Trace wire.Trace
 	// Started is when the job got its slot. After a late timer that is earlier than now.

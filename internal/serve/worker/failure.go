@@ -12,9 +12,9 @@ var ErrRejected = errors.New("the model rejected it")
 
 // Failure is the error of a job that says how its batch ends. Any other error but ErrRejected ends it as wire.Failed.
 type Failure struct {
-	End              wire.BatchEnd
-	Reshaped, HungUp bool // as in wire.Result
-	Cause            error
+	End                     wire.BatchEnd
+	Reshaped, HungUp, Unfit bool // as in wire.Result
+	Cause                   error
 }
 
 // Fail returns the error of a job that ends in that way.

@@ -59,7 +59,7 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Batch, error) {
 	frame, batch := node.Hold(from.conn, body), wire.Batch{Parts: j.Parts}
 	err := batch.Parse(frame.Bytes())
 	*j = Job{Parts: batch.Parts, Scores: j.Scores[:0], FlushDelay: min(batch.FlushDelay, maxFlushDelay), Done: j.Done, from: from, id: batch.ID, frame: frame}
-	j.Alone, j.unsplit, j.version = batch.Alone, batch.Unsplit, batch.Version
+	j.Alone, j.Control, j.unsplit, j.version = batch.Alone, batch.Control, batch.Unsplit, batch.Version
 	for i := range j.Parts {
 		j.Products += j.Parts[i].Count
 		j.Parts[i].Buffer = frame
@@ -87,7 +87,7 @@ func (q *queue) add(j *Job) {
 	case errors.Is(err, errSize):
 		q.fail(j, j.arrived, j.arrived, err)
 	case err != nil:
-		q.fail(j, j.arrived, j.arrived, fmt.Errorf("%w: %w", ErrRejected, err))
+		q.fail(j, j.arrived, j.arrived, &Failure{End: wire.Rejected, Unfit: true, Cause: fmt.Errorf("%w: %w", ErrRejected, err)})
 	case len(q.running) < q.backend.Slots():
 		q.start(j, j.arrived)
 	case q.held > memory.Bound(maxHeld):
@@ -147,7 +147,7 @@ func (q *queue) expire(j *Job, at time.Duration) { q.end(j, at, at, wire.Result{
 
 func (q *queue) fail(j *Job, started, finished time.Duration, err error) {
 	f := FailureOf(err)
-	q.end(j, started, finished, wire.Result{End: f.End, Reshaped: f.Reshaped, HungUp: f.HungUp, Body: []byte(wire.ErrorText(err.Error()))})
+	q.end(j, started, finished, wire.Result{End: f.End, Reshaped: f.Reshaped, HungUp: f.HungUp, Unfit: f.Unfit, Body: []byte(wire.ErrorText(err.Error()))})
 }
 
 func (q *queue) end(j *Job, started, finished time.Duration, r wire.Result) {

@@ -105,6 +105,8 @@ func (b *backend) Start(j *worker.Job) {
 		case err != nil:
 		case isTrial(j):
 			err = b.try(b.calls, &seat, min(j.Products, b.profile.Curve.Max()), 0)
+		case j.Control:
+			err = b.runControl(j)
 		default:
 			j.Scores, err, unwell = b.run(j, due, &seat)
 			if err == nil {
@@ -151,7 +153,7 @@ func (b *backend) trialAfter(j *worker.Job, err error) int {
 	switch end := worker.FailureOf(err).End; {
 	case end == wire.Expired || (end == wire.Rejected && !answered): // the server never had it
 		return 0
-	case len(j.Parts) == 1 && (end == wire.Rejected || end == wire.Erred):
+	case j.Control || (len(j.Parts) == 1 && (end == wire.Rejected || end == wire.Erred)):
 		return 1 // a trial of its size would take a slot for as long, at no cost to its sender
 	}
 	return min(j.Products, b.profile.Curve.Max())

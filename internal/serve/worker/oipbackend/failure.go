@@ -12,6 +12,7 @@ import (
 	"unicode"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/oip/codec"
 	"larkspur/internal/serve/worker"
 	"larkspur/internal/serve/worker/modelclient"
 )
@@ -142,7 +143,8 @@ func (b *backend) onContent(j *worker.Job, end wire.BatchEnd, err error) error {
 	if end == wire.Rejected && !errors.Is(err, worker.ErrRejected) {
 		err = fmt.Errorf("%w: %w", worker.ErrRejected, err)
 	}
-	f := &worker.Failure{End: end, HungUp: errors.Is(err, io.ErrUnexpectedEOF), Cause: err}
+	_, unfit := errors.AsType[codec.InputError](err)
+	f := &worker.Failure{End: end, HungUp: errors.Is(err, io.ErrUnexpectedEOF), Unfit: unfit, Cause: err}
 	if len(j.Parts) == 1 {
 		reshapes, byRow := b.model.Reshapes(&j.Parts[0])
 		_, status := classify(err)

@@ -90,7 +90,7 @@ func TestATrialBatchThatFailsOnlyBesideAnotherKeepsItsMachineInThePool(t *testin
 		case r.URL.Path == "/v2":
 			joins.Add(1)
 		case r.Method != http.MethodPost:
-		case firsts(inputs)[0] == 77:
+		case int(firsts(inputs)[0]) == 77: // a control too
 			long.Add(1)
 			time.Sleep(1500 * time.Millisecond)
 			long.Add(-1)

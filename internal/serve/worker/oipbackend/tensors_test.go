@@ -270,7 +270,11 @@ func TestBadTensorsGetTheirCauseByEveryProtocol(t *testing.T) {
 		for name, ask := range ways {
 			r := titles(rand.New(rand.NewPCG(1, 1)), 2)
 			spoil(r)
-			if _, err := ask(r); err == nil || !strings.Contains(err.Error(), cause) || !strings.Contains(err.Error(), "invalid") {
+			outcome := "invalid"
+			if cause == "no such title" { // the model's word, which no control can confirm, since it takes no floating-point input
+				outcome = "model error"
+			}
+			if _, err := ask(r); err == nil || !strings.Contains(err.Error(), cause) || !strings.Contains(err.Error(), outcome) {
 				t.Errorf("%s: got %v, want %s", name, err, cause)
 			}
 		}
