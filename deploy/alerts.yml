@@ -51,6 +51,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Queries are turned away as unavailable. Check that a majority of registrars is reachable, and that no gateway is full.
+      - alert: LarkspurRegistrarsAwaitYourWord
+        expr: max by (job) (larkspur_members_await_operator) == 1
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            Registrars wait for your word that the ones they replace have stopped for good, and queries that name an ID may all fail
+            until then. See which with 'larkspur members', make sure that they aren't merely cut off, and run 'larkspur members forget'.
+      - alert: LarkspurRestoreUnconfirmed
+        expr: max by (job) (larkspur_restore_unconfirmed) == 1
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            A restore rents nothing and accepts no tenant's token until most registrars confirm it. Start them on their old folders, or
+            check the budget and the tenants, and run 'larkspur confirm-restore'.
       - alert: LarkspurRegistrarStalled
         expr: |
           min by (job, registrar, addr) (larkspur_registrar_answering_ratio) < 1

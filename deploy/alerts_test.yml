@@ -127,6 +127,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="LarkspurNoDispatcher",job="a"}', value: 1}
 
+  - name: a wait for the operator pages at the first scrape that shows it
+    interval: 15s
+    input_series:
+      - {series: 'larkspur_controller_leading{job="a"}', values: 1+0x8}
+      - {series: 'larkspur_members_await_operator{job="a"}', values: 0 0 1 1 0 0}
+      - {series: 'larkspur_restore_unconfirmed{job="a"}', values: 0 0 1 1 0 0}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 30s
+        exp_samples:
+          - {labels: '{alertname="LarkspurRegistrarsAwaitYourWord",job="a"}', value: 1}
+          - {labels: '{alertname="LarkspurRestoreUnconfirmed",job="a"}', value: 1}
+      - {expr: ALERTS, eval_time: 1m, exp_samples: []}
+
   - name: no machine serves, so all is refused
     interval: 15s
     input_series:

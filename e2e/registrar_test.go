@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -50,4 +51,44 @@ func TestARegistrarThatIsStoppedTooSoonFirstLetsItsPeerCopyIt(t *testing.T) {
 	if copies := strings.Count(restarted.stderr.String(), "copied a registrar's keys"); copies != 2 {
 		t.Errorf("it has %d copies: %s", copies, restarted.stderr.String())
 	}
+}
+
+func TestInAContainerARegistrarNeedsAFolder(t *testing.T) {
+	u := newUser(t)
+	u.start("certs").succeed()
+	u.env = append(u.env, "container=podman")
+	u.expectExit(1, "needs --dir", "registrar")
+	u.start("registrar", "--dir", u.path("ids")).addr("addr")
+}
+
+// Each start is on another node, as a Pod's may be.
+func TestARegistrarsFolderMovesAfterAnOrderlyStopAndWaitsForTheWordAfterAKill(t *testing.T) {
+	u := newUser(t)
+	u.start("certs").succeed()
+	addr := freeAddr(t)
+	startOn := func(host string) *command {
+		on := u
+		on.env = append(slices.Clone(u.env), "NODE_NAME="+host)
+		return on.start("registrar", "--listen", addr, "--dir", u.path("ids"), "--fresh")
+	}
+	first := startOn("first")
+	admin := u.start("controller", "--controllers", freeAddr(t), "--index=0", "--dir", u.path("log"), "--new-cluster", "--admin=127.0.0.1:0",
+		"--scenario", "testdata/calm.yaml", "--registrars", addr).addr("admin")
+	operate := func(args ...string) *command { return u.start(append(args, "--admin", admin)...) }
+	first.awaitText(`{"voting":true}`)
+	first.signal(syscall.SIGTERM)
+	first.succeed()
+
+	second := startOn("second")
+	second.awaitText(`{"voting":true}`)
+	second.signal(syscall.SIGKILL)
+	second.exit()
+
+	third := startOn("third")
+	u.await("status to name the wait", func() bool { return strings.Contains(operate("status").succeed(), "'larkspur members forget'") })
+	if strings.Contains(third.stdout.String(), "voting") {
+		t.Error("it votes before the word is given")
+	}
+	operate("members", "forget").succeed()
+	third.awaitText(`{"voting":true}`)
 }

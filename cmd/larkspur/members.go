@@ -25,7 +25,7 @@ type membersCommand struct {
 	Remove   membersRemove   `cmd:"" help:"Remove one, running or not. Stop it afterwards."`
 	Move     membersMove     `cmd:"" help:"Replace one, running or not, by one that you have started at another address."`
 	Withdraw membersWithdraw `cmd:"" help:"Turn back the change that is under way."`
-	Forget   membersForget   `cmd:"" help:"Say that every dispatcher which has left the membership has stopped, and every silent or replaced registrar that a change waits for."`
+	Forget   membersForget   `cmd:"" help:"Give your word that the old registrars for which 'larkspur members' says it waits have stopped for good, and so has every dispatcher that has left the membership. If they are only paused or cut off, an ID can be answered twice."`
 }
 
 // memberZoneFlag is embedded by the roles that this command lists.

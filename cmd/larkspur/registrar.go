@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"larkspur/internal/base/container"
 	"larkspur/internal/base/health"
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/netloop"
@@ -28,7 +29,7 @@ type registrarCmd struct {
 	nodeFlags
 	memberZoneFlag
 	Listen string `default:"127.0.0.1:0" help:"The address for dispatchers, controllers and the other registrars."`
-	Dir    string `help:"The folder for its IDs and its identity, which should outlast a restart. It takes up to 65 KB for each ID a second. Default: the one that systemd gives as STATE_DIRECTORY, or else larkspur-UID in TMPDIR or /var/tmp."`
+	Dir    string `help:"The folder for its IDs and its identity, which should outlast a restart. It takes up to 65 KB for each ID a second. Default: the one that systemd gives as STATE_DIRECTORY, or else larkspur-UID in TMPDIR or /var/tmp. In a container there is no default."`
 	// Fresh spares a new cluster the wait in which a registrar must suppose that it has forgotten some IDs. It is off
 	// because it gains nothing after the cluster's first start, though it is safe at any. Turn it on where a new cluster
 	// should serve at once. See journal/registrar-restarts.md.
@@ -55,7 +56,12 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 	c.need = registrarNeed
 	var replaced error
 	var folder *keyfolder.Folder
+	var server *registrar.Server
 	c.Dir = cmp.Or(c.Dir, os.Getenv("STATE_DIRECTORY"))
+	if sign := container.Sign(); c.Dir == "" && sign != "" {
+		return fmt.Errorf("in a container (%s), a registrar needs --dir on a volume that outlasts it. "+
+			"The default folder would be lost with the container, and with it the registrar's IDs and its identity", sign)
+	}
 	owner := c.folderOwner()
 	err := c.run(ctx, node.Registrar, 0, func(loop *netloop.Loop) (running, error) {
 		keys, err := registrarKeys(int(c.MaxKeys), memory.Limit(), c.Sharing)
@@ -75,11 +81,15 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return running{}, err
 		}
+		server = s
 		// This comes once it listens, since the sooner it does that, the likelier it is to be shown fresh.
 		warmHeap(32<<20, 32<<20)
 		loop.Log().Info("it keeps a bounded number of IDs", "max_keys", keys, "ids_per_second", int(registrar.RoomOf(keys)))
 		return running{Addrs: map[string]string{"addr": s.Addr()}, Stop: s.Stop, Health: health.Role{Obstacle: s.Obstacle}}, nil
 	})
+	if server != nil {
+		server.Ended()
+	}
 	if folder != nil {
 		folder.Close()
 	}

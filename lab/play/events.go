@@ -146,7 +146,9 @@ func (p *Player) reviveAll(f *record.Fault, victims []node.Peer, disk scenario.D
 	left := len(victims)
 	f.Restarted = p.env.Now()
 	for _, v := range victims {
+		ready := p.noteRevival(v, disk)
 		p.revive(v, disk, func() {
+			ready()
 			left--
 			if left == 0 {
 				f.Until = p.env.Now()

@@ -63,6 +63,7 @@ type Player struct {
 
 	history
 	replacements replacements
+	blank        []node.Peer // registrars that have lost their folders, and don't vote yet
 
 	leader    string
 	term      uint64

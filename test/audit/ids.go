@@ -41,6 +41,9 @@ func registrarOutages(c *rig.Cluster) {
 		nodes   []*rig.Node
 	}{{0, rig.Kept, c.Registrars}, {3, rig.Kept, c.Registrars[1:]}, {0, rig.Empty, c.Registrars[:2]}} {
 		crash(c, outage.seconds, outage.disk, outage.nodes...)
+		if outage.disk == rig.Empty {
+			c.VouchWithin(6) // none is ready sooner
+		}
 		for _, n := range outage.nodes {
 			n.AwaitReady()
 		}
@@ -102,7 +105,7 @@ func subsets(c *rig.Cluster) {
 	hold(c, 0.25, c.Drop(c.Dispatchers[:6]...))
 	c.Sleep(2)
 	crash(c, 1, rig.Empty, slices.Concat(c.Dispatchers[3:], c.Registrars[1:])...)
-	c.Sleep(owedAgain + 5)
+	c.VouchWithin(owedAgain + 5)
 }
 
 // expectSubsets makes the case void unless most of the clients have lately left out two cells or more.

@@ -22,10 +22,11 @@ type Handover struct {
 	Next []string `json:"next,omitempty"`
 	// Left has the registrars that were replaced last. A restore doesn't return to those merely because old flags name them.
 	Left []string `json:"left,omitempty"`
-	// Awaited has the dispatchers that may still use the registrars which a restore has left out. No vote counts until it is empty.
+	// Awaited has the registrars that a restore has replaced without a handover. No vote counts until the operator has said that
+	// they have stopped, which empties it.
 	Awaited []string `json:"awaited,omitempty"`
-	// Vouched has the runs of registrars whose earlier processes serve nobody, by the operator's word.
-	Vouched []uint64 `json:"vouched,omitempty"`
+	// Identities has the latest that a leader knows of each registrar. They have an order of their own, so Number doesn't rise with them.
+	Identities []Identity `json:"identities,omitempty"`
 }
 
 // Step is one step of a handover.

@@ -190,7 +190,6 @@ func (r *rollCall) conclude(silent []string) {
 		s.HearInformant(d, r.informants[hash])
 	}
 	end, _ := r.followTrail()
-	end.Absent = silent
 	s.HearRegistrars(d, end)
 	s.HearWitnesses(d, r.keepsakes)
 	s.DropFallback(d)

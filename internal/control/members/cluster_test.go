@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/telemetry"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/controller"
 	"larkspur/internal/control/edits"
@@ -34,6 +35,8 @@ type cluster struct {
 	saved       store.Config // the latest version, without its machines
 	attempts    []*attempt
 	rules       int
+	flagged     []string                       // the registrars in the controllers' flags, if not firstRegistrars
+	resolve     func(from, addr string) string // if set, it says where an address leads for a node
 }
 
 // attempt is one try to win a key.
@@ -60,14 +63,18 @@ func newCluster(t *testing.T, seed uint64, registrars, dispatchers int) *cluster
 }
 
 func newClusterWith(t *testing.T, seed uint64, registrars, dispatchers int, folders map[string]registrar.Disk) *cluster {
-	c := &cluster{
+	c := newStoppedCluster(t, seed, folders)
+	c.start(slices.Concat(firstControllers, names("r", registrars), names("d", dispatchers))...)
+	c.RunFor(registrar.Recent + time.Second)
+	return c
+}
+
+func newStoppedCluster(t *testing.T, seed uint64, folders map[string]registrar.Disk) *cluster {
+	return &cluster{
 		folders: folders,
 		World:   virtual.NewWorld(seed), t: t, nodes: map[string]*virtual.Node{}, controllers: map[string]*controller.Controller{},
 		disks: map[string]*consensus.MemoryDisk{}, registrars: map[string]*registrar.Server{}, dispatchers: map[string]*dispatcher{},
 	}
-	c.start(slices.Concat(firstControllers, names("r", registrars), names("d", dispatchers))...)
-	c.RunFor(registrar.Recent + time.Second)
-	return c
 }
 
 func peer(name string) node.Peer {
@@ -89,9 +96,13 @@ func (c *cluster) start(names ...string) {
 		c.nodes[name] = n
 		switch name[0] {
 		case 'c':
-			c.controllers[name], err = controller.New(n, c.controllerOptions(name))
+			c.controllers[name], err = controller.New(resolver{n, c}, c.controllerOptions(name))
 		case 'r':
-			c.registrars[name], err = registrar.New(n, registrar.Options{Listen: name, Disk: c.folders[name], MaxKeys: 1 << 22})
+			o := registrar.Options{Listen: name, Disk: c.folders[name], MaxKeys: 1 << 22}
+			if f, ok := o.Disk.(*folder); ok {
+				o.Host = f.host
+			}
+			c.registrars[name], err = registrar.New(resolver{n, c}, o)
 		default:
 			c.dispatchers[name] = newDispatcher(c, n)
 		}
@@ -127,6 +138,9 @@ func (c *cluster) controllerOptions(name string) controller.Options {
 		c.disks[name] = new(consensus.MemoryDisk)
 	}
 	first := store.Settings{Policy: "pack", Registrars: firstRegistrars}
+	if c.flagged != nil {
+		first.Registrars = c.flagged
+	}
 	first.Catalog.Types = []catalog.Type{{Name: "only", Price: catalog.Dollar, Slots: 1, Curve: catalog.Curve{{Products: 100, Time: time.Millisecond}}}}
 	first.Workload = catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: time.Second, Sizes: []catalog.Size{{Products: 1, Weight: 1}}}}}
 	return controller.Options{
@@ -157,7 +171,7 @@ func newDispatcher(c *cluster, n *virtual.Node) *dispatcher {
 		OnSnapshot: func(v *config.Snapshot) {
 			d.snapshot = v
 			if d.reserver == nil {
-				d.reserver = registrar.NewReserver(n, v.Registrars, verdict)
+				d.reserver = registrar.NewReserver(resolver{n, c}, v.Registrars, verdict)
 				d.reserver.Config = func() *config.Snapshot { return d.snapshot }
 			}
 		},
@@ -211,11 +225,17 @@ func (c *cluster) await(what string, limit time.Duration, done func() bool) {
 	}
 }
 
-func (c *cluster) waitsFor() string {
+// underWay returns the change that the leader shows, or nil.
+func (c *cluster) underWay() (change *telemetry.MembersChange) {
 	if leader := c.controllers[c.leader()]; leader != nil && leader.Members() != nil {
-		if _, change := leader.Members().Status(); change != nil {
-			return change.WaitsFor
-		}
+		_, change = leader.Members().Status()
+	}
+	return change
+}
+
+func (c *cluster) waitsFor() string {
+	if change := c.underWay(); change != nil {
+		return change.WaitsFor
 	}
 	return ""
 }

@@ -88,7 +88,9 @@ func (d *Driver) Saved() {
 	if isNew {
 		d.lineup, d.since, d.spread = l.lineup(), d.cluster.Version(), false
 	}
-	if addrs := union(d.lineup.All(), l.Dismissed); isNew || len(addrs) != len(d.contacts) {
+	hasNewIdentities := !slices.Equal(d.lineup.Identities, l.Handover.Identities)
+	d.lineup.Identities = l.Handover.Identities
+	if addrs := union(d.lineup.All(), l.Dismissed); isNew || hasNewIdentities || len(addrs) != len(d.contacts) {
 		d.keepContacts(addrs)
 	}
 }
@@ -105,9 +107,8 @@ func (d *Driver) Step() (next Lists, note string) {
 		l.Dismissed = nil
 		return l, "the registrars that the restore left out grant no more IDs"
 	}
-	if len(l.Handover.Awaited) > 0 && len(d.absentFromRestore()) == 0 {
-		l.Handover.Awaited = nil
-		return l.atStep(l.Handover.Step), "no dispatcher uses the registrars that the restore left out"
+	if next, note := d.stepIdentities(l); note != "" {
+		return next, note
 	}
 	switch {
 	case l.NextControllers != nil:

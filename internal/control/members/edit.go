@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -22,8 +23,8 @@ type Edit struct {
 	Remove string    `json:"remove,omitempty"`
 	// Withdraw turns back the change that is under way. It goes alone.
 	Withdraw bool `json:"withdraw,omitempty"`
-	// Forget is the operator's word that every dispatcher which has left the membership has stopped, and so has every registrar
-	// that is silent, in a handover or after a restore, or that has been replaced. It goes alone too.
+	// Forget is the operator's word that every dispatcher which has left the membership has stopped for good, and so has every
+	// registrar that the cluster now waits for: those that were replaced, and those that are silent in a handover. It goes alone too.
 	Forget bool `json:"forget,omitempty"`
 }
 
@@ -131,17 +132,8 @@ func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 	case e.Withdraw:
 		return d.withdraw(l)
 	case e.Forget:
-		l.PastMemberships, l.Dismissed = d.withoutLeavers(l.PastMemberships), nil
-		l = d.awaitingNobody(l)
-		if next, note := d.withoutOldVoters(l); note != "" {
-			next.Dismissed = without(next.Dismissed, d.registrarsNot(l.Registrars, (*contact).answers))
-			return next, note, nil
-		}
-		if d.waitsFor != "" && d.waitsFor == d.rivalsWaitFor() {
-			l.SilentStopped = true
-			return l, "the old registrars that aren't heard are known to have stopped", nil
-		}
-		return l, "the dispatchers that have left are known to have stopped", nil
+		next, note = d.forget(l)
+		return next, note, nil
 	case l.Changing():
 		return l, "", fmt.Errorf("the cluster is still %s: wait for that, or withdraw it", l.underWay())
 	case e.Role == node.Controller:
@@ -150,6 +142,23 @@ func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 	}
 	next, err = d.beginRegistrars(l, v)
 	return next, e.String(), err
+}
+
+// forget returns the lists once the operator has said that everything has stopped for which the cluster now waits.
+func (d *Driver) forget(l Lists) (next Lists, note string) {
+	l.PastMemberships, l.Dismissed = d.withoutLeavers(l.PastMemberships), nil
+	next, note = d.withoutOldVoters(l)
+	if note != "" {
+		next.Dismissed = without(next.Dismissed, d.registrarsNot(l.Registrars, (*contact).answers))
+		next, _ = d.vouched(next)
+		return next, note
+	}
+	next, note = d.vouched(l)
+	if d.waitsFor != "" && d.waitsFor == d.rivalsWaitFor() {
+		next.SilentStopped = true
+		return next, "the old registrars that aren't heard are known to have stopped"
+	}
+	return next, cmp.Or(note, "the dispatchers that have left are known to have stopped")
 }
 
 func (l Lists) underWay() Edit {

@@ -2,6 +2,7 @@ package members_test
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,12 @@ import (
 type folder struct {
 	identity, blocks []byte
 	keepsakes        map[string][]byte
+	host             string // that it is mounted on
+}
+
+// copy returns a snapshot of the folder, which has yet to be mounted.
+func (f *folder) copy() *folder {
+	return &folder{identity: f.identity, blocks: slices.Clone(f.blocks), keepsakes: maps.Clone(f.keepsakes)}
 }
 
 func newFolders(registrars int) map[string]registrar.Disk {
@@ -74,24 +81,91 @@ func TestAMoveWaitsWhileTheOldRegistrarsMayHaveAMajorityUnheard(t *testing.T) {
 	}
 }
 
-func TestReplacedRegistrarsWaitForAnAbsentDispatcherOrTheOperatorsWord(t *testing.T) {
-	c := newClusterWith(t, 1, 3, 2, newFolders(3))
-	forget := func() { c.must(c.edit(members.Edit{Forget: true})) }
-	for key, settle := range []func(){forget, func() { c.start("d1") }} { // the word doesn't hold for the next replacements
-		c.start("d1")
-		c.RunFor(registrar.Recent)
-		c.nodes["d1"].Pause()
-		maps.Copy(c.folders, newFolders(2))
-		c.start("r0", "r1")
-		c.RunFor(2 * registrar.Recent)
-		c.expect("d0", 7, unknown)
-		if why := c.waitsFor(); !strings.HasPrefix(why, "d1 ") || !strings.Contains(why, "members forget") {
-			t.Fatalf("they wait for %q", why)
-		}
-		settle()
-		c.RunFor(2 * registrar.LookBack)
-		c.expect("d0", uint64(key), won)
+// expectNamedWait fails unless the leader soon asks for the operator's word about those registrars, and no ID is won until it is given.
+func (c *cluster) expectNamedWait(by, about string, key uint64) {
+	c.t.Helper()
+	c.await("asking for the word", 10*time.Second, func() bool { change := c.underWay(); return change != nil && change.NeedsOperator })
+	c.RunFor(registrar.Recent)
+	c.expect(by, key, unknown)
+	if why := c.waitsFor(); !strings.Contains(why, about) || !strings.Contains(why, "larkspur members forget") {
+		c.t.Fatalf("they wait for %q", why)
 	}
+	c.must(c.edit(members.Edit{Forget: true}))
+	c.RunFor(registrar.LookBack + 2*time.Second)
+	c.expect(by, key, won)
+	if change := c.underWay(); change != nil {
+		c.t.Fatalf("after the word, the leader shows %+v", change)
+	}
+}
+
+func TestReplacedRegistrarsWaitForTheOperatorsWordAndTheLeaderSaysSo(t *testing.T) {
+	c := newClusterWith(t, 1, 3, 2, newFolders(3))
+	c.must(c.edit(members.Edit{Forget: true})) // which holds for no later replacement, and nor does any below
+
+	maps.Copy(c.folders, newFolders(2))
+	c.start("r0", "r1", "d1") // a dispatcher's name shows nothing
+	c.expectNamedWait("d0", "at r0, r1 have", 1)
+
+	maps.Copy(c.folders, newFolders(3))
+	c.start("r0", "r1", "r2", "c0", "c1", "c2")
+	c.expectNamedWait("d0", "at r0, r1, r2 have", 2)
+
+	c.kill("d1")
+	c.folders["r1"].(*folder).host, c.folders["r2"].(*folder).host = "another", "another"
+	c.start("r1", "r2")
+	c.expectNamedWait("d0", "doesn't hear d1", 3)
+
+	c.kill("r2")
+	maps.Copy(c.folders, newFolders(1))
+	c.start("r0")
+	c.expectNamedWait("d0", "or until r2 answers", 4)
+}
+
+func TestAFoundingNeedsNoWordInAnyOrder(t *testing.T) {
+	for _, order := range []string{"r0 r1 r2 c0 c1 c2 d0", "c0 c1 c2 d0 d0 r0 c0 r0 r1", "d0 r0 c0 c1 c2 r1 r2 r1"} {
+		c := newStoppedCluster(t, 1, newFolders(3))
+		for name := range strings.FieldsSeq(order) {
+			c.start(name)
+			c.RunUntil(20*time.Second, func() bool { return c.waitsFor() != "" })
+		}
+		if why := c.waitsFor(); why != "" {
+			t.Fatalf("%s: the leader waits for %s", order, why)
+		}
+		c.expect("d0", 7, won)
+	}
+}
+
+// The backup is from before any registrar had an identity.
+func TestARestoreIsNoFounding(t *testing.T) {
+	c := newStoppedCluster(t, 1, newFolders(3))
+	c.start(firstControllers...)
+	c.RunFor(10 * time.Second)
+	putBack := c.copyDisks(firstControllers...)
+	c.start("r0", "r1", "r2", "d0")
+	c.RunFor(10 * time.Second)
+	c.expect("d0", 7, won)
+	c.kill(firstControllers...)
+	putBack()
+	c.restore("c0", 3)
+	maps.Copy(c.folders, newFolders(3))
+	c.start("r0", "r1", "r2", "c0", "c1", "c2")
+	c.expectNamedWait("d0", "at r0, r1, r2 have", 8)
+}
+
+func TestARestoreThatOnlyRenamesTheRunningRegistrarsNeedsNoWord(t *testing.T) {
+	c := newClusterWith(t, 1, 3, 1, newFolders(3))
+	c.expect("d0", 7, won)
+	c.resolve = func(_, addr string) string { return strings.TrimSuffix(addr, ".example.com") }
+	c.flagged = []string{"r0.example.com", "r1.example.com", "r2.example.com"}
+	c.kill(firstControllers...)
+	c.restore("c0", 3)
+	c.start("c0", "c1", "c2", "d0")
+	c.RunFor(20 * time.Second)
+	if !slices.Equal(c.saved.Settings.Registrars, c.flagged) {
+		t.Fatalf("the registrars are %v", c.saved.Settings.Registrars)
+	}
+	c.expect("d0", 7, duplicate)
+	c.expect("d0", 8, won)
 }
 
 func TestAMoveTakesNoRefusedConnectionForProofThatARegistrarHasStopped(t *testing.T) {

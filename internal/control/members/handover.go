@@ -55,7 +55,7 @@ func (d *Driver) rivalsWaitFor() string {
 	unsure := d.shortOfMajority(d.lineup.Addrs, func(c *contact) bool { return c.answers() && c.isTold() && !c.account.Unproven })
 	if unsure != "" {
 		return unsure + " to answer, each with its own folder. If their old processes can never run on, as they could behind a partition, " +
-			"say so with 'larkspur members forget'"
+			"say so with " + forget
 	}
 	return ""
 }
@@ -66,7 +66,7 @@ func (d *Driver) advice(behind []string) string {
 	if len(gone) == 0 {
 		return ""
 	}
-	return ". If " + strings.Join(gone, ", ") + " can never run on, as a paused one could, say so with 'larkspur members forget'"
+	return ". If " + strings.Join(gone, ", ") + " can never run on, as a paused one could, say so with " + forget
 }
 
 // connectingWaitsFor holds the handover up until it would cost no dispatcher its majority.

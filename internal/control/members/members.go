@@ -28,6 +28,8 @@ type State struct {
 	ByRestore bool `json:"by_restore,omitempty"`
 	// SilentStopped is the operator's word, for the handover that is under way, that no old registrar runs on unheard.
 	SilentStopped bool `json:"silent_stopped,omitempty"`
+	// Unidentified says that no registrar of this cluster has ever had an identity, so the first ones need nobody's word.
+	Unidentified bool `json:"unidentified,omitempty"`
 }
 
 // maxPastRegistrars bounds State.PastRegistrars.
@@ -42,7 +44,7 @@ type Lists struct {
 // Founded returns the state of a cluster that is founded in an epoch. That is the time, so its lineup is later than any that the
 // registrars remember of an earlier cluster.
 func Founded(epoch uint64) State {
-	return State{Handover: config.Handover{Founded: epoch, Number: epoch}}
+	return State{Handover: config.Handover{Founded: epoch, Number: epoch}, Unidentified: true}
 }
 
 // ControllerAddrs returns where dispatchers should look for the leader, or nil if only their flags say.

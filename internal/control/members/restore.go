@@ -14,9 +14,9 @@ import (
 // A restore keeps the latest registrars that it hears of. It asks each that it knows of for a later list (Trail), so it doesn't
 // return to replaced ones. If its flags name others, the IDs are handed over to those as in any move.
 //
-// The voters change without a handover only once the old ones can't have a majority: because the operator says so, or their hosts
-// refuse connections. Silence shows nothing, since they may serve a dispatcher behind a partition. A firewall can refuse too, so in that
-// case the new ones don't vote until every dispatcher has been heard (config.Handover.Awaited).
+// The voters change without a handover if the old ones refuse connections, or still have another leader. Neither shows that they have
+// stopped, since a firewall can refuse too, so the new ones then don't vote until the operator says so (config.Handover.Awaited). Old
+// ones that are silent are waited for, until the same word. Only the same processes under new addresses need none.
 //
 // The leader then tells the new lineup to each that isn't in it (State.Dismissed), and they pass that on to any dispatcher which is cut off
 // from the controllers.
@@ -26,7 +26,7 @@ import (
 func (l Lists) Restored(version uint64) Lists {
 	number := max(version, l.Handover.Number+1)
 	l = l.WithRegistrars(l.lineup().Voters())
-	l.Handover = config.Handover{Founded: l.Handover.Founded, Number: number, Restored: number, Awaited: l.Handover.Awaited}
+	l.Handover = config.Handover{Founded: l.Handover.Founded, Number: number, Restored: number, Awaited: l.Handover.Awaited, Identities: l.Handover.Identities}
 	l.Controllers, l.NextControllers, l.Succession, l.SilentStopped = nil, nil, Succession{}, false
 	return l
 }
@@ -84,6 +84,9 @@ func (l Lists) MovingTo(given []string, end TrailEnd) (_ Lists, note string) {
 	oldStopped := 2*len(without(l.Registrars, end.Stopped)) <= len(l.Registrars)
 	givenRun := 2*len(without(given, end.Running)) < len(given)
 	moves := l.YieldTo(given) || (oldStopped && givenRun)
+	if moves && (end.Led || oldStopped || end.Renamed) && !end.OnlyRenamed {
+		l.Handover.Awaited = union(l.Handover.Awaited, l.Registrars)
+	}
 	switch {
 	case end.Led && (moves || len(l.Dismissed) > 0):
 		if moves {
@@ -93,10 +96,7 @@ func (l Lists) MovingTo(given []string, end TrailEnd) (_ Lists, note string) {
 		return l, note
 	case !moves:
 		return l, ""
-	case oldStopped:
-		l.Handover.Awaited = union(l.Handover.Awaited, end.Absent)
-		fallthrough
-	case end.Renamed:
+	case oldStopped, end.Renamed:
 		return l.brokenOffWith(given), "the registrars are now " + strings.Join(given, ", ")
 	}
 	l.Handover.Next, l.Dismissed, l.ByRestore = given, without(l.Dismissed, given), true
@@ -118,7 +118,7 @@ func (d *Driver) oldVotersWaitFor(l Lists) string {
 		return ""
 	}
 	if silent := d.shortOfMajority(l.Registrars, (*contact).answers); silent != "" {
-		return silent + " to hand the IDs over. If they can never run on, as they could behind a partition, say so with 'larkspur members forget'"
+		return silent + " to hand the IDs over. If they can never run on, as they could behind a partition, say so with " + forget
 	}
 	return ""
 }
@@ -150,8 +150,8 @@ type TrailEnd struct {
 	Stopped, Running []string
 	// Renamed says that the flags name one of them by another address. It can't hand anything over to itself.
 	Renamed bool
-	// Absent has the membership's dispatchers that the restore hasn't heard. Follow leaves that to its caller.
-	Absent []string
+	// OnlyRenamed says that the flags name the very processes that are the voters, and no others.
+	OnlyRenamed bool
 }
 
 // Follow returns false until each registrar on the trail has answered, or failed to. known is the number of the latest lineup that
@@ -187,7 +187,20 @@ func (t Trail) Follow(l Lists, known uint64, given []string) (end TrailEnd, ende
 		}
 	}
 	t.registrars.ask(unasked)
+	runs := t.runsAt(given)
+	end.OnlyRenamed = end.Latest.Number == 0 && len(runs) == len(given) && len(runs) == len(l.Registrars) && slices.Equal(runs, t.runsAt(l.Registrars))
 	return end, len(unasked) == 0
+}
+
+// runsAt returns the distinct processes that have answered at those addresses, in order.
+func (t Trail) runsAt(addrs []string) (runs []uint64) {
+	for _, addr := range addrs {
+		if reply, replied := t.registrars.replies[addr]; replied && reply.err == nil {
+			runs = append(runs, reply.Run)
+		}
+	}
+	slices.Sort(runs)
+	return slices.Compact(runs)
 }
 
 // Keepsakes returns what the registrars hold, by address. It reports whether a majority of the voters has answered, or each has

@@ -171,6 +171,7 @@ func TestARestoreHandsTheIDsOverToTheRegistrarsThatItNames(t *testing.T) {
 	c.change("r3", "r0")
 	c.kill("r4", "r5")
 	restoreWith("r0", "r3")
+	c.must(c.edit(members.Edit{Forget: true}))
 	c.start("d0")
 	c.RunFor(10 * time.Second)
 	again := c.reserveSentAt("d0", 7, sent)
@@ -218,33 +219,23 @@ func TestARestoreUsesNoOtherRegistrarsWhileTheOldOnesAreOnlySilent(t *testing.T)
 }
 
 // To the leader this is just like a firewall that refuses it, while d0 and the old registrars serve on.
-func TestARestoreTakesNoRefusedConnectionForProofWhileADispatcherIsAbsent(t *testing.T) {
-	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
-	for name, settle := range map[string]func(*cluster){
-		"it comes":            func(c *cluster) { c.start("d0") },
-		"the operator's word": func(c *cluster) { c.must(c.edit(members.Edit{Forget: true})) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			firstRegistrars = names("r", 3)
-			c := newCluster(t, 1, 6, 2)
-			c.kill("r0", "r1", "r2", "d0")
-			firstRegistrars = []string{"r3", "r4", "r5"}
-			for range 2 { // by the second restore, d0 has left the membership
-				c.kill(firstControllers...)
-				c.restore("c0", 3)
-				c.start("c0", "c1", "c2", "d1")
-				c.RunFor(registrar.Recent)
-				c.expect("d1", 6, unknown)
-			}
-			sent := c.Now()
-			settle(c)
-			c.RunFor(2 * registrar.LookBack)
-			again := c.reserveSentAt("d1", 7, sent)
-			c.expect("d1", 8, won)
-			if again.verdict == won {
-				t.Error("a copy won an ID that the old registrars may have granted")
-			}
-		})
+func TestARestoreTakesNoRefusedConnectionForProofThatTheOldRegistrarsHaveStopped(t *testing.T) {
+	c := newCluster(t, 1, 6, 2)
+	c.kill("r0", "r1", "r2", "d0")
+	c.flagged = []string{"r3", "r4", "r5"}
+	for range 2 { // the second restore must keep the wait
+		c.kill(firstControllers...)
+		c.restore("c0", 3)
+		c.start("c0", "c1", "c2", "d0", "d1") // a dispatcher's name shows nothing
+		c.RunFor(registrar.Recent)
+		c.expect("d1", 6, unknown)
+	}
+	sent := c.Now() + registrar.Recent
+	c.expectNamedWait("d1", "before the restore (r0, r1, r2)", 8)
+	again := c.reserveSentAt("d1", 7, sent)
+	c.RunFor(time.Second)
+	if again.verdict == won {
+		t.Error("a copy won an ID that the old registrars may have granted")
 	}
 }
 

@@ -2,10 +2,10 @@ package members
 
 import (
 	"slices"
+	"strings"
 
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/control/consensus"
-	"larkspur/internal/serve/registrar"
 )
 
 // Status describes the controllers, and any change that is under way.
@@ -14,13 +14,18 @@ func (d *Driver) Status() (controllers []telemetry.ControllerMember, change *tel
 		s := d.member.Standing(p.Addr)
 		controllers = append(controllers, telemetry.ControllerMember{Name: s.Name, Addr: p.Addr, Admin: s.Admin, Zone: s.Zone, State: stateOf(p, s)})
 	}
-	if l, absent := d.cluster.Lists(), d.absent(); len(absent) > 0 {
-		change = &telemetry.MembersChange{Doing: "replacing registrars", WaitsFor: registrar.AdviceOn(absent)}
-	} else if l.Changing() {
+	l := d.cluster.Lists()
+	switch replaced := d.replacementWaitsFor(l); {
+	case replaced != "" && !strings.Contains(d.waitsFor, forget):
+		change = &telemetry.MembersChange{Doing: "replacing registrars", WaitsFor: replaced}
+	case l.Changing():
 		change = &telemetry.MembersChange{Doing: l.underWay().String(), WaitsFor: d.waitsFor}
-	} else if l.Succession.Untold {
+	case l.Succession.Untold:
 		change = &telemetry.MembersChange{Doing: "making the new controllers known", WaitsFor: d.waitsFor}
+	default:
+		return controllers, nil
 	}
+	change.NeedsOperator = strings.Contains(change.WaitsFor, forget)
 	return controllers, change
 }
 

@@ -142,6 +142,8 @@ func (out sink) troubles(s *telemetry.Status) {
 			out.gauge("worker_speed_ratio", "A troubled worker's measured capacity over its profile's.", w.Speed, "worker", w.Name, "model", w.Model)
 		}
 	}
+	awaitsWord := s.MembersChange != nil && s.MembersChange.NeedsOperator
+	out.gauge("members_await_operator", "1 while the registrars, or a change of them, wait for 'larkspur members forget'.", one(awaitsWord))
 	for _, r := range s.Registrars {
 		label := []string{"registrar", r.Name, "addr", r.Addr}
 		out.gauge("registrar_answering_ratio", "The share of its dispatchers that a registrar answers.", float64(r.Answers)/float64(r.Asking), label...)

@@ -25,7 +25,7 @@ const (
 		Predecessors.Clusters Predecessors.Bill
 		Settings.Speeds Settings.ClientZones Settings.Retiring Model.HeldFeatures Model.Unshared Model.HoldQPS Model.Spread
 		Version.Version Version.Weight Version.Places Version.Ahead Version.Cost Version.Unconfirmed
-		State.PastMemberships annals.Learnt annals.Waits`
+		State.PastMemberships State.Unidentified annals.Learnt annals.Waits`
 
 	// bookkeeping describes the log and its restores, and nothing outside them.
 	bookkeeping = `

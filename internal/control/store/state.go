@@ -233,6 +233,7 @@ func (s *State) Apply(command []byte) any {
 		s.Settings = *ch.Settings
 		maps.DeleteFunc(s.Learnt, func(stream string, _ scale.Memory) bool { return stream != "" && s.Settings.Model(stream) == nil })
 	}
+	s.noteUnidentified(ch.Format)
 	if ch.Rating != nil {
 		s.Rating = *ch.Rating
 	}
@@ -299,6 +300,7 @@ func (s *State) Restore(data []byte) error {
 	s.Config, s.annals = snap.Config, snap.annals
 	s.Settings = *ch.Settings
 	s.format = snap.Format
+	s.noteUnidentified(snap.Format)
 	if len(s.Eras) == 0 {
 		for _, v := range s.History {
 			s.noteEra(0, v.Number)

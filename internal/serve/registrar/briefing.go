@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,9 +62,6 @@ func (n *session) hearWord() bool {
 	if role == node.Dispatcher {
 		s.briefing.hearDispatcher(h.Dispatcher, h.Membership)
 		s.quota.divide(h.Shares)
-		if !s.hasTenure() && h.You == s.briefing.addr {
-			s.tenure.users[h.Dispatcher] = true
-		}
 	}
 	return true
 }
@@ -73,6 +71,10 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 	b := &s.briefing
 	isFirst, isOthers := b.addr == "", b.addr != "" && lineup.Founded != b.lineup.Founded
 	if isNews := isFirst || isOthers || lineup.Number > b.lineup.Number; !isNews || len(lineup.Addrs) == 0 {
+		if !isFirst && !isOthers && len(lineup.Identities) > 0 {
+			s.tenure.hearSaved(lineup)
+			s.reviewTenure()
+		}
 		return
 	}
 	if isOthers {
@@ -82,6 +84,8 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 	if isFirst || isOthers {
 		addr = s.enter(lineup, addr)
 	}
+	s.tenure.hearSaved(lineup)
+	s.followRenaming(lineup, addr)
 	votes := slices.Contains(lineup.Voters(), addr)
 	lacksKeys := isOthers || (votes && s.wasHandedNothing(lineup))
 	b.lineup, b.addr, b.since = lineup, addr, s.keys.now
@@ -173,8 +177,9 @@ type Account struct {
 	Accepted bool `json:"accepted,omitempty"`
 	// Unproven says that an earlier process at its address may still be in a majority. See identity.go.
 	Unproven bool `json:"unproven,omitempty"`
-	// Awaits has the dispatchers for whose sake alone it is unproven. See users.go.
-	Awaits []string `json:"awaits,omitempty"`
+	// Identity is the one that it holds, or has in its folder. Candidate is the new one that it asks for, if it needs one.
+	Identity  config.Identity `json:"identity,omitzero"`
+	Candidate config.Identity `json:"candidate,omitzero"`
 	// Remembers is how far back its memory reaches. Stranded says that no copies can make that whole.
 	Remembers time.Duration `json:"remembers,omitempty"`
 	Stranded  bool          `json:"stranded,omitempty"`
@@ -220,7 +225,7 @@ func (n *session) account(q Inquiry) Account {
 		Run: s.run, Room: s.quota.rate, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, leadsOwn),
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 		Voting: s.Voting() && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
-		Awaits: s.tenure.awaits,
+		Identity: cmp.Or(s.tenure.held, s.claim()), Candidate: s.tenure.candidate,
 	}
 }
 

@@ -273,6 +273,7 @@ func TestANewClusterIsDeepWithoutBeingToldThatItMayBeFresh(t *testing.T) {
 	c.RunFor(time.Second)
 	c.joinAs("first")
 	c.reservers[0].UnusedAt(c.nodes[0].Now())
+	c.found()
 	c.RunFor(2 * LookBack)
 	if !c.reservers[0].Deep() {
 		t.Error("it isn't")
@@ -286,7 +287,9 @@ func TestADiskOnlyAddsKeys(t *testing.T) {
 		c := newDiskCluster(t, rapid.Uint64().Draw(t, "seed"), 3, 2)
 		faults := []string{"sound", "empty", "bare", "old", "once full", "damaged"}[:rapid.SampledFrom([]int{1, 6}).Draw(t, "kinds")]
 		for step := range 40 {
-			switch i := rapid.IntRange(0, 2).Draw(t, "who"); rapid.IntRange(0, 7).Draw(t, "action") {
+			switch i := rapid.IntRange(0, 2).Draw(t, "who"); rapid.IntRange(0, 8).Draw(t, "action") {
+			case 8:
+				c.giveIdentities(false)
 			case 7, 6:
 				if len(c.disks[i].files) > 0 {
 					c.disks[i] = diskFaults[rapid.SampledFrom(faults).Draw(t, "disk")](c, c.disks[i])
@@ -302,7 +305,9 @@ func TestADiskOnlyAddsKeys(t *testing.T) {
 				c.request(i%2, Request{Key: Key{Hash: rapid.Uint64Range(0, 3).Draw(t, "key")}}, spans.Draw(t, "age"), 100*ms)
 			}
 		}
-		c.RunFor(20 * time.Second)
+		c.RunFor(10 * time.Second)
+		c.giveIdentities(false)
+		c.RunFor(10 * time.Second)
 		for key := range uint64(4) {
 			c.reserve(0, key, 100*ms)
 		}

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"maps"
@@ -12,12 +13,23 @@ import (
 )
 
 // A restart and a replacement look alike from outside. But a replaced process may run on behind a partition, and make a majority
-// there with the peers that haven't met the new one. So a registrar keeps an identity on its disk, which one process has at a time.
+// there with the peers that haven't met the new one. So a registrar votes only while it holds its address's config.Identity.
 //
-// A run that has its address's identity is a restart, and any majority that accepts it will do. Any other votes only once it is
-// accepted by so many that the rest are no majority. Peers remember each address's identity, and when they last heard it, so an old
-// disk doesn't pass. Nor does a copy of its files, however new. A new snapshot of its volume does, so on another host it may be
-// a replacement too. See users.go for that case, and for a majority of replacements.
+// The invariant is that a new identity is taken only once the processes before it can never again be in a majority. There are
+// four proofs of that. Silence, a refused connection and a node's name are none.
+//
+//   - The peers. So many holders have recorded the new identity that the other voters are no majority:
+//     voters - holders < majority. Of three voters that is both peers, and of five it is three.
+//   - A handover. A newcomer has copied the IDs, which the leader orders only once most old voters know of the change.
+//   - A founding. The leader saves the first identities in the lineup, once in the life of a cluster.
+//   - The operator's word, on which the leader does the same. It names the identities that wait at that moment, so it is of no use
+//     to any later process.
+//
+// A restart keeps the identity in its folder, and needs only a majority that accepts it. That takes proof that the folder's last
+// process has ended: it either stopped in good order, or ran on this host, where it would still have the folder's lock.
+//
+// Peers and the lineup remember each address's latest identity. A process that hears of a later one than its own stops voting, and
+// counts as new. So an old folder that returns doesn't pass for a restart. See journal/registrar-identities.md.
 
 const (
 	// A disk is taken for a copy if a peer heard its writer more than copiedAfter later than its last block. A loss of power takes less.
@@ -26,54 +38,86 @@ const (
 	staleFor = 35 * time.Second
 )
 
-// identity is a registrar's claim to an address.
-type identity struct {
-	ID   uint64 `json:"id"` // the run that first had it
-	Addr string `json:"addr"`
-}
-
 // record is what the disk has of identities.
 type record struct {
-	identity
-	Restored uint64            `json:"restored,omitempty"` // as in the lineup
-	Host     string            `json:"host,omitempty"`     // on which the identity was last held
-	Peers    map[string]uint64 `json:"peers,omitempty"`    // by address
+	config.Identity
+	Restored uint64 `json:"restored,omitempty"` // as in the lineup
+	Host     string `json:"host,omitempty"`     // on which the identity was last held
+	// Ended says that the last process to hold it stopped in good order.
+	Ended bool `json:"ended,omitempty"`
+	// Peers and Generations have the parts of the other addresses' identities.
+	Peers       map[string]uint64            `json:"peers,omitempty"`
+	Generations map[string]config.Generation `json:"generations,omitempty"`
 }
 
 // tenure is how far a registrar has come with its identity.
 type tenure struct {
-	saved    record
-	kept     identity // from its disk. The ID is 0 if it had none, or that has been refuted
-	held     identity // zero until the others have agreed
-	replaces bool     // as Server.isReplacement
+	saved record
+	kept  config.Identity // from its disk. The ID is 0 if it had none, or that has been refuted
+	held  config.Identity // zero until it may vote
+	// candidate is the new identity that it asks for, if it needs one. It is shown to the peers once proposed is set, and given is
+	// set once a lineup has it.
+	candidate       config.Identity
+	proposed, given bool
+	// known has the latest identity of each address, its own too.
+	known    map[string]config.Identity
+	replaces bool // as Server.isReplacement
 	// insists says that it answers to no address but the kept one. A stale name may lead here, and must cost no one else their place.
 	insists bool
-	users   earlierUsers
-	// awaits has the absent users, while they alone keep it from its identity. heldUp says that they have for longer than a start takes.
-	awaits []string
-	heldUp bool
 }
 
 // enter takes the first lineup of a cluster, and the address by which the registrar was dialled. It returns its own address.
 func (s *Server) enter(lineup config.Lineup, dialled string) string {
 	var r record
-	if json.Unmarshal(s.useDisk(lineup.Founded), &r) != nil {
+	// A crash while the record was overwritten can leave the end of a longer one after it, which a Decoder doesn't read.
+	if json.NewDecoder(bytes.NewReader(s.useDisk(lineup.Founded))).Decode(&r) != nil {
 		r = record{}
 	}
-	s.tenure = tenure{saved: r, kept: r.identity, insists: slices.Contains(lineup.Addrs, r.Addr) && slices.Contains(lineup.Addrs, dialled)}
-	s.tenure.users = earlierUsers{}
-	if s.opts.Disk != nil && s.opts.Disk.IsCopy() {
+	s.tenure = tenure{saved: r, kept: r.Identity, known: map[string]config.Identity{}}
+	s.tenure.insists = slices.Contains(lineup.Addrs, r.Addr) && slices.Contains(lineup.Addrs, dialled)
+	for addr, id := range r.Peers {
+		s.tenure.known[addr] = config.Identity{ID: id, Addr: addr, Generation: r.Generations[addr]}
+	}
+	if s.opts.Disk != nil && s.opts.Disk.IsCopy() && !r.Ended {
 		s.tenure.kept.ID, s.tenure.replaces = 0, true
 	}
 	s.archive.overtaken, s.lastRunHeard = r.Restored != lineup.Restored, longAgo
 	for _, p := range s.peers.all { // what it knows of them is from another cluster
-		p.identity, p.formerHeard, p.last.yours, p.last.sinceRival = r.Peers[p.addr], longAgo, 0, p.heard-longAgo
-		p.last.accepts, p.users = false, ""
+		p.formerHeard, p.last.sinceRival = longAgo, p.heard-longAgo
+		p.last.accepts, p.last.holds = false, false
 	}
 	if s.tenure.insists {
 		return r.Addr
 	}
 	return dialled
+}
+
+// hear takes an identity that some process has held, or has proposed with its peers' consent.
+func (t *tenure) hear(i config.Identity) {
+	if i.IsNewsAfter(t.known[i.Addr]) {
+		t.known[i.Addr] = i
+	}
+}
+
+// hearSaved takes the identities in a lineup of the registrar's cluster, however old that is.
+func (t *tenure) hearSaved(lineup config.Lineup) {
+	for _, i := range lineup.Identities {
+		t.hear(i)
+		if i.ID == t.candidate.ID {
+			t.candidate, t.given = i, true
+		}
+	}
+}
+
+// shownAt returns the identity that peers are to record for an address by which they have called, or the zero one.
+func (t *tenure) shownAt(addr string) config.Identity {
+	switch {
+	case t.held.Addr == addr:
+		return t.held
+	case t.proposed && t.candidate.Addr == addr:
+		return t.candidate
+	}
+	return config.Identity{}
 }
 
 // disowns reports whether the registrar knows that a name which has led to it is not its own.
@@ -84,9 +128,9 @@ func (s *Server) hasTenure() bool {
 	return s.opts.Disk == nil || s.tenure.held.Addr == s.briefing.addr || !slices.Contains(s.briefing.lineup.Voters(), s.briefing.addr)
 }
 
-// awaitsAllPeers reports whether the registrar would count by now, if it had its address's identity.
-func (s *Server) awaitsAllPeers() bool {
-	return !s.hasTenure() && s.env.Now()-s.recovery.started > LookBack && s.peers.acceptMe(s.briefing.lineup.Voters())
+// awaitsIdentity reports whether the registrar would count by now, if it had a new identity.
+func (s *Server) awaitsIdentity() bool {
+	return !s.hasTenure() && s.tenure.candidate.ID != 0 && s.briefing.briefed && s.env.Now()-s.recovery.started > LookBack
 }
 
 // isAstray reports whether the address in the registrar's folder has long led nowhere. It has then been given a dead peer's.
@@ -95,47 +139,117 @@ func (s *Server) isAstray() bool {
 	return s.tenure.insists && !s.hasTenure() && s.env.Now()-s.recovery.started > staleFor && own != nil && own.accepted != s.run
 }
 
-// reviewTenure takes up the address's identity once it may, and keeps the disk's record up to date.
+// reviewTenure takes up the address's identity once it may, gives up one that has been superseded, and keeps the disk's record up to
+// date.
 func (s *Server) reviewTenure() {
-	t, b, a := &s.tenure, &s.briefing, s.archive
-	if s.opts.Disk == nil || b.addr == "" || s.retired || (a.last == 0 && s.isLoading()) {
+	t, b := &s.tenure, &s.briefing
+	if s.opts.Disk == nil || b.addr == "" || s.retired || (s.archive.last == 0 && s.isLoading()) {
 		return
 	}
+	if t.held.ID != 0 && t.known[t.held.Addr].Supersedes(t.held) {
+		s.env.Log().Warn("another process has had this registrar's address, so this one needs a new identity")
+		t.held, t.kept.ID = config.Identity{}, 0
+		s.startAgain()
+	}
+	// Once it has handed its IDs over, a restore from an older backup must not make it a voter again beside its successors.
+	if had := cmp.Or(t.held, t.kept).Addr; b.briefed && !slices.Contains(b.lineup.Voters(), had) && !slices.Contains(b.lineup.Next, had) {
+		t.held, t.kept.ID = config.Identity{}, 0
+	}
 	if t.held.Addr != b.addr {
-		if s.isReplacement() {
-			t.replaces, t.kept.ID, a.overtaken = true, 0, true
-		}
-		var id uint64
-		id, t.awaits = s.agreedIdentity()
-		t.heldUp = t.heldUp || (len(t.awaits) > 0 && s.env.Now()-s.recovery.started > introducedWithin)
-		if id != 0 {
-			t.held = identity{id, b.addr}
-			a.overtaken = a.overtaken || (id != t.kept.ID && a.until <= s.started)
-			if t.heldUp && !s.recovery.tookOver() { // the old processes may have granted keys until now
-				s.startAgain()
-			}
-			t.heldUp = false
-		}
+		s.seekIdentity()
 	}
-	r := record{cmp.Or(t.held, t.kept), b.lineup.Restored, t.saved.Host, map[string]uint64{}}
-	if t.held.ID != 0 {
-		r.Host = s.opts.Host
+	s.saveRecord(t.saved.Ended && t.held.ID == 0)
+}
+
+// seekIdentity is for a registrar that holds none at its address.
+func (s *Server) seekIdentity() {
+	t, b := &s.tenure, &s.briefing
+	if s.isReplacement() {
+		t.replaces, t.kept.ID, s.archive.overtaken = true, 0, true
 	}
-	for _, p := range s.peers.all {
-		if p.identity != 0 && p.addr != b.addr {
-			r.Peers[p.addr] = p.identity
+	voters := b.lineup.Voters()
+	votes := slices.Contains(voters, b.addr)
+	isHandedOver := !votes && s.recovery.tookOver()
+	if s.isRestart() {
+		// Until it is briefed, it may not have heard of a later identity.
+		if isHandedOver || (votes && b.briefed && s.peers.acceptMe(voters)) {
+			resumed := t.kept
+			resumed.Starts += uint64(flag(t.saved.Ended))
+			s.hold(resumed)
 		}
+		return
 	}
-	if r.identity != t.saved.identity || r.Restored != t.saved.Restored || r.Host != t.saved.Host || !maps.Equal(r.Peers, t.saved.Peers) {
-		text, _ := json.Marshal(r) // it has only numbers and strings
-		s.opts.Disk.KeepIdentity(text)
-		t.saved = r
+	if latest := t.known[b.addr]; t.candidate.Addr != b.addr || latest.Supersedes(t.candidate) {
+		s.drawCandidate(b.addr)
+	}
+	switch {
+	case isHandedOver, s.opts.Fresh && s.recovery.firstRun:
+		s.hold(t.candidate)
+	case t.given && t.candidate.First:
+		s.hold(t.candidate)
+		t.replaces = false // any earlier process here had no identity, and so no vote
+	case t.given:
+		s.hold(t.candidate)
+		s.startAgain() // the old processes may have granted keys until now
+		// The word must end the wait. A peer that is down can't be copied, so the IDs that only it had are lost.
+		t.replaces = t.replaces && !slices.ContainsFunc(s.peers.all, func(p *peer) bool { return p.down })
+	case !votes:
+	case s.holdersAreEnough(func(p *peer) bool { return p.last.yours.ID == t.candidate.ID }):
+		s.hold(t.candidate)
+	case s.holdersAreEnough(func(*peer) bool { return true }):
+		// Peers that merely accept this run would forget that in a restart, so they record its identity first.
+		t.proposed = true
 	}
 }
 
-// claim returns the identity that the disk gives this run at its address, or 0.
-func (s *Server) claim() uint64 {
-	return s.tenure.kept.ID * uint64(flag(s.tenure.kept.Addr == s.briefing.addr))
+// drawCandidate picks a new identity that supersedes every one which is known for the address.
+func (s *Server) drawCandidate(addr string) {
+	t := &s.tenure
+	t.candidate = config.Identity{ID: s.env.Rand().Uint64() | 1, Addr: addr}
+	t.candidate.Since = max(uint64(max(s.env.WallClock(), 0)), t.known[addr].Since+1, t.kept.Since+1)
+	t.proposed, t.given = false, false
+}
+
+func (s *Server) hold(i config.Identity) {
+	t, a := &s.tenure, s.archive
+	a.overtaken = a.overtaken || (s.claim().ID == 0 && a.until <= s.started)
+	t.held, t.kept.ID, t.candidate, t.proposed, t.given = i, 0, config.Identity{}, false, false
+}
+
+// followRenaming keeps a holder one, if a restore has replaced its address by another that leads to the same process. The leader
+// lets that lineup vote only if it is so for all the voters, or on the operator's word.
+func (s *Server) followRenaming(next config.Lineup, addr string) {
+	was := s.tenure.held.Addr
+	if was != "" && next.BreaksWith(s.briefing.lineup) && !slices.Contains(next.Addrs, was) && slices.Contains(next.Addrs, addr) {
+		s.drawCandidate(addr)
+		s.tenure.held, s.tenure.candidate, s.tenure.insists = s.tenure.candidate, config.Identity{}, false
+	}
+}
+
+// holdersAreEnough reports whether, without the holders that accept this run and match, the voters are no majority.
+func (s *Server) holdersAreEnough(match func(*peer) bool) bool {
+	voters := s.briefing.lineup.Voters()
+	holders := s.peers.count(voters, func(p *peer) bool {
+		return p.last.accepts && p.last.holds && s.env.Now()-p.heard < redialAfter && match(p)
+	})
+	return AreEnough(holders, len(voters))
+}
+
+// AreEnough reports whether so many registrars that hold their identities can give a new one to another of those voters.
+func AreEnough(holders, voters int) bool { return voters-holders < majorityOf(voters) }
+
+// claim returns the identity that the disk has for this run's address, or the zero one.
+func (s *Server) claim() config.Identity {
+	if kept := s.tenure.kept; kept.ID != 0 && kept.Addr == s.briefing.addr {
+		return kept
+	}
+	return config.Identity{}
+}
+
+// isRestart reports whether the disk has the address's identity, and no other process can still hold that. After a crash, a folder
+// on another host may be a snapshot of one that is still in use.
+func (s *Server) isRestart() bool {
+	return s.claim().ID != 0 && (s.tenure.saved.Ended || s.tenure.saved.Host == s.opts.Host)
 }
 
 // isReplacement reports whether this address is known to have had a process whose disk this run lacks.
@@ -147,33 +261,38 @@ func (s *Server) isReplacement() bool {
 	if failed := s.opts.Disk.FailedUntil(); failed != 0 {
 		until = max(until, s.env.Now()-(s.env.WallClock()-failed))
 	}
-	disputes := func(p *peer) bool {
-		lastRun := min(p.heard-p.last.sinceRival, s.started)
-		return (p.last.yours != 0 && p.last.yours != claim) || lastRun-until > copiedAfter
+	if latest := s.tenure.known[s.briefing.addr]; latest.ID != s.tenure.candidate.ID && latest.Supersedes(claim) {
+		return true
 	}
-	return (claim == 0 && s.lastRunHeard > longAgo/2) || s.peers.count(s.briefing.lineup.Voters(), disputes) > 0
+	outlivedDisk := func(p *peer) bool { return min(p.heard-p.last.sinceRival, s.started)-until > copiedAfter }
+	return (claim.ID == 0 && s.lastRunHeard > longAgo/2) || s.peers.count(s.briefing.lineup.Voters(), outlivedDisk) > 0
 }
 
-// agreedIdentity returns the one that the others let this run have. Or else it returns 0, and the absent users if they are the only reason.
-func (s *Server) agreedIdentity() (id uint64, awaits []string) {
-	ps, voters := &s.peers, s.briefing.lineup.Voters()
-	// A peer that is new itself doesn't speak for the process that it has replaced.
-	settled := ps.count(voters, func(p *peer) bool { return p.last.accepts && p.last.identity != 0 })
-	isMissing := func(p *peer) bool {
-		return slices.Contains(voters, p.addr) && p.addr != ps.self && p.accepted != s.run && (p.accepted == 0 || !p.last.accepts)
+// saveRecord writes the record, if it has changed.
+func (s *Server) saveRecord(ended bool) {
+	t, b := &s.tenure, &s.briefing
+	r := record{cmp.Or(t.held, t.kept), b.lineup.Restored, t.saved.Host, ended, map[string]uint64{}, map[string]config.Generation{}}
+	if t.held.ID != 0 {
+		r.Host = s.opts.Host
 	}
-	agreed, restAreFew := ps.acceptMe(voters), len(voters)-settled < majorityOf(len(voters))
-	if s.tenure.replaces {
-		agreed = restAreFew || !slices.ContainsFunc(ps.all, isMissing)
-	}
-	switch {
-	case s.recovery.firstRun, s.recovery.tookOver():
-	case !agreed, !slices.Contains(voters, s.briefing.addr):
-		return 0, nil
-	case !restAreFew && (s.tenure.replaces || s.tenure.saved.Host != s.opts.Host):
-		if absent := s.absentUsers(); len(absent) > 0 {
-			return 0, absent
+	for _, p := range s.peers.all {
+		if i := t.known[p.addr]; i.ID != 0 && p.addr != b.addr {
+			r.Peers[p.addr], r.Generations[p.addr] = i.ID, i.Generation
 		}
 	}
-	return cmp.Or(s.claim(), s.run), nil
+	was := &t.saved
+	samePeers := maps.Equal(r.Peers, was.Peers) && maps.Equal(r.Generations, was.Generations)
+	if r.Identity != was.Identity || r.Restored != was.Restored || r.Host != was.Host || r.Ended != was.Ended || !samePeers {
+		text, _ := json.Marshal(r) // it has only numbers and strings
+		s.opts.Disk.KeepIdentity(text)
+		t.saved = r
+	}
+}
+
+// Ended records that the registrar has stopped in good order, so that its folder keeps its identity on any host. It must be called
+// only once the node's loop has ended, since no vote may follow it.
+func (s *Server) Ended() {
+	if s.opts.Disk != nil && (s.tenure.held.ID != 0 || s.isRestart()) {
+		s.saveRecord(true)
+	}
 }

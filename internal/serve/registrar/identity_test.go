@@ -16,7 +16,8 @@ func (c *cluster) replaceBehindAPartition(cutOff, replaced int, disks ...*fakeDi
 	for i, addr := range c.addrs[:replaced] {
 		n := c.Start(node.Peer{Role: node.Registrar, Name: "new-" + addr})
 		disks, rest = append(disks, new(fakeDisk)), append(rest, n)
-		must(New(resolver{n, c}, Options{Listen: "new-" + addr, Disk: disks[i], Host: disks[i].host, MaxKeys: c.maxKeys}))
+		o := Options{Listen: "new-" + addr, Disk: disks[i], Host: disks[i].host, MaxKeys: c.maxKeys}
+		c.replacements = append(c.replacements, must(New(resolver{n, c}, o)))
 	}
 	for _, addr := range c.addrs[:replaced] {
 		c.point(addr, "new-"+addr, "")
@@ -71,6 +72,10 @@ func TestAReplacementBehindATotalPartitionMakesNoSecondMajority(t *testing.T) {
 			c.expect(0, 7, Won, ms)
 			heal()
 			c.race(0, 1, 20*time.Second)
+			if strings.Contains(twist, "no disk") && replaced+1 >= majorityOf(registrars) {
+				c.giveIdentities(false)
+				c.race(0, 1, 20*time.Second)
+			}
 			c.registrars[registrars-1].Kill()
 			c.expect(1, 7, Duplicate, ms)
 			c.expect(1, 8, Won, ms)
@@ -108,6 +113,7 @@ func TestAClusterIsFoundedWithOneRegistrarMissing(t *testing.T) {
 	c.restart(0)
 	c.restart(1)
 	c.joinAs("first")
+	c.found()
 	c.RunFor(LookBack + 2*heartbeatEvery)
 	c.expect(0, 7, Won, ms)
 }
@@ -122,6 +128,7 @@ func TestAClusterIsFoundedAgainOnTwoRegistrarsOfWhichOneHasRestarted(t *testing.
 		*d = fakeDisk{files: make([][]byte, 1)} // as each is for the next cluster
 	}
 	second := c.joinCluster(2, c.addrs)
+	c.found()
 	c.RunFor(LookBack)
 	c.expect(second, 7, Won, ms)
 }
@@ -168,6 +175,8 @@ func TestRegistrarsThatAreGivenEachOthersDisksComeToVote(t *testing.T) {
 		c.RunFor(time.Second)
 		mix(c.disks)
 		c.restartAll()
+		c.giveIdentities(false) // most have lost their own
+		c.RunFor(2 * LookBack)
 		if i := slices.IndexFunc(c.servers, func(s *Server) bool { return !s.Voting() }); i >= 0 {
 			t.Fatalf("%s: registrar %d doesn't vote", name, i)
 		}

@@ -36,16 +36,6 @@ func TestKnownIssueAStoppedGatewaysAnswerOutlastsTheRegistrarsDisks(t *testing.T
 	c.expectNoSecondWin(0)
 }
 
-func TestKnownIssueAReplacedMajorityServesOnBehindATotalPartition(t *testing.T) {
-	known.Issue(t, "no registrar is left that knows of the old ones' dispatchers")
-	c := newDiskCluster(t, 1, 3, 1)
-	c.RunFor(time.Second)
-	c.replaceBehindAPartition(3, 3)
-	c.RunFor(2 * LookBack)
-	c.stockVerdict(0, 7, 0)
-	c.expectNoSecondWin(0)
-}
-
 func TestKnownIssueAReplacementOnAFreshSnapshotMakesNoSecondMajority(t *testing.T) {
 	known.Issue(t, "on a clone of its host, the snapshot looks like the folder itself after a restart")
 	c := newDiskCluster(t, 1, 3, 1)

@@ -51,6 +51,10 @@ func (c *Reserver) followConfig() {
 	}
 	v := latest()
 	c.use(v.Lineup())
+	if saved := v.Handover; saved.Number == c.lineup.Number && !slices.Equal(saved.Identities, c.lineup.Identities) {
+		c.lineup.Identities = saved.Identities
+		c.greetAll()
+	}
 	if !slices.Equal(c.tenants, v.Tenants) {
 		c.tenants, c.shares = v.Tenants, sharesOf(v)
 		c.greetAll()

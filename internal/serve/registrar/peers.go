@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 )
@@ -56,8 +57,6 @@ type peer struct {
 	contested          time.Duration // when another run last claimed the address
 	probed             uint64        // the run that the latest new connection led to
 	accepted           uint64        // the run, or 0
-	identity           uint64        // the latest that a run there has held
-	users              nameList      // that run's
 	unseated           time.Duration // when a run last stopped being accepted
 }
 
@@ -67,16 +66,23 @@ type presence struct {
 	// sinceRival is how long ago it last heard from another run at the caller's address.
 	sinceRival        time.Duration
 	accepts, caughtUp bool // it accepts the caller; as recovery.caughtUp
-	// identity is the one that it holds, if any, and yours is the one that it knows at the caller's address.
-	identity, yours uint64
-	disowns         bool // the address by which it was called
-	// users are its own, and yourUsers those of the last run that it knows to have held the caller's identity.
-	users, yourUsers nameList
-	replaced         string // posts
+	// identity is as tenure.shownAt, and yours is the latest that it knows at the caller's address.
+	identity, yours config.Identity
+	holds           bool   // that identity
+	disowns         bool   // the address by which it was called
+	replaced        string // posts
 }
 
-// presenceHeader is followed by the two lists of users, and then the posts that the registrar knows to be replaced (8 bytes each).
-const presenceHeader = 43
+// presenceHeader is followed by the posts that the registrar knows to be replaced (8 bytes each).
+const presenceHeader, identityBytes = 28 + 2*identityBytes, 24
+
+func appendIdentity(b []byte, i config.Identity) []byte {
+	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, i.ID), i.Since), i.Starts)
+}
+
+func readIdentity(b []byte, addr string) config.Identity {
+	return config.Identity{ID: le.Uint64(b), Addr: addr, Generation: config.Generation{Since: le.Uint64(b[8:]), Starts: le.Uint64(b[16:])}}
+}
 
 // follow makes the peers those of the server's lineup. Its own address is one of them.
 func (ps *peers) follow() {
@@ -99,7 +105,7 @@ func (ps *peers) follow() {
 	for _, addr := range addrs {
 		if ps.at(addr) == nil {
 			p := &peer{peers: ps, addr: addr, asked: node.Never, heard: longAgo, formerHeard: longAgo, contested: longAgo, unseated: longAgo}
-			p.identity, p.timer = s.tenure.saved.Peers[addr], s.env.NewTimer(p.call)
+			p.timer = s.env.NewTimer(p.call)
 			p.timer.Set(s.env.Now())
 			ps.all = append(ps.all, p)
 		}
@@ -188,10 +194,8 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 		own = 0
 	}
 	s, now, rival, accepts := ps.server, ps.server.env.Now(), longAgo, false
-	var yours uint64
-	var yourUsers nameList
 	if p := ps.at(addr); p != nil && run != s.run {
-		rival, accepts, yours, yourUsers = p.formerHeard, p.accepted == run, p.identity, p.users
+		rival, accepts = p.formerHeard, p.accepted == run
 		if p.last.run != run && !ps.isReplaced(addr, run) {
 			rival = p.rivalHeard()
 			p.contest(now)
@@ -199,8 +203,8 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 	}
 	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b[:0], s.briefing.lineup.Founded), own), uint64(now-rival))
 	b = append(b, flag(accepts), flag(s.recovery.caughtUp() && s.briefing.briefed))
-	b = append(le.AppendUint64(le.AppendUint64(b, s.tenure.held.ID), yours), flag(s.disowns(n.you)))
-	b = yourUsers.appendTo(s.userList().appendTo(b))
+	b = append(b, flag(s.tenure.held.Addr == n.you), flag(s.disowns(n.you)))
+	b = appendIdentity(appendIdentity(b, s.tenure.shownAt(n.you)), s.tenure.known[addr])
 	for _, p := range ps.replaced {
 		b = le.AppendUint64(b, uint64(p))
 	}
@@ -275,12 +279,8 @@ func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 		p.meet(found.run)
 	}
 	p.last, p.heard, p.asked, p.down = found, asked, node.Never, false
-	if found.identity != 0 {
-		p.identity, p.users = found.identity, found.users
-	}
-	if !s.hasTenure() {
-		s.tenure.users.expect(found.yourUsers)
-	}
+	s.tenure.hear(found.identity)
+	s.tenure.hear(found.yours)
 	p.timer.Set(s.env.Now() + callEvery)
 	s.hearOfLastRun(asked - found.sinceRival)
 	p.hearOfReplaced([]byte(found.replaced))
@@ -294,17 +294,13 @@ func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 
 // read returns an answer, and whether it is from a run that may be accepted.
 func (p *peer) read(kind byte, b []byte) (found presence, ok bool) {
-	if kind != kindPresent || len(b) < presenceHeader {
-		return found, false
-	}
-	users, rest, _ := cutNameList(b[presenceHeader:])
-	yourUsers, replaced, ok := cutNameList(rest)
-	if !ok || len(replaced)%8 != 0 {
+	if kind != kindPresent || len(b) < presenceHeader || (len(b)-presenceHeader)%8 != 0 {
 		return found, false
 	}
 	found = presence{
-		le.Uint64(b), le.Uint64(b[8:]), readTime(b[16:]), b[24] != 0, b[25] != 0, le.Uint64(b[26:]), le.Uint64(b[34:]), b[42] != 0,
-		users, yourUsers, string(replaced),
+		cluster: le.Uint64(b), run: le.Uint64(b[8:]), sinceRival: readTime(b[16:]),
+		accepts: b[24] != 0, caughtUp: b[25] != 0, holds: b[26] != 0, disowns: b[27] != 0,
+		identity: readIdentity(b[28:], p.addr), yours: readIdentity(b[28+identityBytes:], p.self), replaced: string(b[presenceHeader:]),
 	}
 	claims := found.run != 0 && !found.disowns && found.cluster == p.server.briefing.lineup.Founded
 	return found, claims && !p.isReplaced(p.addr, found.run) && !p.isStray(found.run)

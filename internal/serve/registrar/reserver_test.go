@@ -39,6 +39,7 @@ type cluster struct {
 	reservers    []*Reserver
 	reservations []*asked
 	servers      []*Server
+	replacements []*Server // of the first ones; see replaceBehindAPartition
 	maxKeys      int
 	names        map[[2]string]string // see point
 	disks        []*fakeDisk          // nil for a registrar that has none

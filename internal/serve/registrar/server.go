@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -133,13 +132,8 @@ func (s *Server) Addr() string { return s.addr }
 // It turns true a few heartbeats late: were the next registrar stopped before the reservers knew, they would see no majority.
 func (s *Server) Voting() bool { return s.voting && s.apartFor < apartAfter }
 
-// whyNoTenure is for a registrar that awaitsAllPeers.
-func (s *Server) whyNoTenure() string {
-	if absent := s.tenure.awaits; len(absent) > 0 {
-		return "may have replaced one that still runs, and waits for 'larkspur members forget' or for that one's dispatchers " + strings.Join(absent, ", ")
-	}
-	return "lacks the folder of the one that had its address, and waits for the other registrars to accept it"
-}
+// whyNoTenure is for a registrar that awaitsIdentity.
+const whyNoTenure = "may have replaced one that still runs. It waits for the other registrars to accept it, or for 'larkspur members forget'"
 
 // Obstacle says why the registrar isn't Voting.
 func (s *Server) Obstacle() string {
@@ -149,9 +143,9 @@ func (s *Server) Obstacle() string {
 	case s.voting:
 		return "it " + isApart
 	case len(s.briefing.lineup.Awaited) > 0:
-		return "a restore waits for " + AdviceOn(s.briefing.lineup.Awaited)
-	case s.awaitsAllPeers():
-		return "it " + s.whyNoTenure()
+		return "a restore has replaced registrars that may still run, and waits for 'larkspur members forget'"
+	case s.awaitsIdentity():
+		return "it " + whyNoTenure
 	}
 	return "it has yet to hear from the leading controller or most dispatchers, or to copy the other registrars' IDs"
 }
@@ -170,8 +164,8 @@ func (s *Server) review() {
 	s.reviewTenure()
 	s.reviewReach(now)
 	s.archive.silence += heartbeatEvery
-	if s.awaitsAllPeers() {
-		s.warn(now, "this registrar "+s.whyNoTenure())
+	if s.awaitsIdentity() {
+		s.warn(now, "this registrar "+whyNoTenure)
 	}
 	if s.votingAt == node.Never && s.counts() && s.hasTenure() && s.hasAllWithinReach() && s.peers.acceptMe(s.briefing.lineup.Voters()) {
 		s.votingAt = now + silentAfter

@@ -149,13 +149,13 @@ func (s *shelf) release() {
 	}
 }
 
-// saveIdentity writes in place. One that a crash tears is lost, which is safe.
+// saveIdentity writes in place, which needs no free space. One that a crash tears is lost, which is safe.
 func (s *shelf) saveIdentity() error {
 	if s.identity == nil || s.isSaved || s.lock == nil {
 		return nil
 	}
 	path := filepath.Join(s.path, identityFile)
-	if err := os.WriteFile(path, s.identity, 0o600); err != nil {
+	if err := overwrite(path, s.identity); err != nil {
 		return err
 	}
 	born := filepath.Join(s.path, birthFile)
@@ -167,6 +167,19 @@ func (s *shelf) saveIdentity() error {
 	s.isSaved = true
 	s.sync(path, born, s.path, s.folder.dir)
 	return s.noteFailure(0)
+}
+
+// overwrite is like os.WriteFile, but the file is never empty meanwhile, as a loss of power could leave it.
+func overwrite(path string, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err == nil {
+		err = f.Truncate(int64(len(data)))
+	}
+	return errors.Join(err, f.Close())
 }
 
 func (s *shelf) noteFailure(wallClock int64) error {
