@@ -6,7 +6,7 @@ import "slices"
 // machine's load to end would avoid that. A machine that Blocks may answer nothing while it loads.
 func (m *machine) wouldSilence() bool {
 	return m.Blocks && slices.ContainsFunc(m.copies, func(r replica) bool {
-		return r.state == Held && r.Load > 0 && r.version.awaitsCopyBeside(m)
+		return r.state == Held && r.Load > 0 && r.awaitsCopyBeside(m)
 	})
 }
 
