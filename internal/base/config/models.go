@@ -71,6 +71,8 @@ type ModelVersion struct {
 	RatedPart float64 `json:"rated_part,omitempty"`
 	// MemoryGB is its size on shared machines. Dispatchers only hand it back, and clients aren't sent it.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
+	// Configs has the digests of its own configuration, by wire.SoleConfig.Scope. Clients aren't sent it.
+	Configs map[string]string `json:"configs,omitempty"`
 }
 
 // VersionUsage counts the queries that one model version was given, or that were refused in its name.
@@ -119,7 +121,7 @@ func (s *Snapshot) Routes() Routes {
 		m := &r.Models[i]
 		m.Workload, m.Versions = nil, slices.Clone(m.Versions)
 		for j := range m.Versions {
-			m.Versions[j].RatedPart, m.Versions[j].MemoryGB = 0, 0
+			m.Versions[j].RatedPart, m.Versions[j].MemoryGB, m.Versions[j].Configs = 0, 0, nil
 		}
 	}
 	return r

@@ -113,8 +113,9 @@ type Machine struct {
 	State MachineState `json:"state"`
 	// Model is what the machine has declared that it runs. Model.Real tells a model server from a simulated machine.
 	Model wire.Model `json:"model,omitzero"`
-	// Shared is as in wire.Hello.
-	Shared bool `json:"shared,omitempty"`
+	// Config and Shared are as in wire.Hello.
+	Config wire.SoleConfig `json:"config,omitzero"`
+	Shared bool            `json:"shared,omitempty"`
 	// CallForEach says that most of its queries share no call to the model, though they may be merged.
 	CallForEach bool `json:"-"`
 	// Unshared is otherwise the share of them that share none.

@@ -12,6 +12,8 @@ type Hello struct {
 	// Type is the machine's type in the catalog.
 	Type  string `json:"type"`
 	Model Model  `json:"model"` // that scores every batch on this connection
+	// Config is the Model's.
+	Config SoleConfig `json:"config,omitzero"`
 	// Shared says that the machine holds whichever versions an Order names. Its Model then says only whether they are Real.
 	Shared bool `json:"shared,omitempty"`
 	// Ordered says that such a machine has had an Order.

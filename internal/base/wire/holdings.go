@@ -51,6 +51,13 @@ type Wanted struct {
 	ConfigSaved bool `json:"config_saved,omitempty"`
 }
 
+// SoleConfig is the configuration of the one version on a machine that isn't shared. It is zero if its server states none.
+type SoleConfig struct {
+	// Scope is the same on all the machines whose digests must agree. It starts with the version and a space.
+	Scope  string `json:"scope"`
+	Digest string `json:"digest"`
+}
+
 // ModelScope is the Holdings.ConfigScope of a server on which all of a model's versions have one configuration.
 const ModelScope = "model"
 

@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"maps"
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/edits"
@@ -51,4 +53,29 @@ func TestAVersionKeepsItsFirstConfigurationThroughANewLeaderAndARollback(t *test
 	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
 	r.await("the old version's copies", 10*time.Second, func() bool { return r.copiesOf("m0/1") > 0 })
 	r.expect(r.ordersName("m0/1", "first"), "the orders are %+v", r.holdings)
+}
+
+func TestAVersionOnMachinesOfItsOwnKeepsTheConfigurationThatMostHadFirst(t *testing.T) {
+	r := ready(t, quick(100, 5))
+	r.change(edits.Edit{Budget: new(catalog.Money(0))})
+	files := map[string]string{"w1": "changed", "w2": "first", "w3": "first"}
+	r.edit = func(s *config.Summary) {
+		for i := range s.Machines {
+			if m := &s.Machines[i]; m.Own {
+				m.Config = wire.SoleConfig{Scope: m.Model.Version + " cpu rest", Digest: files[m.Name]}
+			}
+		}
+	}
+	told := func() map[string]string { return r.leader().Config().ConfigSnapshot().Models[0].Versions[0].Configs }
+	start := func(id string, names ...string) {
+		for _, name := range names {
+			r.startOwnRunning(name, id, true)
+		}
+		r.RunFor(15 * time.Second)
+	}
+	start("ranker/1", "w1", "w2", "w3")
+	files["w4"], files["w5"], files["w6"] = "changed", "changed", "changed"
+	start("ranker/1", "w4", "w5")
+	start("ranker/2", "w6")
+	r.expect(maps.Equal(told(), map[string]string{"1 cpu rest": "first", "2 cpu rest": "changed"}), "the dispatchers are told %v", told())
 }

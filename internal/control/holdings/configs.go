@@ -1,9 +1,11 @@
 package holdings
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
 )
 
@@ -66,4 +68,30 @@ func (t *Tracker) configOn(m *machine, v *version) (digest string, saved bool) {
 		}
 	}
 	return digest, false
+}
+
+// Sole is the version on a machine that isn't shared, with its configuration.
+type Sole struct {
+	catalog.ModelID
+	wire.SoleConfig
+}
+
+func (t *Tracker) setSole(m *machine, s Sole) {
+	if m.sole.Digest != "" {
+		t.soles[m.sole]--
+		if t.soles[m.sole] == 0 {
+			delete(t.soles, m.sole)
+		}
+	}
+	m.sole = s
+	if s.Digest != "" {
+		t.soles[s]++
+	}
+}
+
+// Soles returns the configurations that such machines have, with the most common first.
+func (t *Tracker) Soles() []Sole {
+	return slices.SortedFunc(maps.Keys(t.soles), func(a, b Sole) int {
+		return cmp.Or(t.soles[b]-t.soles[a], cmp.Compare(a.Model, b.Model), cmp.Compare(a.Scope, b.Scope), cmp.Compare(a.Digest, b.Digest))
+	})
 }

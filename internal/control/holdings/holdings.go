@@ -50,12 +50,14 @@ type Tracker struct {
 	usable      float64
 	realGB      map[sizedType]float64 // see RealMemory
 	configs     map[string]Configs    // see SetConfigs
+	soles       map[Sole]int          // see Soles
 }
 
 type machine struct {
 	whereabouts
 	// pinned is the one version of a machine that isn't shared. In a shared pool it serves that, gets no order, and counts as leaving.
 	pinned                    *catalog.ModelID
+	sole                      Sole
 	machineType               string
 	report                    wire.Holdings
 	order                     wire.Order // the latest, which the report may not show yet
@@ -86,7 +88,7 @@ type version struct {
 func New() *Tracker {
 	return &Tracker{
 		machines: map[string]*machine{}, versions: map[string]*version{}, crashes: map[string]crash{}, debuts: map[string]debut{}, dispatchers: map[string]spell{},
-		realGB: map[sizedType]float64{}, retries: map[string]retry{},
+		realGB: map[sizedType]float64{}, retries: map[string]retry{}, soles: map[Sole]int{},
 	}
 }
 
@@ -104,6 +106,7 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 			m := t.machine(reported.Name, now)
 			m.machineType, m.own = reported.Type, reported.Own
 			m.attach(dispatcher, now)
+			t.setSole(m, Sole{catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}, reported.Config})
 			m.pinned = nil
 			if !reported.Shared {
 				m.pinned = &catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}
@@ -140,7 +143,12 @@ func (m *machine) isPinned() bool { return m.pinned != nil }
 func (m *machine) serves() bool   { return m.isPinned() || len(m.report.Held) > 0 }
 
 // Forget drops a machine that has gone.
-func (t *Tracker) Forget(name string) { delete(t.machines, name) }
+func (t *Tracker) Forget(name string) {
+	if m := t.machines[name]; m != nil {
+		t.setSole(m, Sole{})
+	}
+	delete(t.machines, name)
+}
 
 // Touch says that the machines or the versions may have changed.
 func (t *Tracker) Touch() { t.due = 0 }

@@ -142,8 +142,9 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		return nil
 	}
 	w.largestBatch, w.config.Shared, w.held = h.LargestBatch, h.Shared, nil
+	w.config.Config = h.Config
 	if !h.Shared {
-		w.holdOnly(h.Model)
+		w.holdOnly(w.withConfig(h.Model))
 	}
 	w.config.Type, w.config.Own, w.config.Model, w.usage = machineType, h.Own, h.Model, d.tally.usageOf(machineType)
 	d.readiness.lastWelcomed = now
@@ -230,6 +231,7 @@ func (w *worker) reconsider() {
 	if w.snapshot != d.snapshot {
 		w.snapshot = d.snapshot
 		w.sortHoldings()
+		w.checkConfig()
 		if w.machine.Type != w.profile() {
 			w.serve(false)
 			w.newMachine(now)
@@ -244,7 +246,7 @@ func (w *worker) reconsider() {
 	}
 	state, served := w.state(now, retired), w.serving
 	sidelined := retired || w.isSidelined()
-	able := state == config.Serving && len(w.held) > 0
+	able := state == config.Serving && len(w.held) > 0 && !w.misfiled
 	w.serve(able && !sidelined && !w.tooSlow())
 	if served && d.readiness.serving == 0 {
 		d.readiness.lastRetired = retired

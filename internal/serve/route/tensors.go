@@ -100,7 +100,7 @@ func (c *Choice) prefer(shopper uint64, try func(served []wire.Model) error) (ui
 		return 0, ErrNotServing
 	}
 	rank := func(v config.ModelVersion) int {
-		if v == *own {
+		if v.Version == own.Version {
 			return config.WholeWeight + 1
 		}
 		return v.Weight

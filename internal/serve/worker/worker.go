@@ -36,8 +36,9 @@ type Options struct {
 	OneServer bool
 	// Before is what a shared machine last reported, if it has been in the pool before. It goes on with that order and those failures.
 	Before wire.Holdings
-	// Described is as in wire.Hello.
+	// Described and Config are as in wire.Hello.
 	Described bool
+	Config    wire.SoleConfig
 	// LargestBatch, if known, is the most products in a batch.
 	LargestBatch int
 }
@@ -251,7 +252,7 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 		Type: w.options.Type, Model: w.options.Backend.Model(), Own: w.options.Own, LargestBatch: w.options.LargestBatch,
 		Settled: !w.needsDispatcher(), Insist: insist && unattached, Evicted: insist && !unattached && w.serving.evicted,
 		Membership: w.options.Membership.Version, Cluster: w.options.Membership.Cluster, Shared: w.options.Loader != nil,
-		Ordered: w.Holdings().Order.Number > 0, Described: w.options.Described,
+		Ordered: w.Holdings().Order.Number > 0, Described: w.options.Described, Config: w.options.Config,
 	})
 	w.links = append(w.links, l)
 	return l

@@ -29,11 +29,22 @@ type Setup struct {
 	whole map[string]json.RawMessage
 }
 
+// The protocols.
+const REST, GRPC = "rest", "grpc"
+
+// Protocol says how the configuration was read.
+func (s Setup) Protocol() string {
+	if s.whole == nil {
+		return GRPC
+	}
+	return REST
+}
+
 // schedulingFields are the fields of Triton's ModelConfig that change no answer, with their numbers. Every other field counts for
 // a digest, also one that is newer than this program.
 var schedulingFields = map[string]protowire.Number{
-	"name": 1, "version_policy": 3, "instance_group": 7, "metric_tags": 10, "dynamic_batching": 11, "model_warmup": 16,
-	"response_cache": 24, "model_metrics": 26,
+	"name": 1, "version_policy": 3, "max_batch_size": 4, "instance_group": 7, "metric_tags": 10, "dynamic_batching": 11,
+	"model_warmup": 16, "response_cache": 24, "model_metrics": 26,
 }
 
 // Setup reads the configuration of the client's version.

@@ -11,7 +11,7 @@ func TestADigestCountsWhatMayChangeAnAnswerAndNothingElse(t *testing.T) {
 	digest := func(fields string) string { return setupFromJSON([]byte("{" + fields + "}")).Digest }
 	for fields, same := range map[string]bool{
 		base + `,"instance_group":[{"gpus":[0,1]}],"version_policy":{"all":{}},"dynamic_batching":{"priority_levels":2}`: true,
-		base + `,"runtime":"","batch_input":[],"optimization":{"eager_batching":false},"max_batch_size":0`:               true,
+		base + `,"runtime":"","batch_input":[],"optimization":{"eager_batching":false},"max_batch_size":8`:               true,
 		`"parameters":{"scale":{"string_value":"1"}}, "input":[{"dims":[1,0],"name":"x"}], "backend":"python"`:           true,
 
 		base + `,"default_model_filename":"other.py"`:                  false,

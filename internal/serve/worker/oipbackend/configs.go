@@ -23,14 +23,20 @@ const (
 		"Put that config.pbtxt back, and roll a change out as a new version, with a URL that ends in {model}-{version}"
 )
 
-// ConfigScope implements worker.ConfigReader. A digest depends on the protocol too.
+// ConfigScope implements worker.ConfigReader.
 func (l *loader) ConfigScope() string {
 	if l.sharesConfigs() {
 		return wire.ModelScope
 	}
-	protocol, _, _ := strings.Cut(l.source.template(), ":")
-	return l.machine.Type.Name + " " + protocol
+	protocol := modelclient.REST
+	if strings.HasPrefix(l.source.template(), modelclient.GRPC) {
+		protocol = modelclient.GRPC
+	}
+	return typeScope(l.machine.Type, protocol)
 }
+
+// typeScope names the machines of one type, in any zone, that call their servers by one protocol. A digest depends on that too.
+func typeScope(t *catalog.Type, protocol string) string { return t.Family() + " " + protocol }
 
 // ConfigDigest implements worker.ConfigReader.
 func (l *loader) ConfigDigest(m wire.Model) string { return l.replicas[idOf(m)].setup.Digest }
@@ -80,23 +86,38 @@ func explainConfig(err error, o *modelclient.LoadOptions) error {
 	return configError(newVersionsConfig)
 }
 
-// watchConfig ends a version's backend if the server has given it another configuration, as Triton does when it polls its
-// repository, or when someone else loads the model. It then calls done.
-func (l *loader) watchConfig(r *replica, done func()) {
-	b, digest := r.backend, r.setup.Digest
+// soleConfig reads the configuration of a machine's only version. It closes the backend's connections if it fails.
+func (b *backend) soleConfig(ctx context.Context) (config wire.SoleConfig, err error) {
+	if b.model.config == "" {
+		return config, nil
+	}
+	setup, err := b.model.client.Setup(ctx)
+	if err != nil {
+		b.model.Close()
+	} else if setup.Digest != "" {
+		config = wire.SoleConfig{Scope: b.Model().Version + " " + typeScope(b.profile, setup.Protocol()), Digest: setup.Digest}
+	}
+	return config, err
+}
+
+// watchWith is watch for a version whose configuration has a digest, unless that is empty. It also ends the backend if the server
+// has given the version another, as Triton does when it polls its repository, or when someone else loads the model.
+func (b *backend) watchWith(digest string, done func()) {
 	if digest == "" {
-		done()
+		b.watch(done)
 		return
 	}
 	var setup modelclient.Setup
-	l.env.Go(func() {
-		ctx, cancel := context.WithTimeout(b.calls, pollWait)
+	b.env.Go(func() {
+		ctx, cancel := context.WithTimeout(b.calls, pollEvery)
 		defer cancel()
-		setup, _ = b.model.client.Setup(ctx) // the other checks judge a server that doesn't answer
+		setup, _ = b.model.client.Setup(ctx) // watch judges a server that doesn't answer
 	}, func() {
-		done()
-		if setup.Digest != "" && setup.Digest != digest {
-			b.end(fmt.Errorf("%w: %w", errChanged, modelclient.ErrOtherConfig))
+		if setup.Digest == "" || setup.Digest == digest {
+			b.watch(done)
+			return
 		}
+		done()
+		b.end(fmt.Errorf("%w: %w", errChanged, modelclient.ErrOtherConfig))
 	})
 }

@@ -3,8 +3,10 @@ package oipbackend_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 	"larkspur/lab/mocktriton"
 	"larkspur/lab/tiny"
@@ -118,5 +120,28 @@ func TestTheFirstPinLoadsNoSecondCopyOfAVersion(t *testing.T) {
 	b.awaitAnswers("a/2", "a/1")
 	if b.Peak() != 2 {
 		t.Errorf("two versions took the memory of %d", b.Peak())
+	}
+}
+
+func TestAMachineOfOneVersionDeclaresItsConfigurationAgainWhenThatChanges(t *testing.T) {
+	t.Parallel()
+	b := &sharedBox{T: t}
+	b.startServer(mocktriton.Options{Repository: mocktriton.Repository(t.TempDir())})
+	b.put("a", 1, mocktriton.Weights{})
+	b.must(b.Load("a", ""))
+	var declared atomic.Pointer[wire.SoleConfig]
+	cluster := tiny.Start(t, tiny.Options{RealModel: true, Features: 2, Summarized: func(s *config.Summary) {
+		for _, m := range s.Machines {
+			declared.Store(&m.Config)
+		}
+	}})
+	cluster.AddServer("http://" + b.HTTP + "/v2/models/a")
+	tiny.Eventually(t, "it has joined", func() bool { return declared.Load() != nil })
+	first := *declared.Load()
+	b.configure("a", mocktriton.Config{Bias: otherBias})
+	b.must(b.Load("a", ""))
+	tiny.Eventually(t, "it declares another digest", func() bool { return declared.Load().Digest != first.Digest })
+	if first.Digest == "" || declared.Load().Scope != "1 server rest" {
+		t.Errorf("it declared %+v, and then %+v", first, declared.Load())
 	}
 }

@@ -229,7 +229,7 @@ func (l *loader) watchNext() {
 	}
 	if oldest != nil && oldest.watchedAt <= l.env.Now()-pollEvery {
 		oldest.watchedAt = node.Never
-		oldest.backend.watch(func() { l.watchConfig(oldest, func() { oldest.watchedAt = l.env.Now() }) })
+		oldest.backend.watchWith(oldest.setup.Digest, func() { oldest.watchedAt = l.env.Now() })
 	}
 }
 

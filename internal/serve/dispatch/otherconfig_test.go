@@ -1,0 +1,78 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/policy"
+	"larkspur/internal/serve/worker"
+	"larkspur/lab/machine"
+	"larkspur/lab/twotower"
+)
+
+// configured is a real server that notes its configuration for each shopper that it scores.
+type configured struct {
+	cutShy
+	digest   string
+	scoredBy map[uint64]map[string]bool
+}
+
+func (c configured) Start(j *worker.Job) {
+	for _, part := range j.Parts {
+		if c.scoredBy[part.Shopper] == nil {
+			c.scoredBy[part.Shopper] = map[string]bool{}
+		}
+		c.scoredBy[part.Shopper][c.digest] = true
+	}
+	c.Backend.Start(j)
+}
+
+func TestAMachineWithAnotherConfigurationSharesNoQueryAndNamesNoVersion(t *testing.T) {
+	t.Parallel()
+	for _, joinsFirst := range []bool{false, true} {
+		const scope = "1 cpu rest"
+		r := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)})
+		scoredBy, kind := map[uint64]map[string]bool{}, r.snapshot.Catalog.Types[0]
+		join := func() {
+			for seat, digest := range []string{"first", "first", "changed", "changed"} {
+				env := r.start(node.Worker, fmt.Sprint("cpu-", seat))
+				backend := configured{cutShy{Backend: machine.NewBackend(env, kind, 1), env: env}, digest, scoredBy}
+				o := worker.Options{Type: kind.Name, Seat: seat, Membership: r.snapshot.Membership, Backend: backend}
+				o.Config = wire.SoleConfig{Scope: scope, Digest: digest}
+				worker.New(env, o)
+			}
+		}
+		save := func() {
+			versions := []config.ModelVersion{{Version: "1", Weight: config.WholeWeight, Configs: map[string]string{scope: "first"}}}
+			r.snapshot.Models = []config.Model{{Name: twotower.Model.Name, Workload: &r.snapshot.Workload, Versions: versions}}
+			r.publish()
+		}
+		steps := []func(){save, join}
+		if joinsFirst {
+			steps = []func(){join, save}
+		}
+		for _, step := range steps {
+			step()
+			r.world.RunFor(3 * time.Second)
+		}
+		r.offer(20, 3*time.Second, 1500)
+
+		answers, want := map[string]int{}, map[string]int{}
+		for _, s := range r.sent {
+			answers[s.result.Model.Version]++
+		}
+		for shopper, digests := range scoredBy {
+			if len(digests) > 1 {
+				t.Fatalf("both configurations scored shopper %d", shopper)
+			}
+			want[map[bool]string{true: "1", false: wire.UnknownVersion}[digests["first"]]]++
+		}
+		if len(want) != 2 || answers["1"] != want["1"] || answers[wire.UnknownVersion] != want[wire.UnknownVersion] {
+			t.Errorf("the answers name %v, and should name %v", answers, want)
+		}
+	}
+}
