@@ -39,8 +39,22 @@ The digest leaves out the fields that only schedule calls, so that tuning isn't 
 
 **Cost.** On the first machine of a rollout, the old version is out for three loads: the new version from the file, and then both by a pin. That unload in between also avoids the second copy: two versions peak at two copies' memory, where they took three. A pool of one machine refuses that model meanwhile. `{model}-{version}` has no pause.
 
+## Machines that aren't shared
+
+Such a machine starts its server by itself, so a replacement reads the changed file too. It declares its digest in its hello, the leader saves the most common one for each version and type, and the dispatchers compare.
+
+| what a machine with another digest does | outcome |
+| --- | --- |
+| it is refused, as a shared copy is | not built. A Triton that polls its repository takes an edit on every machine within seconds, so one edit would stop the model. Copying a new version's folder just before its `config.pbtxt` would too. Rented machines would be replaced without end |
+| no two digests ever share a query, with nothing saved | not built. A GPU and a CPU could no longer split a query, and one name would still have two sets of scores |
+| **it serves as a model of its own, and its answers name the version `(unknown)`** | built. That is what already happens when a named version's weights change |
+
+These machines serve before their digest is saved, since a pool must be able to start while no leader is heard.
+
 ## What is left
 
 - A configuration that someone else changes on a serving server is found by the next check, within 0.5 s on a machine with up to five versions. Answers until then have it. Checking after each batch would double the calls.
+- Two unshared machines that differ from the start may share queries until the leader has saved a digest, which takes about a second.
+- Except on shared machines under `{model}/versions/{version}`, the first machine of another type settles that type's digest, whenever it comes.
 - KServe and MLServer state no configuration.
 - An ensemble's steps have no digests.
