@@ -88,3 +88,7 @@ An independent reader judged the arguments on folders, moves and outages, and pl
 
 - New identities could wait for the operator, as a move does. They now do while a dispatcher is missing, which closes the case of two replaced registrars of three.
 - If a handover needed over half of the dispatchers, exactly half could serve with no leader. **Tried, and dropped.** Two changed comparisons made the known issue's test pass. But with one of two dispatchers cut off, no change of members then ended in 230 s, and three tests failed. By reasoning it is also unsafe after an upgrade: release 0.5.0 ended its handovers with exactly half, so the other half could revive the old registrars.
+
+## Since then
+
+Waiting for the old registrars' dispatchers was broken in three ways, and [new identities now wait for the operator](registrar-identities.md). That closes case 4, but for a clone. Case 3 is closed past K by [keeping a silent gateway's IDs](silent-gateways.md), and stays through a loss.

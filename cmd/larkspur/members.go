@@ -26,6 +26,7 @@ type membersCommand struct {
 	Move     membersMove     `cmd:"" help:"Replace one, running or not, by one that you have started at another address."`
 	Withdraw membersWithdraw `cmd:"" help:"Turn back the change that is under way."`
 	Forget   membersForget   `cmd:"" help:"Give your word that the old registrars for which 'larkspur members' says it waits have stopped for good, and so has every dispatcher that has left the membership. If they are only paused or cut off, an ID can be answered twice."`
+	Release  membersRelease  `cmd:"" name:"release-ids" help:"Give your word that every dispatcher and proxy which is silent has stopped for good, so that the registrars let its last IDs expire."`
 }
 
 // memberZoneFlag is embedded by the roles that this command lists.
@@ -147,6 +148,12 @@ type membersForget struct{ changeFlags }
 
 func (c *membersForget) Run(ctx context.Context) error {
 	return c.sendBriefly(ctx, admin.Change{Members: &members.Edit{Forget: true}})
+}
+
+type membersRelease struct{ changeFlags }
+
+func (c *membersRelease) Run(ctx context.Context) error {
+	return c.sendBriefly(ctx, admin.Change{Members: &members.Edit{ReleaseIDs: true}})
 }
 
 type membersWithdraw struct{ membersFlags }

@@ -13,3 +13,5 @@
 **Left.** No registrar has run throughout, as when all three are replaced. Or the old ones serve a dispatcher that first came to them after the partition began, or that has connections to both sides.
 
 **Tests.** `TestReplacementsWaitForTheDispatchersOfTheOldMajority`, `TestReplacementsThatHaveWaitedVouchForNothingFromThatTime` and `TestReplacedRegistrarsWaitForAnAbsentDispatcherOrTheOperatorsWord`.
+
+**Since replaced.** The wait for dispatchers, and its tests, gave way to [the operator's word](../registrar-identities.md).

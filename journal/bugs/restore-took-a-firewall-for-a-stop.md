@@ -13,3 +13,5 @@
 **Left.** A dispatcher that joined after the backup, and that the restore doesn't hear, isn't waited for.
 
 **Test.** `TestARestoreTakesNoRefusedConnectionForProofWhileADispatcherIsAbsent`.
+
+**Since replaced.** The wait for dispatchers, and its tests, gave way to [the operator's word](../registrar-identities.md).

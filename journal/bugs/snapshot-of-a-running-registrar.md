@@ -13,3 +13,5 @@
 **Left.** A snapshot on the same host, or on a clone with the same name and machine ID, and what the wait itself leaves.
 
 **Tests.** `TestReplacementsWaitForTheDispatchersOfTheOldMajority` and `TestARegistrarThatHasMovedStillWaitsAfterARestart`.
+
+**Since replaced.** The wait for dispatchers, and its tests, gave way to [the operator's word](../registrar-identities.md).

@@ -25,6 +25,8 @@ type Handover struct {
 	// Awaited has the registrars that a restore has replaced without a handover. No vote counts until the operator has said that
 	// they have stopped, which empties it.
 	Awaited []string `json:"awaited,omitempty"`
+	// Released is the Number with which the operator last let the IDs of silent gateways and proxies expire.
+	Released uint64 `json:"released,omitempty"`
 	// Identities has the latest that a leader knows of each registrar. They have an order of their own, so Number doesn't rise with them.
 	Identities []Identity `json:"identities,omitempty"`
 }

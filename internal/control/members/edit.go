@@ -26,6 +26,9 @@ type Edit struct {
 	// Forget is the operator's word that every dispatcher which has left the membership has stopped for good, and so has every
 	// registrar that the cluster now waits for: those that were replaced, and those that are silent in a handover. It goes alone too.
 	Forget bool `json:"forget,omitempty"`
+	// ReleaseIDs is the operator's word that every gateway and proxy which is silent has stopped for good, so that the registrars may
+	// let its last IDs expire. It goes alone too.
+	ReleaseIDs bool `json:"release_ids,omitempty"`
 }
 
 // Vetted is an edit whose newcomer has been asked whether it can join.
@@ -36,9 +39,9 @@ type Vetted struct {
 
 func (e Edit) check() error {
 	switch {
-	case e.Withdraw && e != Edit{Withdraw: true}, e.Forget && e != Edit{Forget: true}:
-		return errors.New("withdraw and forget each go alone, with no role and no address")
-	case e.Withdraw, e.Forget:
+	case e.Withdraw && e != Edit{Withdraw: true}, e.Forget && e != Edit{Forget: true}, e.ReleaseIDs && e != Edit{ReleaseIDs: true}:
+		return errors.New("withdraw, forget and release_ids each go alone, with no role and no address")
+	case e.Withdraw, e.Forget, e.ReleaseIDs:
 	case e.Role != node.Controller && e.Role != node.Registrar:
 		return fmt.Errorf("the role must be controller or registrar, not %q", e.Role)
 	case e.Add == "" && e.Remove == "":
@@ -131,6 +134,10 @@ func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 		return l, "", err
 	case e.Withdraw:
 		return d.withdraw(l)
+	case e.ReleaseIDs:
+		l = l.atStep(l.Handover.Step)
+		l.Handover.Released = l.Handover.Number
+		return l, "the IDs of silent gateways and proxies may expire", nil
 	case e.Forget:
 		next, note = d.forget(l)
 		return next, note, nil

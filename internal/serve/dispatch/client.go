@@ -63,6 +63,7 @@ type client struct {
 	closed    bool
 	hungUp    bool // the connection has ended at its end too, so nothing more can reach it
 
+	asProxy        proxyState
 	proxy          bool              // it passes its answers on to stock clients
 	toRegistrar    *registrar.Tunnel // nil unless the connection is one
 	won            wire.Won          // its queries whose IDs are won, and which it hasn't been told of
@@ -112,6 +113,7 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 		c.close()
 		return
 	}
+	c.noteProxyHeard(now)
 	var err error
 	switch kind {
 	case wire.KindQuery:
@@ -125,7 +127,7 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 	case wire.KindZone:
 		err = c.hearZone(body)
 	case wire.KindProxy:
-		c.proxy = true
+		err = c.hearProxy(body)
 	case wire.KindPing:
 		var p wire.Ping
 		err = cmp.Or(p.Parse(body), c.checkConns())

@@ -22,15 +22,18 @@ type stockProxy struct {
 	outcome wire.Outcome
 }
 
-type proxyGreeting struct{ node.Handler }
+type proxyGreeting struct {
+	node.Handler
+	run uint64
+}
 
 func (g proxyGreeting) Opened(c node.Conn) {
 	g.Handler.Opened(c)
-	c.Reserve(wire.KindProxy, 0, 0)
+	wire.SendProxy(c, g.run)
 }
 
 func (p *stockProxy) Dial(addr string, role node.Role, h node.Handler) node.Conn {
-	return p.Node.Dial(addr, role, proxyGreeting{h})
+	return p.Node.Dial(addr, role, proxyGreeting{h, wire.Key(p.Self().Name)})
 }
 
 func (r *rig) stockProxy(name string) *stockProxy {
@@ -49,7 +52,8 @@ func (p *stockProxy) ask(id string) wire.Outcome {
 	return p.outcome
 }
 
-// A proxy that is cut off resets its caller's connection, and the caller's library sends its copy to another.
+// A proxy that is cut off resets its caller's connection, and the caller's library sends its copy to another. To its dispatcher it
+// looks just like one that is paused with the answer in its kernel, so the ID is kept until it is heard again.
 func TestAProxysIDIsKeptAndThenComesFree(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
@@ -60,6 +64,12 @@ func TestAProxysIDIsKeptAndThenComesFree(t *testing.T) {
 		x.hold.Release()
 		if isCutOff {
 			x.Cut(cut.Rule{ID: 1})
+			r.world.RunFor(registrar.LongestMemory + time.Minute)
+			if got := y.ask("same"); got != wire.Duplicate {
+				t.Errorf("while the proxy is silent, the ID is %v", got)
+			}
+			x.Heal(1)
+			r.world.RunFor(time.Minute)
 		}
 		r.world.RunFor(registrar.Keep)
 		kept := y.ask("same")

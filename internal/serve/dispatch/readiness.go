@@ -160,7 +160,7 @@ func (d *Dispatcher) countClients(now time.Duration) (heard int) {
 	for i := len(d.clients) - 1; i >= 0; i-- {
 		switch c := d.clients[i]; {
 		case now-c.heard > closeAfter:
-			c.close()
+			c.closeSilent()
 		case now-c.heard < cutOffAfter && !c.gateway:
 			heard++
 		}

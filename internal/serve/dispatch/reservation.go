@@ -45,7 +45,11 @@ func (c *client) request(key uint64, digest wire.Digest, of *share.Party, attemp
 		sender = uint32(c.opened) // it tells the connections apart
 	}
 	sentAfter := min(c.heard, c.local(sent)) - wire.MaxFirstTrip
-	return registrar.Request{Key: registrar.KeyOf(of.Tenant, key, digest), Attempt: attempt, Sender: sender, SentAfter: sentAfter, By: by, Stock: c.proxy}
+	r := registrar.Request{Key: registrar.KeyOf(of.Tenant, key, digest), Attempt: attempt, Sender: sender, SentAfter: sentAfter, By: by, Stock: c.proxy}
+	if c.proxy {
+		c.asProxy.trail.Add(r.Key)
+	}
+	return r
 }
 
 // fromBeforeSleep reports whether this host has slept for long since the connection opened. What the client sent meanwhile

@@ -262,9 +262,13 @@ func TestAnIDOutlastsItsAnswerInAGatewayThatIsPausedForTwentyMinutes(t *testing.
 	pauseWithAnAnswerOnItsWay(t, coveredWait)
 }
 
-func TestKnownIssueAnIDOutlastsItsAnswerInAPausedGatewayBeyondTheMemory(t *testing.T) {
-	known.Issue(t, "a host that has stopped can't be told from a dead one")
-	beyondTheMemory(t, pauseWithAnAnswerOnItsWay)
+func TestAnIDOutlastsItsAnswerInAPausedGatewayBeyondTheMemory(t *testing.T) {
+	pauseWithAnAnswerOnItsWay(t, meanwhile["past the end of the memory"])
+}
+
+func TestKnownIssueAnIDOutlastsItsAnswerInAPausedGatewayThroughALoss(t *testing.T) {
+	known.Issue(t, "the copy comes after a loss, and no node that can be reached has heard of its ID")
+	pauseWithAnAnswerOnItsWay(t, meanwhile["with a majority that loses its memory"])
 }
 
 // callFromAfar makes 25 calls of 2 KiB a second, over a round trip of 450 ms.

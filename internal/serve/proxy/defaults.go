@@ -39,7 +39,7 @@ type overheard struct {
 func (h *overheard) Opened(c node.Conn) {
 	h.session.refusals = 0
 	h.Handler.Opened(c)
-	c.Reserve(wire.KindProxy, 0, 0)
+	wire.SendProxy(c, h.session.backend.run)
 }
 
 func (h *overheard) Closed(c node.Conn, err error) {

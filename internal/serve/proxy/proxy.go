@@ -18,6 +18,7 @@ type Backend struct {
 	env             node.Env
 	seeds           []string
 	zone            string
+	run             uint64 // as in wire.SendProxy
 	sleep           *node.Sleep
 	own             *session
 	informed        *session            // whose news of the cluster the callers go by
@@ -34,6 +35,7 @@ type Backend struct {
 // Zone is as in route.Options.
 func New(env node.Env, seeds []string, zone string) *Backend {
 	b := &Backend{env: env, seeds: seeds, zone: zone, sleep: new(node.Sleep), others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
+	b.run = wire.RunOf(env)
 	b.own, b.reviews, b.sweeps = b.newSession("", seeds), env.NewTimer(b.review), node.Every(env, sweepEvery, b.sweep)
 	b.informed = b.own
 	return b

@@ -86,6 +86,10 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 	}
 	s.tenure.hearSaved(lineup)
 	s.followRenaming(lineup, addr)
+	if !isFirst && lineup.Released > b.lineup.Released {
+		s.silent = nil
+		s.keys.liftAnchors()
+	}
 	votes := slices.Contains(lineup.Voters(), addr)
 	lacksKeys := isOthers || (votes && s.wasHandedNothing(lineup))
 	b.lineup, b.addr, b.since = lineup, addr, s.keys.now

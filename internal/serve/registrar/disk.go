@@ -148,6 +148,10 @@ func (a *archive) restore(changes []byte, ticks int) {
 			a.givenBack[key] = true
 		case len(a.givenBack) > 0 && a.givenBack[key]:
 			delete(a.givenBack, key)
+		case h.isAnchored():
+			if !s.keys.hasLaterRecord(key) && !s.keys.adoptAnchored(key) {
+				a.overtaken = true
+			}
 		case age > memoryTicks:
 		default:
 			if fit, _ := s.keys.merge(key, h|shared, age); !fit && age <= keepTicks {

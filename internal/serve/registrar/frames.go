@@ -65,7 +65,7 @@ const (
 	// kindCopy, from a registrar that copies, names the next place that it wants (4 bytes), or is empty to want none. The places are
 	// each shard's recent keys, and then each shard's older ones.
 	kindCopy
-	// kindKeys answers it: a pieceHeader, and for each key itself (12 bytes) and its age in ticks (2).
+	// kindKeys answers it: a pieceHeader, and for each key itself (12 bytes) and its age in ticks or anchoredAge (2).
 	kindKeys
 	// kindLineup holds a config.Lineup as JSON. It goes ahead of the votes to a reserver that uses an earlier one.
 	kindLineup
@@ -76,6 +76,9 @@ const (
 	kindCard
 	// kindNewcomer is empty. See Reserver.announce.
 	kindNewcomer
+	// kindProxy, from a reserver: a proxy's run (8 bytes), then keys (12 each) to anchor, since it has fallen silent. With no keys it says
+	// that the proxy is heard. See silence.go.
+	kindProxy
 )
 
 const (
@@ -86,6 +89,7 @@ const (
 	refusalBytes      = 9
 	giveBackHeader    = 4
 	numberBytes       = 4
+	runBytes          = 8
 	givenBackBytes    = keyBytes + numberBytes
 	reservationBytes  = keyBytes + 2*numberBytes
 	copiedBytes       = keyBytes + 2
@@ -99,7 +103,7 @@ type hello struct {
 	Dispatcher string     `json:"dispatcher,omitempty"`
 	Membership membership `json:"membership,omitzero"`
 	Shares     shares     `json:"shares,omitzero"`
-	// From and Run are the address and the run of a sender that is a registrar.
+	// From is the address of a sender that is a registrar. Run tells the sender's process from others.
 	From string `json:"from,omitempty"`
 	Run  uint64 `json:"run,omitempty"`
 	// Remind is asked of only one registrar. If its reminders are lost, TCP holds up that connection's next votes for seconds.
@@ -196,6 +200,8 @@ const (
 func (h holder) admits(reservation holder) bool {
 	differs := (h ^ reservation) & attemptMask
 	switch {
+	case h.isAnchored():
+		return reservation&shared != 0 || (h&reservation&byClient != 0 && differs&^wire.SecondAttempt == 0)
 	case h&bare != 0:
 		return reservation&shared != 0
 	case reservation&(byClient|shared) != 0:

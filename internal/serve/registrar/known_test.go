@@ -25,7 +25,7 @@ func TestKnownIssueAnUndatedCopyOutlastsTheRegistrarsMemory(t *testing.T) {
 }
 
 func TestKnownIssueAStoppedGatewaysAnswerOutlastsTheRegistrarsDisks(t *testing.T) {
-	known.Issue(t, "a stopped host looks dead, and the registrars can't wait for a dead one")
+	known.Issue(t, "the copy comes after a loss, and no node that can be reached has heard of its ID")
 	c := newDiskCluster(t, 1, 3, 2)
 	c.stock().Answered()
 	c.nodes[0].Pause()

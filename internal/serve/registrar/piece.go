@@ -67,7 +67,9 @@ func (t *table) appendKeys(b []byte, s *shard, from, to int) []byte {
 	for i := range entries {
 		e := &entries[i]
 		age, h := t.age(e), e.holder()
-		if h&renewed != 0 || (age >= from && (h&shared != 0 || age >= settledTicks)) {
+		if h.isAnchored() {
+			b = le.AppendUint16(append(b, e.key[:]...), anchoredAge)
+		} else if h&renewed != 0 || (age >= from && (h&shared != 0 || age >= settledTicks)) {
 			b = le.AppendUint16(append(b, e.key[:]...), uint16(max(age-1, 0))) // the other end's tick may be nearly over
 		}
 	}
@@ -78,7 +80,11 @@ func (t *table) appendKeys(b []byte, s *shard, from, to int) []byte {
 func (t *table) adoptAll(keys []byte) bool {
 	fit := len(keys)%copiedBytes == 0
 	t.each(keys, copiedBytes, func(_ int, key Key, age []byte) {
-		fit = fit && t.adopt(key, min(int(le.Uint16(age)), keepTicks))
+		if le.Uint16(age) == anchoredAge {
+			fit = fit && t.adoptAnchored(key)
+		} else {
+			fit = fit && t.adopt(key, min(int(le.Uint16(age)), keepTicks))
+		}
 	})
 	return fit
 }

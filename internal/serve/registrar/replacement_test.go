@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -229,4 +230,20 @@ func TestOldFoldersThatReturnTogetherAreFoundOutByTheLineup(t *testing.T) {
 	c.restartAll()
 	c.tell(saved)
 	c.expectWait(2 * LookBack)
+}
+
+// The release before wrote no generations, and no mark of an orderly stop.
+func TestFoldersOfTheLastReleaseAreRestarts(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.expect(0, 7, Won, ms)
+	for i, d := range c.disks {
+		c.registrars[i].Kill()
+		d.host = "shop/1f/"
+		d.identity = fmt.Appendf(nil, `{"id":%d,"addr":"registrar-%d","host":"shop/1f/","peers":{"registrar-%d":%d,"registrar-%d":%d}}`,
+			10+i, i, (i+1)%3, 10+(i+1)%3, (i+2)%3, 10+(i+2)%3)
+	}
+	c.restartAll()
+	c.expect(0, 7, Duplicate, ms)
+	c.expect(0, 8, Won, ms)
 }

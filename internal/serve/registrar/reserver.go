@@ -147,6 +147,7 @@ type Reserver struct {
 	Expect func(handle uint64)
 
 	env     node.Env
+	run     uint64 // as in hello
 	verdict func(handle uint64, v Verdict)
 	// links are in the lineup's order.
 	links             []*link
@@ -207,7 +208,7 @@ type Reserver struct {
 
 // NewReserver connects to the registrars. It calls verdict once for each reservation, and never inside Reserve.
 func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Reserver {
-	c := &Reserver{env: env, verdict: verdict, flushAt: node.Never, expireAt: node.Never, firstReached: node.Never}
+	c := &Reserver{env: env, run: wire.RunOf(env), verdict: verdict, flushAt: node.Never, expireAt: node.Never, firstReached: node.Never}
 	c.started, c.reachedAt, c.unusedAt, c.sleep = env.Now(), env.Now(), -node.Never/2, new(node.Sleep)
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)

@@ -351,6 +351,7 @@ func TestRetryWinsAfterUnknown(t *testing.T) {
 
 func TestGrantsReadAfterAPauseWinAndFreeNothing(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
+	c.leaveNoRoomForAnchors()
 	first := c.reserve(0, 7, Patience)
 	c.RunFor(virtual.Hop)
 	c.nodes[0].Pause()

@@ -82,6 +82,9 @@ type Server struct {
 	strain  strain
 	warnAt  time.Duration
 
+	silent []*silentHolder
+	closed []*session // reservers' that have lately ended, for the sake of their trails
+
 	archive      *archive
 	tenure       tenure
 	lastRunHeard time.Duration // see hearOfLastRun
@@ -163,6 +166,7 @@ func (s *Server) review() {
 	s.reviewAddress(now)
 	s.reviewTenure()
 	s.reviewReach(now)
+	s.reviewSilence(now)
 	s.archive.silence += heartbeatEvery
 	if s.awaitsIdentity() {
 		s.warn(now, "this registrar "+whyNoTenure)

@@ -29,6 +29,9 @@ type session struct {
 	you, from string
 	run       uint64
 	copies    bool // it has asked for keys
+	// trail has the keys that a reserver has lately been granted, and silence is how long it has sent nothing. See silence.go.
+	trail   Trail
+	silence time.Duration
 }
 
 func (*session) Opened(node.Conn) {}
@@ -36,13 +39,14 @@ func (*session) Opened(node.Conn) {}
 func (n *session) Closed(node.Conn, error) {
 	if n.member.number != 0 {
 		n.server.roster.leave(&n.member)
+		n.server.closed = append(n.server.closed, n)
 	}
 	n.server.sessions = slices.DeleteFunc(n.server.sessions, func(o *session) bool { return o == n })
 }
 
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	s, now := n.server, n.server.advance()
-	n.heard = now
+	n.heard, n.silence = now, 0
 	switch role := c.Peer().Role; {
 	case kind == kindHello && role != node.Controller:
 		n.greet(b)
@@ -64,6 +68,8 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		if n.word != nil && n.word.Lineup.Founded == s.briefing.lineup.Founded {
 			s.unused()
 		}
+	case kind == kindProxy && len(b) >= runBytes && (len(b)-runBytes)%keyBytes == 0:
+		s.hearOfProxy(le.Uint64(b), b[runBytes:])
 	case kind == kindNewcomer && len(b) == 0:
 		s.roster.lastNewcomer = now
 	default:
@@ -77,9 +83,9 @@ func (n *session) greet(body []byte) {
 		n.drop(kindHello)
 		return
 	}
-	n.you = h.You
+	n.you, n.run = h.You, h.Run
 	if n.conn.Peer().Role == node.Registrar {
-		n.from, n.run = h.From, h.Run
+		n.from = h.From
 		if s := n.server; s.briefing.addr == "" || h.Lineup.Founded == s.briefing.lineup.Founded {
 			s.learn(h.Lineup, h.You)
 		}
@@ -88,6 +94,7 @@ func (n *session) greet(body []byte) {
 	n.reminds, n.lineup, n.word = h.Remind, h.Lineup.Number, &h
 	n.hearWord()
 	n.hearRosters(&h)
+	n.inheritTrail()
 }
 
 // hearRosters takes what a hello says of the present roster, and of the last run's.
@@ -137,6 +144,9 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	waited := now - n.skew.Local(sent)
 	s.noteLag(now, min(waited, Patience), len(reservations)/reservationBytes)
 	s.takeReport(n, r, now)
+	if n.trail.Heard(now) {
+		s.hearBack(n.run)
+	}
 	refusals := s.scratch[:0]
 	s.keys.each(reservations, reservationBytes, func(i int, key Key, rest []byte) {
 		v, rival := passed, holder(0)
@@ -144,7 +154,9 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 		if waited <= Patience {
 			v, rival = s.vote(key, holder(le.Uint32(rest[numberBytes:])), le.Uint32(rest), now)
 		}
-		if v != granted {
+		if v == granted {
+			n.trail.Add(key)
+		} else {
 			refusals = le.AppendUint32(append(le.AppendUint32(refusals, uint32(i)), byte(v)), uint32(rival))
 		}
 	})

@@ -28,10 +28,11 @@ func (c *cluster) expectKeptFor(length time.Duration) {
 }
 
 // The answer may leave the stopped server's kernel at the end of the silence, and a copy that is sent then may be held up too.
-func TestAStockAnswersKeyOutlastsItsServersSilenceButIsNotKeptForGood(t *testing.T) {
+func TestAStockAnswersKeyOutlastsItsServersSilenceWithoutAnAnchorTooButIsThenNotKeptForGood(t *testing.T) {
 	for _, stop := range []func(c *cluster){func(c *cluster) { c.nodes[0].Pause() }, func(c *cluster) { c.nodes[0].Kill() }} {
 		for _, stopsAfter := range []time.Duration{0, Window, 100 * time.Second} {
 			c := newCluster(t, 1, 3, 2)
+			c.leaveNoRoomForAnchors()
 			c.stock()
 			c.RunFor(stopsAfter)
 			stop(c)

@@ -45,8 +45,9 @@ type table struct {
 	// No key whose last grant was in the tick completeFrom, or later, has been dropped for want of room.
 	completeFrom int64
 	// changes has what the disk has yet to be given, in order, if the table notesChanges.
-	changes      []byte
-	notesChanges bool
+	changes        []byte
+	notesChanges   bool
+	refusedAnchors bool // for want of room, since the server last looked
 }
 
 type shard struct {
@@ -54,6 +55,9 @@ type shard struct {
 	used, room int // slots, and how many may be before a sweep
 	// swept is the tick of its last sweep.
 	swept uint32
+	// anchors counts its anchored keys, and liftsAnchors says that its next sweep ends them.
+	anchors      int
+	liftsAnchors bool
 }
 
 // entry is a key. Its fields are bytes, so that it takes 18 and has no padding.
@@ -171,7 +175,7 @@ func (t *table) grant(key Key, h holder, admit func() bool) (v vote, rival holde
 	if !old.admits(h) {
 		return held, old & (attemptMask | bare)
 	}
-	if old&bare == 0 {
+	if old&bare == 0 || old.isAnchored() {
 		h = old | h&(byClient|renewed)
 	}
 	s.slots[slot] = newEntry(key, h|shared, t.now)
@@ -213,6 +217,9 @@ func (t *table) merge(key Key, h holder, age int) (fit, isNews bool) {
 	s, slot, found := t.place(key)
 	if slot < 0 {
 		return false, false
+	}
+	if found && s.slots[slot].holder().isAnchored() {
+		return true, false
 	}
 	isNews = !found
 	if e := &s.slots[slot]; found {
@@ -259,6 +266,7 @@ func (t *table) kept(s *shard) []entry {
 // sweep drops a shard's old keys. A new size is drawn at random, or all shards would fill and be swept at once.
 func (t *table) sweep(s *shard) {
 	const spareSlots = 8
+	t.refreshAnchors(s)
 	entries := t.kept(s)
 	if load := float64(len(entries)) / float64(len(s.slots)-spareSlots); load >= leastLoad && load <= mostLoad {
 		clear(s.slots)

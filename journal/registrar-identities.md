@@ -1,0 +1,64 @@
+# When a replaced registrar may vote
+
+## The problem
+
+Old registrars can run on behind a partition, with a dispatcher. If their replacements vote too, both sides answer an ID. On real processes, 100 of 100 IDs got two responses in each of three ways:
+
+| way | what was inferred |
+| --- | --- |
+| A cut-off dispatcher was replaced under its own name | That a dispatcher of that name was the one which the old registrars had served |
+| The same, after a restore behind a firewall | That a refused connection, and that name, showed the old side to be gone |
+| Two blank registrars heard each other 3 ms before they heard the survivor | That a registrar which had heard of no predecessor had none |
+
+Each inference was there to spare the operator a command. Each earlier fix had added one more.
+
+## The invariant
+
+**A registrar takes a new identity only once the processes before it at that address can never again be in a majority.** Four things prove that:
+
+| proof | why it is one |
+| --- | --- |
+| `voters - holders < majority`, where the holders are peers that hold identities and have recorded the new one | Every majority includes one of them, and it tells the old process, which stops voting |
+| A handover | The leader orders the copy only once most old voters know of the change |
+| A founding | It is a flag in the replicated state, which the first saved identities or any restore clears |
+| `larkspur members forget` | The operator says so. The leader saves the identities that wait at that moment, which are random, so the word is of no use to a later process |
+
+A folder keeps its identity if its last process has provably ended: on the same host, where it would still have the lock, or anywhere after an orderly stop.
+
+## Attempts to break it
+
+These were argued before the code was written. Each changed the design.
+
+| attack | what it needed |
+| --- | --- |
+| Minorities are replaced one after another, and then two of the first folders return. They know each other, and no peer remembers their successors | The leader saves every identity that it sees, and the lineup carries them to the registrars |
+| A peer accepts a replacement, restarts, and finds the old process by a stale name | Identities are ordered, and a holder that hears of a later one stops. The replacement votes only after its peers have recorded it |
+| A folder is copied at an orderly stop, the original runs on, and the copy starts later | A count of the starts after orderly stops |
+| A backup from before the first identities is restored, with blank registrars | A restore clears the founding flag |
+| A restore names `{r0, r3}` in place of `{r0, r1, r2}`. One holder is enough for a list of two, while `r1` and `r2` serve on | A restore that changes the voters without a handover waits for the word, whatever identities they have |
+| A restore from an old backup revives registrars that had handed over | A registrar drops its identity as it leaves the lineup |
+| Two peers accept a run at different times, and another run between | An acceptance counts for 1.5 s |
+
+`TestNoIDIsWonTwiceUnderReplacementsPartitionsAndRestores` plays these at random, with real controllers in virtual time. MUTATIONS
+
+## Options that weren't taken
+
+| option | why not |
+| --- | --- |
+| Await the old dispatchers by a random number, in place of their names | It still needs a survivor that knows of them, and misses a dispatcher that joined the old side later |
+| The first dispatcher proves a founding, as it does for `--fresh` | If it restarts before the registrars are up, a new cluster waits for the word |
+| Only the leader gives identities | It is simpler, but one lost disk would then need a leader |
+| Raise the lineup's number with each identity | A restart's roster counts only under an unchanged number, so each orderly restart would have cost undated callers 2 s. Identities have their own order |
+| A restart takes a later identity, in place of the count | An old folder would make itself the latest before it heard of its successor |
+| Take `/.dockerenv` or `$KUBERNETES_SERVICE_HOST` as the sign of a container | Both were found on plain virtual machines. The signs are an overlay as the root, a mounted `/etc/hostname`, `$container`, or being process 1 |
+| Take a folder of the last release for orderly, on another host | It has no mark, so it could be a snapshot |
+
+## Costs
+
+- If most registrars lose their folders, or crash and move together, IDs wait for a person. `status` named the wait 1.1 s after the fault, and IDs were served 6 s after the word.
+- A founding saves one more version, and so does each replacement or orderly restart of a registrar.
+- A restore on new hosts takes the word, unless the old registrars hand over.
+
+## What is left
+
+An untrue word. A clone of a running host with its name and machine ID. Two copies of a stopped folder that are started on two sides of a partition before any other node has heard of either. Old folders that return together where neither a peer nor the lineup knows of their successors. In each, both sides see exactly what a lawful restart shows.
