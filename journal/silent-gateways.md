@@ -20,7 +20,7 @@ Each registrar keeps the last 6 to 12 s of keys that it has granted to each disp
 | Let `members forget` release them | One word would then vouch for two things, and be untrue more often |
 | No bound | Any client can say that it is a proxy, and vanish. Anchors take at most 1/32 of the table. Beyond that, new ones are refused and old ones stay |
 
-A wrong first guess: a renewal replaced the holder of an anchored key, as it does a copied one's. A dispatcher renews for a paused client, so that would have taken the anchor off.
+A wrong first guess: an anchored key kept its attempt's number, so that the attempt's own client could still win it. A copied key has none, which read as attempt 0, and `TestALosersGrantIsNotCopiedAsItsOwn` showed a loser winning. A flag now says whether the number is real.
 
 ## Costs
 
