@@ -314,6 +314,7 @@ func TestAFarCallerIsServedForLongerThanTheRegistrarsRemember(t *testing.T) {
 func TestACopyOnANewConnectionJustAfterAPausePastTheMemoryGetsNoResponse(t *testing.T) {
 	s := stage(t)
 	first := s.ask("a")
+	s.RunFor(3 * registrar.Window) // or the registrars would keep the ID for as long as the gateway is silent
 	s.node.Pause()
 	meanwhile["past the end of the memory"](s)
 	s.node.Resume()
