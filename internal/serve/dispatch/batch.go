@@ -38,6 +38,10 @@ type batch struct {
 	share    slotShare // that it counts for, if its tenant is confined
 }
 
+// isProbe reports whether the batch has no caller's query. A probe may be for a version that the machine has never served, so
+// its holding may have no version yet.
+func (b *batch) isProbe() bool { return len(b.parts) == 0 }
+
 type batchPool struct {
 	free []*batch
 	open int // probes don't count, since an idle cell sends them too
@@ -196,7 +200,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	if r.Version != b.holding.key {
 		return errors.New("a result from another model version than its batch named")
 	}
-	probe := len(b.parts) == 0
+	probe := b.isProbe()
 	boundTimes(&r, now-b.sent)
 	excess := w.timeTrip(now, b.sent, &r)
 	w.timeResult(now, b, &r, excess)

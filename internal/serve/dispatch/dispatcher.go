@@ -50,8 +50,9 @@ type Dispatcher struct {
 
 	// These are nil until the first config snapshot arrives from the controllers.
 	snapshot *config.Snapshot
-	policy   *versions
 	reserver *registrar.Reserver
+	// policy is never nil, since peers may tell of their versions at any time. It is empty until the first snapshot.
+	policy *versions
 
 	// membershipJSON is encoded once, since every client and worker gets it, and it grows with the cluster.
 	membershipJSON    []byte
@@ -113,6 +114,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 		return nil, errors.New("a dispatcher needs the controllers' addresses")
 	}
 	d := &Dispatcher{env: env, opts: opts, types: map[string]*catalog.Type{}, cutProfiles: map[cutProfile]*catalog.Type{}, matchAt: node.Never}
+	d.policy = &versions{d: d}
 	d.usualLink = match.Link{Hop: wakeUp, Out: wakeUp / 2, Back: wakeUp}
 	addr, err := env.Listen(opts.Listen, d.accept)
 	if err != nil {
@@ -163,7 +165,7 @@ func (d *Dispatcher) accept(c node.Conn) node.Handler {
 
 // turn lets the policy act once on everything that this turn brought.
 func (d *Dispatcher) turn() {
-	if d.snapshot == nil { // it has no policy yet, and so has taken no query and no machine
+	if d.snapshot == nil { // it has taken no query and no machine yet
 		return
 	}
 	now := d.env.Now()
@@ -202,7 +204,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		}
 		d.readiness.reviewed = d.env.Now()
 		d.readiness.graceUntil = d.env.Now() + settleAfter
-		d.policy = &versions{d: d, factory: factory}
+		d.policy.factory = factory
 		d.reserver = registrar.NewReserver(d.env, v.Registrars, d.verdict)
 		d.reserver.Peers, d.reserver.Config, d.reserver.WritesAtOnce = d.peerAddrs, d.ConfigSnapshot, true
 		d.reserver.Expect = d.expectVerdict

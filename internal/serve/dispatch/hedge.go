@@ -45,7 +45,7 @@ func (w *worker) hedgeAt(b *batch, end time.Duration) time.Duration {
 func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 	d := w.d
 	for i, b := range w.batches {
-		if b.hedged || (!silent && now < b.hedgeAt) {
+		if b.hedged || b.isProbe() || (!silent && now < b.hedgeAt) {
 			continue
 		}
 		b.hedgeAt = node.Never

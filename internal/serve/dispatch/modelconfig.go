@@ -20,7 +20,7 @@ func (c *client) tellConfig(body []byte) error {
 			wire.ModelConfig{Key: key, Stated: stated}.Send(c.conn, wire.KindConfig)
 		}
 	}
-	if d.policy != nil && slices.ContainsFunc(d.policy.served, func(m wire.Model) bool { return m.Key() == key }) {
+	if slices.ContainsFunc(d.policy.served, func(m wire.Model) bool { return m.Key() == key }) {
 		if d.configs == nil {
 			d.configs = modelconfig.NewFetcher(d.env, d.askConfig)
 		}
