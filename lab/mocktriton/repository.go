@@ -41,6 +41,8 @@ const (
 	CrashesInLoad    Fault = "crashes in its load"
 	CrashesOnQueries Fault = "crashes on real queries"
 	HangsOnQueries   Fault = "hangs on real queries"
+	// AssertsOnBadQueries has a first feature under -100 set Server.Poisoned.
+	AssertsOnBadQueries Fault = "trips a device-side assert on bad queries"
 )
 
 // Policy is a model's version_policy. With neither field it picks the newest version.

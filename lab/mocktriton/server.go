@@ -61,7 +61,10 @@ type Options struct {
 type Server struct {
 	Options
 	// Close ends the server at once, and may be called again.
-	Close  func()
+	Close func()
+	// Poisoned fails every call for scores, as after a CUDA assert. The server still says that it is live and ready.
+	Poisoned atomic.Bool
+
 	closed chan struct{}
 	dying  atomic.Bool
 
@@ -152,6 +155,12 @@ func (s *Server) infer(v *served, r *oip.Request) (*oip.Response, error) {
 	scores := oip.Tensor{Name: "scores", Datatype: oip.Float32, Shape: r.Inputs[0].Shape[:1]}
 	for row := range slices.Chunk(r.Inputs[0].Raw, v.Width*wire.FP32.Bytes()) {
 		first := float32(wire.FP32.Value(row))
+		if first < -leastReal && v.Fault == AssertsOnBadQueries {
+			s.Poisoned.Store(true)
+		}
+		if s.Poisoned.Load() {
+			return nil, errors.New("CUDA error: device-side assert triggered")
+		}
 		if first > leastReal && v.Fault == CrashesOnQueries {
 			s.crash()
 		}

@@ -31,6 +31,11 @@ func (c *Cluster) AddServerAs(modelURL, version string) {
 func (c *Cluster) AddServerWith(modelURL string, names oipbackend.Names) {
 	model, err := oipbackend.Connect(c.t.Context(), modelURL, names)
 	c.check(err)
+	c.AddModel(model)
+}
+
+// AddModel is AddServer for a model that is connected already.
+func (c *Cluster) AddModel(model *oipbackend.Model) {
 	c.t.Cleanup(model.Close)
 	seat := c.servers
 	c.servers++

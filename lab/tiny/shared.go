@@ -23,9 +23,9 @@ func (c *Cluster) listShared() {
 }
 
 // AddShared starts a shared machine in front of a server, and returns its name. The URL has places for a model and a version.
-func (c *Cluster) AddShared(modelURL string, loadTimeout time.Duration) string {
+func (c *Cluster) AddShared(modelURL string, loadTimeout time.Duration, start ...string) string {
 	t, seat := c.opts.server(), c.servers
-	t.ModelURL, t.LoadTimeout = modelURL, loadTimeout
+	t.ModelURL, t.LoadTimeout, t.Start = modelURL, loadTimeout, start
 	c.servers++
 	return c.start(node.Worker, seat, func(loop *netloop.Loop) {
 		oipbackend.Share(loop, oipbackend.Sharing{

@@ -36,7 +36,7 @@ type setback struct {
 	// hedgedFrom is the machine whose batches of it were hedged, and hedgedTo the one that got the copies.
 	hedgedFrom, hedgedTo *worker
 	recalled             bool          // a slice of it failed, or can't be joined to another, so only the whole query counts
-	hungUpOn             *worker       // the last whose server hung up on a batch of it. See hangups.go.
+	hangUp               hangUp        // see hangups.go
 	wasted               time.Duration // the slot time of the failed batches that it was in
 	reason               []byte        // the model's, for its latest failure
 }
@@ -78,7 +78,7 @@ func (w *worker) unscored(now time.Duration, b *batch, r *wire.Result) {
 		case len(b.parts) == 1:
 			w.strike(now, b, r)
 		case r.HungUp:
-			w.scatter(now, b.parts)
+			w.scatter(now, b)
 		default:
 			w.split(now, b.parts)
 		}
@@ -214,12 +214,8 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	if step != retry.Stale && f.AsSent && f.Strike == wire.StrikeRejected {
 		s.witnesses = append(s.witnesses, witness{patient{w, b.holding}, w.d.batches.last, r.Unfit})
 	}
-	if step != retry.Stale && f.AsSent && r.HungUp {
-		if b.alone && w.hangsUpSecond(now, q) {
-			step = retry.ModelError
-			q.condemn(now, w)
-		}
-		s.hungUpOn = w
+	if r.HungUp && w.endsAtHangUp(now, b, q) {
+		step = retry.ModelError
 	}
 	switch step {
 	case retry.Again:

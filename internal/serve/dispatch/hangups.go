@@ -10,39 +10,69 @@ import (
 )
 
 // A server that a supervisor restarts at once passes its trial batch, so all that shows of its crash is that it has hung up on a call.
-// It stays in the pool, and its queries are no suspects. But each further try may crash another, so they get as few as can be.
+// It stays in the pool, and its queries are no suspects. But each further try may crash another, so a query ends at its second hang-up.
 
-// scatter sends each query of a batch that the server has hung up on to another machine, alone. It leaves to split those for which there
-// is no time for that.
-func (w *worker) scatter(now time.Duration, parts []match.Part) {
-	v := owner(parts[0]).version
-	if len(v.machines) == 0 || groupSize(now, parts, len(parts)) > 1 {
-		w.split(now, parts)
-		return
+// hangUp is the first that a query has met.
+type hangUp struct {
+	on *worker
+	at time.Duration
+}
+
+// hangsUpAgain notes that the server has hung up on a batch of the query, and reports whether an earlier crash has hit that query too.
+func (w *worker) hangsUpAgain(now time.Duration, b *batch, q *query) bool {
+	first := &q.troubled().hangUp
+	if first.on == nil {
+		*first = hangUp{w, now}
+		return false
 	}
-	others := v.candidates(w)
-	if len(others) == 0 {
-		others = append(others, w)
-	}
-	rest := slices.DeleteFunc(parts, func(p match.Part) bool {
+	return first.on != w || b.sent >= first.at // one crash ends the calls of every slot
+}
+
+// scatter sends the queries of a batch that the server has hung up on to other machines. Each goes alone, or where there is no time for
+// that, in a small group. The culprit's group is lost with it.
+func (w *worker) scatter(now time.Duration, b *batch) {
+	parts := slices.DeleteFunc(b.parts, func(p match.Part) bool {
 		q := owner(p)
-		if q.Ended || !isWholeList(p) || q.confined(now) {
+		if !q.Ended && !superseded(p) && w.hangsUpAgain(now, b, q) {
+			q.end(now, lostTwice)
+		}
+		switch {
+		case q.Ended || superseded(p):
+			q.release(p.Count)
+		case q.confined(now) || len(q.version.machines) == 0:
+			w.d.policy.Retry(now, p)
+		default:
 			return false
 		}
-		q.troubled().hungUpOn = w
-		return w.d.sendToEarliest(now, []match.Part{p}, others, alone)
+		return true
 	})
-	if len(rest) > 0 {
-		w.split(now, rest)
+	for queued := len(parts); len(parts) > 0; {
+		group := parts[:groupSize(now, parts, queued)]
+		parts = parts[len(group):]
+		if !w.d.sendToEarliest(now, group, owner(group[0]).version.candidates(w), alone) && !w.d.sendToEarliest(now, group, []*worker{w}, alone) {
+			for _, p := range group {
+				w.d.policy.Retry(now, p)
+			}
+		}
 	}
 }
 
-// hangsUpSecond reports whether another server than this has failed the query in the same way, or this one has and there is no other.
-func (w *worker) hangsUpSecond(now time.Duration, q *query) bool {
-	if first := q.setback.hungUpOn; first != nil {
-		return first.config.Name != w.config.Name || w.knownAlone(now, q.version.model)
+// endsAtHangUp takes a hang-up on a batch that held only the query, and reports whether the query has ended for it. It is condemned if the
+// server ran nothing else, unless a single server has hung up twice and there may be another.
+func (w *worker) endsAtHangUp(now time.Duration, b *batch, q *query) bool {
+	s := q.setback
+	again := w.hangsUpAgain(now, b, q) || (b.alone && s.inherited == wire.StrikeErred)
+	switch {
+	case !again:
+		return false
+	case !b.alone:
+		q.end(now, lostTwice)
+	case s.inherited == wire.StrikeErred || s.hangUp.on.config.Name != w.config.Name || w.knownAlone(now, q.version.model):
+		q.condemn(now, w)
+	default:
+		return false
 	}
-	return q.setback.inherited == wire.StrikeErred
+	return true
 }
 
 // condemn remembers a query as one that has crashed two servers, though a supervisor had each back before its worker could see it gone.

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,22 +28,57 @@ func (s supervised) Start(j *worker.Job) {
 	s.env.NewTimer(func() { j.Finish(s.env.Now(), &worker.Failure{End: wire.Erred, HungUp: true, Cause: errDown}) }).Set(s.env.Now() + s.after)
 }
 
+// newSupervised returns a rig whose servers crash under one shopper, and their count of crashes.
+func newSupervised(t *testing.T, servers int, fatal uint64) (*rig, *int) {
+	r, crashes := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)}), new(int)
+	r.addBackends(map[string]int{"cpu": servers}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+		return supervised{realPicky{picky{b, env, 5 * ms, func(shopper uint64) bool { return shopper == fatal }}}, crashes}
+	})
+	r.world.RunFor(3 * time.Second)
+	return r, crashes
+}
+
+func TestAFatalQueryCrashesSupervisedServersTwiceAtMostThoughItsBatchCannotBeTriedOneByOne(t *testing.T) {
+	t.Parallel()
+	for servers := 1; servers <= 6; servers++ {
+		for _, fatal := range []uint64{0, 20, 47} {
+			r, crashes := newSupervised(t, servers, fatal)
+			for i := range 48 {
+				r.send(0, fmt.Sprint("q", i), 20, 120*ms, "")
+			}
+			r.world.RunFor(time.Second)
+			scored := slices.DeleteFunc(slices.Clone(r.sent), func(s sent) bool { return s.result.Outcome != wire.Predicted })
+			if *crashes > 2 || len(scored) < 32 {
+				t.Errorf("%d servers, place %d: %d crashes, and %d queries were scored", servers, fatal, *crashes, len(scored))
+			}
+		}
+	}
+}
+
+func TestASplitFatalQueryCrashesSupervisedServersTwiceAtMost(t *testing.T) {
+	t.Parallel()
+	for servers := 1; servers <= 4; servers++ {
+		r, crashes := newSupervised(t, servers, 0)
+		r.send(0, "fatal", 1500, time.Second, "")
+		r.world.RunFor(2 * time.Second)
+		if *crashes > 2 {
+			t.Errorf("%d servers: %d crashes", servers, *crashes)
+		}
+	}
+}
+
 func TestAFatalQueryInAMergedBatchCrashesSupervisedServersTwiceAtMost(t *testing.T) {
 	t.Parallel()
 	for servers := 1; servers <= 6; servers++ {
 		const queries, fatal = 10, 7
-		r, crashes := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)}), 0
-		r.addBackends(map[string]int{"cpu": servers}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
-			return supervised{realPicky{picky{b, env, 5 * ms, func(shopper uint64) bool { return shopper == fatal }}}, &crashes}
-		})
-		r.world.RunFor(3 * time.Second)
+		r, crashes := newSupervised(t, servers, fatal)
 		for i := range queries {
 			r.send(0, fmt.Sprint("q", i), 20, serverDeadline, "")
 		}
 		r.world.RunFor(time.Second)
 		for i, s := range r.sent {
-			if want := [queries]wire.Outcome{fatal: wire.ModelError}[i]; s.result.Outcome != want || crashes > 2 {
-				t.Fatalf("%d servers: query %d ended as %v, after %d crashes", servers, i, s.result.Outcome, crashes)
+			if want := [queries]wire.Outcome{fatal: wire.ModelError}[i]; s.result.Outcome != want || *crashes > 2 {
+				t.Fatalf("%d servers: query %d ended as %v, after %d crashes", servers, i, s.result.Outcome, *crashes)
 			}
 		}
 	}

@@ -115,8 +115,8 @@ func TestTheNeighboursOfASlowlyFatalQueryAreAnswered(t *testing.T) {
 	}
 }
 
-func TestOneOfTwoServersThatDrainsCostsNoQuery(t *testing.T) {
-	r, f := newMortalServers(t, 2)
+func TestOneOfThreeServersThatDrainsCostsNoQuery(t *testing.T) {
+	r, f := newMortalServers(t, 3)
 	f.cause, f.once = wire.TurnedAway, true
 	if outcome := r.resend(f.shopper); outcome != wire.Predicted || f.crashes != 1 {
 		t.Errorf("after %d drains, it ended as %v", f.crashes, outcome)

@@ -66,7 +66,7 @@ func (q *query) suspect(now time.Duration, w *worker, how retry.Loss, verdict ca
 		return
 	}
 	d, lost := q.d, retry.Machine{Name: w.config.Name, Since: w.opened}
-	first, counts := q.troubled().suspicion.Add(lost, how)
+	first, counts := q.troubled().suspicion.Add(lost)
 	if !counts {
 		return
 	}

@@ -45,7 +45,7 @@ func crash(c *retry.Crashes, now time.Duration, content retry.Content, how retry
 	var s retry.Suspicion
 	for i := range servers {
 		on := retry.Machine{Name: fmt.Sprint(i), Since: now}
-		if first, counts := s.Add(on, how); counts {
+		if first, counts := s.Add(on); counts {
 			c.Note(now, retry.Crash{Content: content, Arrived: now - 1, On: on, First: first, How: how})
 		}
 	}
@@ -66,7 +66,7 @@ func TestAContentsStandingFadesUntilNoQueryIsRead(t *testing.T) {
 		{retry.WorkerLost, 2, []retry.Standing{retry.Withheld, retry.Suspect, retry.Suspect, retry.Suspect, retry.Unknown}},
 		{retry.Crashed, 1, []retry.Standing{retry.Suspect, retry.Suspect, retry.Unknown, retry.Unknown, retry.Unknown}},
 		{retry.Crashed, 2, []retry.Standing{retry.Condemned, retry.Condemned, retry.Condemned, retry.Suspect, retry.Unknown}},
-		{retry.TurnedAway, 1, []retry.Standing{retry.Unknown, retry.Unknown, retry.Unknown, retry.Unknown, retry.Unknown}},
+		{retry.TurnedAway, 1, []retry.Standing{retry.Suspect, retry.Suspect, retry.Unknown, retry.Unknown, retry.Unknown}},
 		{retry.TurnedAway, 2, []retry.Standing{retry.Withheld, retry.Withheld, retry.Withheld, retry.Suspect, retry.Unknown}},
 	} {
 		var crashes retry.Crashes

@@ -25,8 +25,8 @@ const (
 // Suspicion is the losses of machines that one query has seen. Some inputs crash any server that gets them, so every
 // query that a server was running when it went down is a suspect. The zero value has seen none.
 type Suspicion struct {
-	lost, turnedAwayBy Machine
-	cleared            bool
+	lost    Machine
+	cleared bool
 }
 
 // SuspectOf returns the Suspicion of a query that is a suspect from its arrival.
@@ -42,14 +42,7 @@ func (s *Suspicion) Of() Machine { return s.lost }
 func (s *Suspicion) Clear() { s.cleared = true }
 
 // Add takes a loss, and reports whether it counts against the query. If it is the second that does, first is the other one.
-func (s *Suspicion) Add(m Machine, how Loss) (first Machine, counts bool) {
-	if how == TurnedAway && !s.Holds() {
-		if s.turnedAwayBy == (Machine{}) || s.turnedAwayBy == m { // a drain must cost no query, even in a pool of two
-			s.turnedAwayBy = m
-			return Machine{}, false
-		}
-		s.lost = s.turnedAwayBy
-	}
+func (s *Suspicion) Add(m Machine) (first Machine, counts bool) {
 	if s.lost == m {
 		return Machine{}, false
 	}

@@ -3,7 +3,7 @@ package oipbackend
 import (
 	"context"
 	"errors"
-	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -22,14 +22,16 @@ var (
 // backend runs a worker's jobs on one version of a model. It ends at the first sign that the server can't score them,
 // or runs another version. The fields from env on belong to the node's goroutine.
 type backend struct {
-	model   *Model
-	version wire.Model
-	profile *catalog.Type
-	trial   *Trial
-	slots   *slots
-	checks  nameChecks
-	calls   context.Context // ends with abandon
-	abandon context.CancelFunc
+	model     *Model
+	version   wire.Model
+	profile   *catalog.Type
+	trial     *Trial
+	slots     *slots
+	checks    nameChecks
+	specimens specimens
+	log       *slog.Logger
+	calls     context.Context // ends with abandon
+	abandon   context.CancelFunc
 	// quickestTrial is how long the quickest of its trial batches took.
 	quickestTrial time.Duration
 
@@ -104,12 +106,13 @@ func (b *backend) Start(j *worker.Job) {
 		switch {
 		case err != nil:
 		case isTrial(j):
-			err = b.try(b.calls, &seat, min(j.Products, b.profile.Curve.Max()), 0)
+			err = b.unlessRejected(b.try(b.calls, &seat, min(j.Products, b.profile.Curve.Max()), 0))
 		case j.Control:
 			err = b.runControl(j)
 		default:
 			j.Scores, err, unwell = b.run(j, due, &seat)
 			if err == nil {
+				b.specimens.offer(j.Parts)
 				waited += b.nameBatch(j, due)
 			}
 		}
@@ -215,12 +218,4 @@ func (b *backend) try(ctx context.Context, seat *seat, products int, busy time.D
 		return b.tryOnce(products, 0)
 	}
 	return err
-}
-
-func (b *backend) tryOnce(products int, busy time.Duration) error {
-	due := time.Now().Add(busy + batchDeadline(b.profile, products))
-	if _, err := b.runBatch(&worker.Job{Parts: b.trial.rows(products, b.model), Products: products}, false, due); err != nil {
-		return fmt.Errorf("a trial batch of %d products: %w", products, err)
-	}
-	return nil
 }

@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
-	"strings"
 	"time"
-	"unicode"
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip/codec"
@@ -71,8 +68,8 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	switch {
 	case errors.Is(err, errChanged):
 		return nil, worker.Fail(wire.Unsent, err), err
-	case errors.Is(err, worker.ErrRejected) || (merged && how == blamed):
-		return nil, b.onContent(j, wire.Rejected, err), nil // its parts are tried next, which is quicker than a trial
+	case errors.Is(err, worker.ErrRejected): // the server never had it
+		return nil, b.onContent(j, wire.Rejected, err), nil
 	}
 	// The trial is as large as the batch only where the size may be why it failed, and no smaller batches will show that.
 	trial := min(j.Products, b.profile.Curve.Max())
@@ -104,30 +101,15 @@ func (b *backend) lossOf(call, trial error) wire.BatchEnd {
 	how, status := classify(call)
 	switch {
 	case status == http.StatusServiceUnavailable && !b.saysReady():
-		// A server that drains turns every call away alike. A proxy has one text for the call that its server died under, and
-		// another for those that find none. A third call shows whether each text just has an ID of its own.
-		if inOtherWords(call, trial) && !inOtherWords(trial, b.tryOnce(1, 0)) {
-			return wire.Crashed
-		}
 		return wire.TurnedAway
 	case errors.Is(call, context.DeadlineExceeded) && errors.Is(trial, context.DeadlineExceeded):
 		return wire.Stalled
-	case how == broke:
+	case how == broke || (how == blamed && b.saysReady()): // some servers say 400 to every call once a query has broken them
 		return wire.Crashed
 	case how == busy && b.model.weights == nil: // one that names no version may be loading other weights
 		return wire.Failed
 	}
 	return wire.Unsent
-}
-
-// inOtherWords reports whether two calls got one status with different texts, numbers aside.
-func inOtherWords(first, second error) bool {
-	a, _ := errors.AsType[*modelclient.AnswerError](first)
-	b, _ := errors.AsType[*modelclient.AnswerError](second)
-	if a == nil || b == nil || a.Status != b.Status {
-		return false
-	}
-	return !slices.Equal(strings.FieldsFunc(a.Text, unicode.IsDigit), strings.FieldsFunc(b.Text, unicode.IsDigit))
 }
 
 // saysReady tells a server that is only too busy from one that has gone.

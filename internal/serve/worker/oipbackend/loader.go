@@ -279,7 +279,7 @@ func (l *loader) broke(r *replica, cause error) {
 	if errors.Is(cause, errReweighed) {
 		r.lineage.noteChange(l.env.Now())
 	}
-	l.ifAlive(func() {
+	l.ifScoring(r, cause, func() {
 		l.caught = nil
 		l.startUntested()
 		switch {

@@ -24,13 +24,14 @@ const (
 // Machine runs a worker for as long as the model's server can answer, and so is in the rating only then. Each stay in
 // the pool begins with trial batches, and is on one version of the model. Its methods must be called on the node's goroutine.
 type Machine struct {
-	env     node.Env
-	model   *Model
-	profile *catalog.Type
-	trial   Trial
-	options worker.Options
-	poll    node.Timer
-	lineage lineage
+	env      node.Env
+	model    *Model
+	profile  *catalog.Type
+	trial    Trial
+	options  worker.Options
+	poll     node.Timer
+	lineage  lineage
+	restarts restarts
 
 	// These are nil while it is out of the pool.
 	worker  *worker.Worker
@@ -112,12 +113,15 @@ func (m *Machine) join() {
 	}, func() {
 		m.poll.Set(m.env.Now() + pollEvery)
 		switch {
+		case m.stopped == nil && m.model.restart != nil && m.restarts.due(m.env.Now(), err):
+			m.restartServer(err)
 		case err != nil:
 			m.complain("staying out of the pool until the model answers", err)
 		case m.stopped != nil:
 			b.model.Close()
 		default:
 			b.begin(m.env, &m.lineage)
+			m.restarts.joined(m.env.Now())
 			b.broken = func(cause error) {
 				if m.backend == b {
 					if errors.Is(cause, errReweighed) {
@@ -144,11 +148,10 @@ func (m *Machine) unstick(b *backend) {
 	m.env.Go(func() {
 		if model, err := reach(b.calls, m.model); err == nil {
 			defer model.Close()
-			fresh := *b.model
-			fresh.client = model.client
+			fresh := b.model.through(model)
 			ctx, cancel := withPatience(b.calls, batchDeadline(m.profile, 1))
 			defer cancel()
-			if _, _, err := fresh.Score(ctx, m.trial.rows(1, &fresh)); err == nil || errors.Is(err, errChanged) {
+			if _, _, err := fresh.Score(ctx, m.trial.rows(1, fresh)); err == nil || errors.Is(err, errChanged) {
 				select { // the answer that it was busy with may be on its way
 				case <-b.calls.Done():
 				case <-time.After(pollEvery):
@@ -171,6 +174,7 @@ func (m *Machine) leave() {
 		return
 	}
 	m.leaving, m.leftAt = true, m.env.Now()
+	m.restarts.left(m.leftAt)
 	m.worker.Stop(func() {
 		m.options.Membership, m.options.Seeds = m.worker.Membership(), m.worker.Seeds()
 		m.backend.abandon()

@@ -48,6 +48,8 @@ type Model struct {
 	namedByServer bool
 	// mayBeContested says that its server names no version, and is taken for the one that a command was given.
 	mayBeContested bool
+	// restart, if StartServer returned the model, ends the server's process and starts another.
+	restart func() (*Model, error)
 }
 
 // Connect reads the metadata of the model at a URL such as http://127.0.0.1:8000/v2/models/ranker.

@@ -1,40 +1,43 @@
 package oipbackend_test
 
 import (
-	"crypto/rand"
-	"fmt"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 
 	"larkspur/internal/serve/oip"
 	"larkspur/lab/calm"
-	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
-// twoThatSay503 returns a pool of two, in which up to most servers go away under a first feature of -7. That call gets
-// one text, and later ones another.
-func twoThatSay503(t *testing.T, most int64, during, after string) (_ *front, gone *atomic.Int64) {
-	var used, calls atomic.Int64
+// lastWords is how a server answers the call that breaks it, and later ones.
+type lastWords struct {
+	status        int
+	during, after string
+	saysReady     bool
+}
+
+// twoThatGoAway returns a pool of two, whose servers break under a first feature of -7.
+func twoThatGoAway(t *testing.T, says lastWords) (_ *front, gone *atomic.Int64) {
+	var used atomic.Int64
 	var urls []string
 	gone = new(atomic.Int64)
 	for range 2 {
 		var away, tried atomic.Bool
 		s := scaled(1)
 		s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
-			text := after
+			text := says.after
 			if r.Method == http.MethodPost && firsts(inputs)[0] == 1 && !tried.Swap(true) {
 				used.Add(1)
-			} else if r.Method == http.MethodPost && firsts(inputs)[0] == -7 && gone.Load() < most && !away.Swap(true) {
+			} else if r.Method == http.MethodPost && firsts(inputs)[0] == -7 && !away.Swap(true) {
 				gone.Add(1)
-				text = during
+				text = says.during
 			}
-			if away.Load() {
-				http.Error(w, fmt.Sprint(strings.ReplaceAll(text, "$ID", rand.Text()), ", call ", calls.Add(1)), http.StatusServiceUnavailable)
+			fails := away.Load() && (r.Method == http.MethodPost || !says.saysReady)
+			if fails {
+				http.Error(w, text, says.status)
 			}
-			return away.Load()
+			return fails
 		}
 		urls = append(urls, serve(t, s).url)
 	}
@@ -46,41 +49,26 @@ func twoThatSay503(t *testing.T, most int64, during, after string) (_ *front, go
 	return f, gone
 }
 
-func TestAFatalQueryBehindAProxyThatTellsOfTheResetLeavesOneOfTwoServers(t *testing.T) {
-	long.Test(t)
+func TestAFatalQueryLeavesOneOfTwoServersWhateverTheyThenSay(t *testing.T) {
 	t.Parallel()
-	calm.Replay(t, func(t *testing.T) {
-		f, gone := twoThatSay503(t, 2, "reset before headers: connection termination", "no healthy upstream")
-		calm.Await()
-		span := calm.Begin()
-		_, err := f.once(features(-7, 1))
-		span.Allow(t, tiny.Deadline/2) // which makes a machine silent
-		if err == nil || gone.Load() != 1 {
-			t.Errorf("it got %v, and %d servers died", err, gone.Load())
-		}
-	})
-}
-
-func TestAQueryThatADrainingServerTurnsAwayGoesToTheLastServer(t *testing.T) {
-	t.Parallel()
-	calm.Replay(t, func(t *testing.T) {
-		f, _ := twoThatSay503(t, 1, "shutting down", "shutting down")
-		calm.Await()
-		span := calm.Begin()
-		r, err := f.once(features(-7, 1))
-		span.Allow(t, 0)
-		f.expect("the query", scoresOf([]float32{-7}), r.Outputs, err)
-	})
-}
-
-func TestADrainIsNoCrashThoughEachTextHasAnIDOfItsOwn(t *testing.T) {
-	t.Parallel()
-	calm.Replay(t, func(t *testing.T) {
-		f, _ := twoThatSay503(t, 1, "shutting down ($ID)", "shutting down ($ID)")
-		calm.Await()
-		span := calm.Begin()
-		r, err := f.once(features(-7, 1))
-		span.Allow(t, 0)
-		f.expect("the query", scoresOf([]float32{-7}), r.Outputs, err)
-	})
+	for name, s := range map[string]lastWords{
+		"a proxy tells of the reset": {http.StatusServiceUnavailable, "reset before headers", "no healthy upstream", false},
+		"a proxy has one text":       {http.StatusServiceUnavailable, "no server", "no server", false},
+		"400 to every call":          {http.StatusBadRequest, "device-side assert", "device-side assert", true},
+		"500 to every call":          {http.StatusInternalServerError, "device-side assert", "device-side assert", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			calm.Replay(t, func(t *testing.T) {
+				f, gone := twoThatGoAway(t, s)
+				calm.Await()
+				span := calm.Begin()
+				_, err := f.once(features(-7, 1))
+				span.Allow(t, tiny.Deadline/2) // which makes a machine silent
+				if err == nil || gone.Load() != 1 {
+					t.Errorf("it got %v, and %d servers died", err, gone.Load())
+				}
+			})
+		})
+	}
 }

@@ -94,15 +94,26 @@ func StartServerAt(ctx context.Context, command []string, url string, names Name
 			return nil, err
 		}
 	}
+	knownURL, givenNames := url, names
 	if url == "" {
 		names.earlier = new(listeners())
 	}
-	p := launch(ctx, command, url == "", log)
+	wanted, kill := context.WithCancel(ctx)
+	p := launch(wanted, command, url == "", log)
 	context.AfterFunc(p.life, func() {
-		if ctx.Err() == nil {
+		if wanted.Err() == nil {
 			ended(context.Cause(p.life))
 		}
 	})
+	restart := func() (*Model, error) {
+		kill()
+		<-p.life.Done() // it may still hold its port and its memory
+		model, err := StartServerAt(ctx, command, knownURL, givenNames, log, ended)
+		if err != nil && ctx.Err() == nil {
+			ended(err)
+		}
+		return model, err
+	}
 	running, cancel := p.during(ctx)
 	defer cancel()
 	url, err := p.url(running, url)
@@ -113,6 +124,7 @@ func StartServerAt(ctx context.Context, command []string, url string, names Name
 	for complaint := ""; ; {
 		model, err := Connect(running, url, names)
 		if err == nil {
+			model.restart = restart
 			return model, nil
 		}
 		if err.Error() != complaint {

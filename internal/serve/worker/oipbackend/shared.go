@@ -35,7 +35,8 @@ type Shared struct {
 	Sharing
 	env     node.Env
 	records map[catalog.ModelID]*record
-	server  *process // the latest that awaitSource has started, which alone uses this
+	server  *process   // the latest that awaitSource has started, which alone uses this
+	failing []*backend // of the last stay, if it ended because their server failed every call
 
 	endStay   context.CancelFunc // it ends the calls, and the servers, of the stay that runs or is awaited
 	loader    *loader            // nil while the machine is out of the pool
@@ -95,7 +96,9 @@ func (s *Shared) join() {
 	}
 	var found source
 	var err error
-	background(s.env, func() { found, err = s.awaitSource(stay, exited) }, func() {
+	failing := s.failing
+	s.failing = nil
+	background(s.env, func() { found, err = s.awaitSource(stay, failing, exited) }, func() {
 		switch {
 		case s.stopped != nil:
 		case err != nil:
@@ -119,7 +122,7 @@ func background(env node.Env, work, done func()) {
 }
 
 // awaitSource starts the machine's one server if its type says so, and waits until that answers.
-func (s *Shared) awaitSource(stay context.Context, exited func(error)) (_ source, err error) {
+func (s *Shared) awaitSource(stay context.Context, failing []*backend, exited func(error)) (_ source, err error) {
 	if s.Type.StartsEachVersion() {
 		return &processes{life: stay, profile: s.Type, log: s.Log}, nil
 	}
@@ -138,6 +141,8 @@ func (s *Shared) awaitSource(stay context.Context, exited func(error)) (_ source
 		if err != nil {
 			return nil, err
 		}
+	} else {
+		awaitCure(stay, failing)
 	}
 	server, err := newRepository(url, s.Type.LoadLimit())
 	for complaint := ""; err == nil; err = pause(stay, readyEvery) {

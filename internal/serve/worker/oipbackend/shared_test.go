@@ -32,6 +32,7 @@ type sharedBox struct {
 	name    string
 	leader  standIn
 	queries atomic.Int64
+	lost    atomic.Bool // the latest news of the machine is that it has left through a fault
 	report  atomic.Pointer[wire.Holdings]
 }
 
@@ -42,7 +43,7 @@ func newSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options) *sh
 	return startSharedBox(t, scheme, layout, o, 1)
 }
 
-func startSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options, slots int) *sharedBox {
+func startSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options, slots int, start ...string) *sharedBox {
 	b := &sharedBox{T: t}
 	b.report.Store(new(wire.Holdings))
 	o.Repository = mocktriton.Repository(t.TempDir())
@@ -52,13 +53,16 @@ func startSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options, s
 		b.put(model, 1, mocktriton.Weights{})
 	}
 	b.cluster = tiny.Start(t, tiny.Options{RealModel: true, Shared: models, Deadline: patience, ServerSlots: slots, Summarized: func(s *config.Summary) {
+		for _, m := range s.Machines {
+			b.lost.Store(m.Lost)
+		}
 		for _, h := range s.Holdings {
 			b.report.Store(&h.Holdings)
 			b.confirm(&h.Holdings)
 		}
 	}})
 	address := map[string]string{"http": b.HTTP, "grpc": b.GRPC}[scheme]
-	b.name = b.cluster.AddShared(scheme+"://"+address+"/v2/models/"+layout+"?per_row=*", time.Minute)
+	b.name = b.cluster.AddShared(scheme+"://"+address+"/v2/models/"+layout+"?per_row=*", time.Minute, start...)
 	b.client = dial(t, b.cluster.Dispatchers[0].Addr, tiny.Deadline)
 	return b
 }

@@ -83,7 +83,7 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return nil, fmt.Errorf("a trial batch of %d products: %w", size, err)
+			return nil, trialError{size, err}
 		}
 		if took, limit := time.Since(began), batchDeadline(profile, size); took > limit {
 			return nil, fmt.Errorf("a trial batch of %d products took %v, and may take %v", size, took, limit)

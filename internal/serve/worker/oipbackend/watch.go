@@ -16,7 +16,7 @@ func (b *backend) begin(env node.Env, known *lineage) {
 	if whyWhole := b.model.WhyWhole(); whyWhole != nil {
 		log.Warn("queries go whole: they are neither merged nor split", "cause", whyWhole)
 	}
-	b.env, b.known, b.scoredAt = env, known, env.Now()
+	b.env, b.log, b.known, b.scoredAt = env, log, known, env.Now()
 	b.calls, b.abandon = context.WithCancel(context.Background())
 	known.latest = cmp.Or(b.model.weights, known.latest)
 }
@@ -56,6 +56,9 @@ func (b *backend) watch(done func()) {
 		}
 		if err == nil && trial > 0 {
 			err = b.inSlot(b.calls, func(s *seat) error { return b.try(b.calls, s, trial, busy) })
+		}
+		if !failed {
+			err = b.unlessRejected(err)
 		}
 	}, func() {
 		done()

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
-	"larkspur/lab/known"
 )
 
-func TestKnownIssueAFatalQueryBehindAProxyLeavesOneOfTwoServers(t *testing.T) {
-	known.Issue(t, "nothing tells its first 503 from a drain's, so it is retried on the last server")
+func TestAFatalQueryBehindAProxyLeavesOneOfTwoServers(t *testing.T) {
 	r, f := newMortalServers(t, 2)
 	f.cause = wire.TurnedAway
 	r.resend(f.shopper)
