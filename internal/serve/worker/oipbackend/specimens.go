@@ -45,7 +45,8 @@ func (s *specimens) offer(parts []wire.Rows) {
 	rows.MoveTo(make([]byte, bytes))
 	kept := []wire.Rows{rows}
 	for _, older := range s.kept[:min(len(s.kept), mostSpecimens-1)] {
-		if bytes += older.PayloadBytes(); bytes <= mostSpecimenBytes {
+		bytes += older.PayloadBytes()
+		if bytes <= mostSpecimenBytes {
 			kept = append(kept, older)
 		}
 	}
