@@ -45,4 +45,7 @@ func TestNoMachineIsRatedByAnotherInstanceTypesCurve(t *testing.T) {
 	quicker.Type("cheap").Curve = quicker.Type("dear").Curve
 	_, err := r.try(edits.Edit{Catalog: quicker}, false)
 	r.expect(err != nil && strings.Contains(err.Error(), "give the type a new name"), "got %v", err)
+	slower := withInstanceTypes(r, "slow.large")
+	slower.Type("cheap").Curve = catalog.Curve{{Products: 1, Time: time.Millisecond}, {Products: 1000, Time: 120 * time.Millisecond}}
+	r.change(edits.Edit{Catalog: slower})
 }

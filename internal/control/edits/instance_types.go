@@ -2,6 +2,7 @@ package edits
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -12,7 +13,7 @@ import (
 // replaceOutmoded has the rented machines replaced whose type has lost one of its instance types in a draft. The cluster doesn't know
 // which of a type's instance types a machine is, so that goes for all the machines of the type.
 //
-// They serve meanwhile, and are rated by their type's profile. One type has one profile, so that must stay as it is.
+// They serve meanwhile, and are rated by their type's profile. One type has one profile, so the new one must not promise more of them.
 func replaceOutmoded(d *store.Draft) error {
 	if delta.Same(d.Base.Settings.Catalog.Types, d.Settings().Catalog.Types) {
 		return nil
@@ -29,8 +30,8 @@ func replaceOutmoded(d *store.Draft) error {
 		}
 	}
 	for _, m := range d.Find(func(m store.Machine) bool { return lost[m.Type] != nil && m.Lasting() && !m.Own }) {
-		if !lost[m.Type].SameProfile(were[m.Type]) {
-			return fmt.Errorf("%s would get other instance types and another curve, slots or burst, which its present machines would be rated by: "+
+		if mayBeQuicker(lost[m.Type], were[m.Type]) {
+			return fmt.Errorf("%s would get other instance types and a quicker profile, which its present machines can't keep to: "+
 				"give the type a new name too, and they are replaced", m.Type)
 		}
 		m.Outmoded = m.Outmoded || !m.Stray
@@ -38,4 +39,14 @@ func replaceOutmoded(d *store.Draft) error {
 		d.Move(m, m.Stage, "to be replaced by the new instance types")
 	}
 	return nil
+}
+
+// mayBeQuicker reports whether a profile expects more of a machine than another does, at any size. Curves are straight between their points.
+func mayBeQuicker(is, was *catalog.Type) bool {
+	quickerAt := func(p catalog.Point) bool {
+		return p.Products <= is.Curve.Max() && is.Curve.Time(p.Products) < was.Curve.Time(p.Products)
+	}
+	otherBurst := is.Burst != nil && was.Burst != nil && !reflect.DeepEqual(is.Burst, was.Burst)
+	return is.Slots > was.Slots || is.Curve.Max() > was.Curve.Max() || (is.Burst == nil && was.Burst != nil) || otherBurst ||
+		slices.ContainsFunc(slices.Concat(is.Curve, was.Curve), quickerAt)
 }
