@@ -34,6 +34,8 @@ type backend struct {
 	abandon   context.CancelFunc
 	// quickestTrial is how long the quickest of its trial batches took.
 	quickestTrial time.Duration
+	// takesControls says that it scored a trial batch with changed values when it joined. See control.go.
+	takesControls bool
 
 	env    node.Env
 	known  *lineage
@@ -108,7 +110,7 @@ func (b *backend) Start(j *worker.Job) {
 		case isTrial(j):
 			err = b.unlessRejected(b.try(b.calls, &seat, min(j.Products, b.profile.Curve.Max()), 0))
 		case j.Control:
-			err = b.runControl(j)
+			err = b.runControl(b.calls, j.Parts, j.Products)
 		default:
 			j.Scores, err, unwell = b.run(j, due, &seat)
 			if err == nil {

@@ -1,6 +1,7 @@
 package oipbackend
 
 import (
+	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -17,12 +18,12 @@ import (
 
 var errCacheable = worker.Fail(wire.Expired, errors.New("the model takes no FP32 or FP64 input that a control could change"))
 
-// runControl returns nil if the declared version scores a control's rows, once they have been changed.
-func (b *backend) runControl(j *worker.Job) error {
-	ctx, cancel := withPatience(b.calls, batchDeadline(b.profile, j.Products))
+// runControl returns nil if the declared version scores that many rows, once they have been changed.
+func (b *backend) runControl(ctx context.Context, parts []wire.Rows, products int) error {
+	ctx, cancel := withPatience(ctx, batchDeadline(b.profile, products))
 	defer cancel()
 	var last *oip.Response
-	_, err := b.model.RunUnsplit(j.Parts, func(r *oip.Request) (_ *oip.Response, err error) {
+	_, err := b.model.RunUnsplit(parts, func(r *oip.Request) (_ *oip.Response, err error) {
 		changed, ok := perturb(r)
 		if !ok {
 			return nil, errCacheable
@@ -39,6 +40,28 @@ func (b *backend) runControl(j *worker.Job) error {
 	version, err := b.model.versionOf(ctx, last)
 	if err == nil && version != b.version.Version {
 		return errChanged
+	}
+	return err
+}
+
+// runTrialAsControl is runControl for the smallest trial batch.
+func (b *backend) runTrialAsControl(ctx context.Context) error {
+	if err := b.runControl(ctx, b.trial.rows(1, b.model), 1); err != nil {
+		return trialError{1, err}
+	}
+	return nil
+}
+
+// failsUncached is for a server that has scored its trial batch, perhaps from a cache. It returns an error if the server fails that batch
+// and every specimen once they are changed, with a status that doesn't blame them, though it took such a change when it joined.
+func (b *backend) failsUncached() error {
+	if !b.takesControls {
+		return nil
+	}
+	err := b.runTrialAsControl(b.calls)
+	scores := func(r wire.Rows) bool { return b.runControl(b.calls, []wire.Rows{r}, r.Count) == nil }
+	if how, _ := classify(err); !failsCalls(err) || how == blamed || slices.ContainsFunc(b.specimens.all(), scores) {
+		return nil
 	}
 	return err
 }

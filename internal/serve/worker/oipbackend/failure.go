@@ -80,6 +80,9 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	ctx, cancel := context.WithDeadline(b.calls, due)
 	defer cancel()
 	unwell = b.try(ctx, seat, trial, 0)
+	if unwell == nil && how == broke && status >= http.StatusInternalServerError {
+		unwell = b.failsUncached()
+	}
 	switch {
 	case unwell != nil:
 		end := b.lossOf(call, unwell)

@@ -114,7 +114,8 @@ func (b *backend) mayBeWell() bool {
 	defer reached.Close()
 	fresh := &backend{model: b.model.through(reached), version: b.version, profile: b.profile, trial: b.trial, log: b.log, calls: context.Background()}
 	fresh.specimens.kept = b.specimens.all()
-	return !failsCalls(fresh.scoresAnything(1, 0))
+	fresh.takesControls = b.takesControls
+	return !failsCalls(fresh.scoresAnything(1, 0)) && fresh.failsUncached() == nil
 }
 
 // through returns the model as it was probed, on another's connections.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,17 +29,35 @@ func counted(t *testing.T, url string) (command []string, starts func() int) {
 
 func TestAServerThatFailsEveryCallIsRestarted(t *testing.T) {
 	t.Parallel()
+	isRestarted(t, false)
+}
+
+func TestAServerThatFailsEveryCallButThoseInItsCacheIsRestarted(t *testing.T) {
+	t.Parallel()
+	isRestarted(t, true)
+}
+
+func isRestarted(t *testing.T, caches bool) {
+	var cache sync.Map
 	server := serve(t, scaled(1))
 	command, starts := counted(t, server.url)
 	var poisoned atomic.Int64 // which of the starts is
 	s := scaled(1)
 	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
-		if r.Method == http.MethodPost && firsts(inputs)[0] == -7 {
+		if r.Method != http.MethodPost {
+			return false
+		}
+		if _, hit := cache.Load(string(inputs[0].Raw)); hit && caches {
+			return false
+		}
+		if firsts(inputs)[0] == -7 {
 			poisoned.Store(int64(starts()))
 		}
-		fails := r.Method == http.MethodPost && poisoned.Load() == int64(starts())
+		fails := poisoned.Load() == int64(starts())
 		if fails {
 			http.Error(w, "device-side assert triggered", http.StatusInternalServerError)
+		} else {
+			cache.Store(string(inputs[0].Raw), true)
 		}
 		return fails
 	}

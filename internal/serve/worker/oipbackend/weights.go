@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip/codec"
 )
 
@@ -34,6 +35,8 @@ type lineage struct {
 	drifts    bool
 	weighedAt time.Duration
 	glances   int // checks of the weights so far
+	// tookControls is the version that the server ran when it last joined, if it took controls.
+	tookControls wire.Model
 }
 
 // noteChange notes that the answer has changed while the server ran.
