@@ -63,6 +63,8 @@ against the machines' own record, and that both are out within a second.
 
 ## When a witness is well
 
+[A later rule](confirmed-rejections.md) replaced this one, and the comparison of two 503s [has gone](bugs/fatal-query-reached-the-last-server.md).
+
 "No rule of two strikes can prevent" two sick machines from convicting a query, but a control can. [The bug's entry](bugs/sick-witnesses.md) has the rule.
 
 | option | result |

@@ -16,7 +16,7 @@ Each version keeps a copy of up to 1 MiB of rows in each cell, which it renews a
 
 **Left.** With no control to send, as when every query is over 1 MiB, the word of all who were asked stands. Sick servers that still have the control's products in a cache pass it.
 
-Queries of over 1 MiB [now have controls](bulky-queries.md). The caches have no fix: such a pool answers every call just as a well one would whose model knows only the products that it has scored, and there the queries are rightly `invalid`. `TestKnownIssueASickPoolThatCachesScoresBlamesNoQuery`.
+Queries of over 1 MiB [now have controls](bulky-queries.md). The caches were closed later: see [the rule for `invalid`](../confirmed-rejections.md).
 
 ## Two machines that are sick for a few queries
 
@@ -30,4 +30,4 @@ Queries of over 1 MiB [now have controls](bulky-queries.md). The caches have no 
 
 **Tests.** `TestTwoMachinesThatAreSickForAFewQueriesMakeNoneInvalid`. `TestAQueryEndsAsEveryMachineEndsItWhereverTheMachinesAre` bounds the calls.
 
-**Left.** Two machines' word still stands if a query has no time for more, or bad queries have used the ration up. `TestKnownIssueTwoSickMachinesMakeNoQueryInvalidAmongManyBadOnes`.
+**Later.** Two machines' word still stood if a query had no time for more, or bad queries had used the ration up. [It now takes three](../confirmed-rejections.md).

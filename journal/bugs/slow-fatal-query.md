@@ -38,6 +38,6 @@ The tests are in `dispatch/slow_fatal_test.go`.
 
 **A third server.** In 4 seeds of 150, a query ran on two machines, and its rest was held. Just before its deadline that was released to a third, though the others had fallen silent under it. It now stays held then. `TestASlowlyFatalQueryNeverCrashesAThirdServer`.
 
-**A 503 in a pool of two.** A fatal query behind a proxy took both servers, since its first 503 passed for a drain's. A drain turns every call away in the same words, so the worker now compares the batch's text with its trial's, and other words mean a crash. An independent test found that a request ID made any two texts differ, so a second trial must repeat the first one's. `TestAFatalQueryBehindAProxyThatTellsOfTheResetLeavesOneOfTwoServers`. The cost is that a drain whose words change just then loses a batch in a pool of two.
+**A 503 in a pool of two.** A fatal query behind a proxy took both servers, since its first 503 passed for a drain's. A drain turns every call away in the same words, so the worker now compares the batch's text with its trial's, and other words mean a crash. An independent test found that a request ID made any two texts differ, so a second trial must repeat the first one's. The cost is that a drain whose words change just then loses a batch in a pool of two.
 
-**Left.** Where the words are the same, the two can't be told apart, and one outcome must be wrong. Drains are the commoner. `TestKnownIssueAFatalQueryBehindAProxyLeavesOneOfTwoServers`.
+**Later.** Where the words are the same, the two can't be told apart. So [the comparison went, and every such 503 now counts](fatal-query-reached-the-last-server.md).

@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/known"
 	"larkspur/lab/mocktriton"
 	"larkspur/lab/tiny"
 )
@@ -29,15 +30,15 @@ func counted(t *testing.T, url string) (command []string, starts func() int) {
 
 func TestAServerThatFailsEveryCallIsRestarted(t *testing.T) {
 	t.Parallel()
-	isRestarted(t, false)
+	isRestarted(t, false, http.StatusInternalServerError)
 }
 
 func TestAServerThatFailsEveryCallButThoseInItsCacheIsRestarted(t *testing.T) {
 	t.Parallel()
-	isRestarted(t, true)
+	isRestarted(t, true, http.StatusInternalServerError)
 }
 
-func isRestarted(t *testing.T, caches bool) {
+func isRestarted(t *testing.T, caches bool, status int) {
 	var cache sync.Map
 	server := serve(t, scaled(1))
 	command, starts := counted(t, server.url)
@@ -55,7 +56,7 @@ func isRestarted(t *testing.T, caches bool) {
 		}
 		fails := poisoned.Load() == int64(starts())
 		if fails {
-			http.Error(w, "device-side assert triggered", http.StatusInternalServerError)
+			http.Error(w, "device-side assert triggered", status)
 		} else {
 			cache.Store(string(inputs[0].Raw), true)
 		}
@@ -110,4 +111,9 @@ func TestASharedMachineStaysOutWhileAServerThatItCannotRestartFailsEveryCall(t *
 	}
 	b.Poisoned.Store(false)
 	b.awaitAnswers("a/1", "b/1")
+}
+
+func TestKnownIssueABrokenServerThatSays400AndCachesScoresIsRestarted(t *testing.T) {
+	known.Issue(t, "it answers as one does that has only lost its feature store, and should go on serving from its cache")
+	isRestarted(t, true, http.StatusBadRequest)
 }
