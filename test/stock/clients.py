@@ -1,5 +1,6 @@
 """Each stock client, behind one function signature."""
 
+import base64
 import json
 import queue
 import subprocess
@@ -116,8 +117,7 @@ def grpcurl(dispatcher: dict[str, str], query: Query) -> list[float]:
     done = run(["grpcurl", "-plaintext", "-d", "@", dispatcher["grpc"], f"{SERVICE}/ModelInfer"], body)
     if done.returncode:
         raise RefusedError(done.stderr)
-    # It prints the shortest decimal that reads back as the same float32.
-    return list(np.array(json.loads(done.stdout)["outputs"][0]["contents"]["fp32Contents"], np.float32).tolist())
+    return list(np.frombuffer(base64.b64decode(json.loads(done.stdout)["rawOutputContents"][0]), "<f4").tolist())
 
 
 HTTP = {"overloaded": "429", "deadline exceeded": "504", "duplicate ID": "409", "invalid": "400", "unavailable": "503"}

@@ -62,11 +62,23 @@ type Signature struct {
 	Whole bool `json:"whole,omitempty"`
 	// Unshared, only in a Brief, is the share of its queries that take a call each, though the others are merged.
 	Unshared float64 `json:"unshared,omitempty"`
-	// RawAnswers says that the model's server answers every gRPC request with raw tensors, which its callers then rely on.
-	RawAnswers bool `json:"raw_answers,omitempty"`
+	Habits
 	// Weights is a hash of the model's answer to a fixed request, if its server names no version and its queries are split.
 	// Machines with other signatures never share a query.
 	Weights string `json:"weights,omitempty"`
+}
+
+// Habits are those of a model's server that its callers rely on, so a gateway has them too. The protocol has no way to ask for them.
+type Habits struct {
+	// Triton says that the server is Triton, whose callers know its errors by their words.
+	Triton bool `json:"triton,omitempty"`
+	// TypedAnswers says that the server answers a gRPC request that has typed contents in kind. Others answer with raw tensors.
+	TypedAnswers bool `json:"typed_answers,omitempty"`
+}
+
+// HabitsOf returns those of the server that has this name in its metadata.
+func HabitsOf(server string) Habits {
+	return Habits{Triton: server == "triton", TypedAnswers: server == "mlserver" || server == "kserve"}
 }
 
 // Ranking says how the workers score a ranking query.

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
@@ -37,7 +38,10 @@ type padder struct {
 	loop           node.Env
 }
 
-var padderModel = wire.Model{Name: "two-tower", Version: "1", Scores: wire.FP32}
+// padderModel answers typed contents in kind, so that a test gets either encoding by its request.
+var padderModel = wire.Model{
+	Name: "two-tower", Version: "1", Scores: wire.FP32, Signature: (&tensor.Signature{Ranker: true, Habits: tensor.Habits{TypedAnswers: true}}).Encode(),
+}
 
 func (p *padder) Start(j *gateway.Job) {
 	time.Sleep(time.Duration(p.pause.Load()))

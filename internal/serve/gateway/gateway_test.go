@@ -5,8 +5,10 @@ import (
 	"compress/gzip"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -193,7 +195,7 @@ func TestGRPC(t *testing.T) {
 	c := start(t, tiny.Options{})
 	service := dialGRPC(t, c.Dispatchers[0], insecure.NewCredentials())
 	r, err := service.ModelInfer(t.Context(), message("a"))
-	if err != nil || r.GetOutputs()[0].GetContents().GetFp32Contents()[0] != -0.910400390625 {
+	if err != nil || math.Float32frombits(binary.LittleEndian.Uint32(r.GetRawOutputContents()[0])) != -0.910400390625 {
 		t.Fatalf("got %v, %v", r, err)
 	}
 	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")

@@ -83,7 +83,7 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	if f != nil {
 		return f
 	}
-	if !j.request.rest && !j.request.binary && j.Query.Rows.Format.IsColumnar() {
+	if !j.request.rest && !j.request.binary {
 		j.request.binary = s.answersRaw(r.Version)
 	}
 	j.Query.Least = wire.Least(r.LeastScored, j.Query.Rows.Count)

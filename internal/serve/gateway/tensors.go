@@ -194,11 +194,17 @@ func (s *State) described(version string) *wire.Model {
 	return best
 }
 
-// answersRaw reports whether the model's server would answer a gRPC request with raw tensors, however that was encoded.
-func (s *State) answersRaw(version string) bool { return runsOnTriton(*s.described(version)) }
+// answersRaw reports whether a gRPC request with typed contents gets raw tensors, as it does from Triton. It doesn't if the model's
+// server would answer in kind, since that server's callers may read only the contents.
+func (s *State) answersRaw(version string) bool {
+	if len(s.candidates(version)) == 0 {
+		return true
+	}
+	signature := tensor.SignatureOf(s.described(version))
+	return signature == nil || !signature.TypedAnswers
+}
 
-// runsOnTriton goes by the raw answers, which a worker notes for no other server.
 func runsOnTriton(m wire.Model) bool {
 	signature := tensor.SignatureOf(&m)
-	return signature != nil && signature.RawAnswers
+	return signature != nil && signature.Triton
 }

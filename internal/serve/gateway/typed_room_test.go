@@ -19,7 +19,7 @@ import (
 // negatives is a backend that answers a model's own tensors with a million INT8 values, which take ten bytes each as typed contents.
 type negatives struct{ padder }
 
-var negativesModel = wire.Model{Name: "m", Version: "1", Real: true, Signature: new(tensor.Signature).Encode()}
+var negativesModel = wire.Model{Name: "m", Version: "1", Real: true, Signature: (&tensor.Signature{Habits: tensor.Habits{TypedAnswers: true}}).Encode()}
 
 func (*negatives) Start(j *gateway.Job) {
 	const values = 1 << 20

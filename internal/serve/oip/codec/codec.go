@@ -36,8 +36,8 @@ type Options struct {
 	MaxRows int
 	// Optional names the inputs that a query may leave out.
 	Optional []string
-	// RawAnswers is as in tensor.Signature.
-	RawAnswers bool
+	// Habits are the server's.
+	Habits tensor.Habits
 }
 
 // Codec is for one version of one model. It is safe for concurrent use.
@@ -73,7 +73,7 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 		m.Inputs[i].Optional = m.Inputs[i].Optional || slices.Contains(o.Optional, m.Inputs[i].Name)
 	}
 	c = &Codec{signature: tensor.Signature{Platform: m.Platform, Inputs: m.Inputs, Outputs: m.Outputs, PerQuery: o.PerQuery}, options: o}
-	c.signature.RawAnswers = o.RawAnswers
+	c.signature.Habits = o.Habits
 	c.ranker, err = bind(m, o.Names, o.PerQuery)
 	if err == nil && o.Sample != nil && len(m.Outputs) == 0 {
 		c.ranker, err = nil, errors.New("a model that declares no outputs can't both have a sample_file and take ranking queries")

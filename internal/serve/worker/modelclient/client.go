@@ -27,8 +27,7 @@ type Config struct {
 	MaxBatch int        // the most rows in one call, or 0 for any number
 	Optional []string   // the inputs that a request may leave out
 	Stated   oip.Config // all of it
-	// RawAnswers is as in tensor.Signature. Triton does that, and the protocol has no way to ask.
-	RawAnswers bool
+	Server   string     // the name in the server's metadata
 }
 
 // protocol is REST or gRPC.
@@ -117,7 +116,7 @@ func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 			return config, fmt.Errorf("reading the model's configuration: %w", err)
 		}
 	}
-	config.RawAnswers = server.Name == "triton"
+	config.Server = server.Name
 	if stated := c.target.maxBatch; config.MaxBatch <= 0 || (stated > 0 && stated < config.MaxBatch) {
 		config.MaxBatch = stated
 	}

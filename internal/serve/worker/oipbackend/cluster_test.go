@@ -157,8 +157,10 @@ func TestFP64PassesUnchangedByEveryProtocol(t *testing.T) {
 			if r, err := p.ask(values...); err != nil || !sameBits(r.Scores64, values) || r.Scores[0] != 0.1 || r.Model != "m" || r.ModelVersion != "1" {
 				t.Errorf("the Go client got %.300v, %v", fmt.Sprint(r), err)
 			}
-			if r, err := p.askGRPC("", values...); err != nil || !sameBits(r.GetOutputs()[0].GetContents().GetFp64Contents(), values) {
-				t.Errorf("gRPC got %.300v, %v", r, err)
+			answer, err := p.askGRPC("", values...)
+			outputs, _ := oip.OutputsFromProto(answer)
+			if scores, _ := client.Values[float64](outputs, "scores"); err != nil || !sameBits(scores, values) {
+				t.Errorf("gRPC got %.300v, %v", answer, err)
 			}
 			for _, raw := range []bool{false, true} {
 				if r, why := p.askREST("", raw, values...); r == nil || r.Outputs[0].Datatype != oip.Float64 || !sameBits(wire.Float64s(r.Outputs[0].Raw), values) {

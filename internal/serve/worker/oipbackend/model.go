@@ -11,6 +11,7 @@ import (
 	"reflect"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/oip/codec"
@@ -91,7 +92,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 	if err != nil {
 		return nil, err
 	}
-	m.config, options.RawAnswers = config.Stated, config.RawAnswers
+	m.config, options.Habits = config.Stated, tensor.HabitsOf(config.Server)
 	options.MaxRows, options.Optional = config.MaxBatch, config.Optional
 	options.Sample, err = readSample(m.client.SampleFile)
 	if err != nil {
