@@ -53,7 +53,8 @@ func askForScores(r *oip.Request, scorers []wire.Model) scoresForm {
 	output := s.Ranking.Roles[len(s.Ranking.Roles)-1]
 	isAlias, namedByOperator := scorers[i].Name != Model, len(s.Outputs) == 0 && output != ""
 	lacksAskedOutput := len(r.Outputs) > 0 && len(s.Outputs) > 0 && tensor.Lookup(s.Outputs, Scores) == nil
-	if !s.Ranker || !(isAlias || namedByOperator || lacksAskedOutput) {
+	expectsScores := isAlias || namedByOperator || lacksAskedOutput
+	if !s.Ranker || !expectsScores {
 		return scoresForm{}
 	}
 	switch parameters := r.OutputParameters[Scores]; {
