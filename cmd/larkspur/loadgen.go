@@ -24,10 +24,6 @@ func init() {
 // It runs on one core, where a call takes two thirds of the CPU that it does on several.
 const stockGarbageBytes = 128 << 20
 
-// A busy generator of unary calls takes a turn once in 1/unaryPaceDivisor of the shortest deadline, or in maxUnaryPace. Calls that
-// are made together find grpc-go's code in the cache, and share writes. The wait counts against their deadlines.
-const unaryPaceDivisor, maxUnaryPace = 30, 2 * time.Millisecond
-
 type loadgenCmd struct {
 	nodeFlags
 	ScenarioJSON string            `name:"scenario-json" required:""`
@@ -68,9 +64,7 @@ func (c *loadgenCmd) generator(loop *netloop.Loop, o load.Options) (*load.Genera
 		warmHeap(32<<20, 16<<20)
 		return load.New(loop, o), nil
 	}
-	if o.Scenario.Protocol == catalog.GRPC {
-		loop.Pace(min(o.Scenario.Workload.ShortestDeadline()/unaryPaceDivisor, maxUnaryPace))
-	}
+	loop.Pace(load.StockPace(o.Scenario))
 	runtime.GOMAXPROCS(1)
 	warmHeap(stockGarbageBytes*5/4, stockGarbageBytes*5/4)
 	go collectOnOtherCores(loop.Done(), stockGarbageBytes)

@@ -1,14 +1,30 @@
 package load
 
 import (
+	"time"
+
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
+	"larkspur/lab/scenario"
 	"larkspur/lab/stock"
 )
 
 // maxWarmConns bounds the connections that all generators open to one gateway in advance. It is half of what one allows.
 const maxWarmConns = 4096
+
+// A busy generator of unary calls takes a turn once in 1/unaryPaceDivisor of the shortest deadline, or in maxUnaryPace. Calls that
+// are made together find grpc-go's code in the cache, and share writes. The wait counts against their deadlines.
+const unaryPaceDivisor, maxUnaryPace = 30, 2 * time.Millisecond
+
+// StockPace returns the node.Pacer's pace for a scenario's generators. It saves only CPU.
+func StockPace(s *scenario.Scenario) time.Duration {
+	if s.Protocol != catalog.GRPC {
+		return 0
+	}
+	return min(s.Workload.ShortestDeadline()/unaryPaceDivisor, maxUnaryPace)
+}
 
 // NewStock is New for a scenario whose protocol isn't the native one. All of a tenant's clients share one caller, as
 // the threads of a service share its channels. Of the caller's options, it sets those that follow from the scenario.

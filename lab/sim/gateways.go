@@ -49,6 +49,9 @@ func (s *stage) newStockGenerator(env *virtual.Node, o load.Options) (*load.Gene
 	for i, name := range o.Dispatchers {
 		gateways[name] = netip.AddrPortFrom(hostAddr(dispatchersSubnet, i), port).String()
 	}
+	if s.opts.Hosts.Cores > 0 {
+		virtual.Paced{Node: env}.Pace(load.StockPace(sc))
+	}
 	return load.NewStock(env, o, stock.Options{Gateways: gateways, Simulation: &stock.Simulation{
 		Process: s.network.Start(env, hostAddr(generatorsSubnet, o.Share)), Features: sc.Catalog.Features, RequestBytes: sc.Catalog.Bytes.Request,
 	}})

@@ -212,7 +212,7 @@ func (l slowLink) Read(b []byte) (int, error) {
 
 // askSlowly makes that many calls at once over a slow link, and returns their ends.
 func askSlowly(t *testing.T, d tiny.Dispatcher, calls int) (pb.GRPCInferenceServiceClient, chan error) {
-	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(4<<20),
+	conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(4<<20),
 		grpc.WithStaticConnWindowSize(1<<30), grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			c, err := bubble.Dial(ctx, t, addr)
 			if err != nil {

@@ -2,19 +2,11 @@ package gateway_test
 
 import (
 	"context"
-	"encoding/json"
 	"net"
 	"net/http"
 	"sync"
 	"testing"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	grpcxds "google.golang.org/grpc/xds"
-	"google.golang.org/grpc/xds/bootstrap"
-
-	"larkspur/internal/serve/xds"
 	"larkspur/lab/virtual/bubble"
 )
 
@@ -44,18 +36,6 @@ type tcpConn interface {
 	SetReadBuffer(bytes int) error
 }
 
-func dialerOf(t testing.TB) func(context.Context, string) (net.Conn, error) {
-	return func(ctx context.Context, addr string) (net.Conn, error) { return bubble.Dial(ctx, t, addr) }
-}
-
-// newChannel is grpc.NewClient.
-func newChannel(t testing.TB, target string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	if bubble.Of(t) != nil {
-		options = append([]grpc.DialOption{grpc.WithContextDialer(dialerOf(t))}, options...)
-	}
-	return grpc.NewClient(target, options...)
-}
-
 // virtualTransports has the copy of each http.Transport that dials in a test's world.
 var virtualTransports sync.Map
 
@@ -75,49 +55,4 @@ func inWorldOf(t *testing.T, c *http.Client) *http.Client {
 		context.AfterFunc(t.Context(), func() { virtualTransports.Delete(key) })
 	}
 	return &http.Client{Transport: kept.(*http.Transport)}
-}
-
-// steeredThrough returns the option that has grpc-go use those xDS servers, with TLS if there is an authority's file. The library dials
-// them by itself, and takes a dialer only from the credentials that its bootstrap file names.
-func steeredThrough(t *testing.T, authorityFile string, servers ...string) grpc.DialOption {
-	named := xds.Plaintext()
-	if authorityFile != "" {
-		named = xds.TLS(authorityFile)
-	}
-	if bubble.Of(t) != nil {
-		security := insecure.NewCredentials()
-		if authorityFile != "" {
-			security = orPanic(credentials.NewClientTLSFromFile(authorityFile, ""))
-		}
-		bundles.Store(t.Name(), virtualBundle{insecure.NewBundle(), security, t})
-		named = xds.ChannelCredentials{Type: virtualBundle{}.Name(), Config: map[string]string{"test": t.Name()}}
-	}
-	file := orPanic(json.Marshal(xds.NewBootstrap("", named, servers...)))
-	return grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(file)))
-}
-
-// bundles has each virtualBundle by its test's name.
-var bundles sync.Map
-
-func init() { bootstrap.RegisterChannelCredentials(virtualBundle{}) }
-
-type virtualBundle struct {
-	credentials.Bundle
-	security credentials.TransportCredentials
-	t        *testing.T
-}
-
-func (virtualBundle) Name() string { return "in-virtual-time" }
-
-func (virtualBundle) Build(config json.RawMessage) (credentials.Bundle, func(), error) {
-	var fields map[string]string
-	err := json.Unmarshal(config, &fields)
-	found, _ := bundles.Load(fields["test"])
-	return found.(virtualBundle), func() {}, err
-}
-
-func (b virtualBundle) TransportCredentials() credentials.TransportCredentials { return b.security }
-
-func (b virtualBundle) DialOptions() []grpc.DialOption {
-	return []grpc.DialOption{grpc.WithContextDialer(dialerOf(b.t))}
 }

@@ -24,6 +24,7 @@ import (
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // withTokens starts a cluster with the tenants web and ads, off loopback.
@@ -108,7 +109,7 @@ func TestWatchesWithoutATokenShutOutNeitherQueriesNorProbes(t *testing.T) {
 	long.Test(t)
 	c, creds, web, _ := withTokens(t)
 	connect := func() *grpc.ClientConn {
-		conn, err := newChannel(t, c.Dispatchers[0].GRPC, grpc.WithTransportCredentials(credentials.NewTLS(creds.ClientTLS(node.Dispatcher))))
+		conn, err := bubble.NewChannel(t, c.Dispatchers[0].GRPC, grpc.WithTransportCredentials(credentials.NewTLS(creds.ClientTLS(node.Dispatcher))))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -139,7 +140,7 @@ func TestACallerThatNeverReadsLeavesRoomForOthers(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		const streams, each = 18, 1000
 		_, d := beforeAPadder(t, 1000)
-		conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+		conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -171,7 +171,7 @@ func TestAClientThatPingsWithoutCallsIsKept(t *testing.T) {
 func TestAWatchedGatewayServesForAWhileAfterTurningNotReady(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		d := start(t, tiny.Options{NotReadyFor: 12 * time.Second}).Dispatchers[0]
-		conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		if err != nil {
 			t.Fatal(err)
 		}

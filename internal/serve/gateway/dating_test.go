@@ -18,6 +18,7 @@ import (
 
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 func trickle(w io.Writer, text string, over time.Duration) {
@@ -66,7 +67,7 @@ func TestQueriesThatReachAFullStreamDoNotWaitUnseen(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		const queries = 2500
 		p, d := beforeAPadder(t, 1000)
-		conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+		conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
 		if err != nil {
 			t.Fatal(err)
 		}

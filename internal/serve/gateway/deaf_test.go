@@ -38,7 +38,7 @@ func sendAndNeverRead(t *testing.T) {
 	const underWay = 256<<10/products + 1 // queries that the window has room for
 	d := start(t, tiny.Options{}).Dispatchers[0]
 	// A fixed window keeps the client's own buffers out of the count.
-	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+	conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,6 +18,7 @@ import (
 
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 type countedConn struct {
@@ -35,7 +36,7 @@ func TestLargeCallsThatAreShedAreNeverSentWhole(t *testing.T) {
 		const size, calls = 200 << 10, 20
 		c := start(t, tiny.Options{})
 		d, written := c.Dispatchers[0], new(atomic.Int64)
-		conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), againAfterAStall, grpc.WithContextDialer(
+		conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), againAfterAStall, grpc.WithContextDialer(
 			func(context.Context, string) (net.Conn, error) { return countedConn{dial(t, d.GRPC), written}, nil }))
 		if err != nil {
 			t.Fatal(err)

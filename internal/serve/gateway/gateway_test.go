@@ -31,6 +31,7 @@ import (
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 const (
@@ -75,7 +76,7 @@ func expect(t *testing.T, d tiny.Dispatcher, path, body string, code int, text s
 }
 
 func dialGRPC(t testing.TB, d tiny.Dispatcher, creds credentials.TransportCredentials) pb.GRPCInferenceServiceClient {
-	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(creds), againAfterAStall)
+	conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(creds), againAfterAStall)
 	if err != nil {
 		t.Fatal(err)
 	}

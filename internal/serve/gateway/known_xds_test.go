@@ -14,11 +14,12 @@ import (
 	"larkspur/lab/calm"
 	"larkspur/lab/known"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // steeredService returns once a first call has been answered.
 func steeredService(t *testing.T, servers ...string) pb.GRPCInferenceServiceClient {
-	steered := steeredThrough(t, "", servers...)
+	steered := bubble.XDS(t, "", servers...)
 	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials())))
 	orPanic(service.ServerLive(t.Context(), &pb.ServerLiveRequest{}))
 	return service

@@ -86,7 +86,7 @@ func (p *partition) losePackets() (heal func()) {
 // grpcClients each open a connection.
 var grpcClients = map[string]func(*testing.T, tiny.Dispatcher) asker{
 	"gRPC": func(t *testing.T, d tiny.Dispatcher) asker {
-		conn := orPanic(newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))) // it sends nothing again
+		conn := orPanic(bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))) // it sends nothing again
 		t.Cleanup(func() { _ = conn.Close() })
 		service := pb.NewGRPCInferenceServiceClient(conn)
 		return func(id string) reply {

@@ -55,7 +55,7 @@ func TestMessagesOfEverySizeAndEncoding(t *testing.T) {
 		messages[padding] = protowire.AppendBytes(protowire.AppendTag(b, 99, protowire.BytesType), make([]byte, padding))
 	}
 	d := start(t, tiny.Options{}).Dispatchers[0]
-	conn, err := newChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(encoded{encoding.GetCodecV2("proto")})))
 	if err != nil {
 		t.Fatal(err)

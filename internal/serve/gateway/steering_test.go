@@ -36,7 +36,7 @@ func orPanic[T any](value T, err error) T {
 }
 
 func openChannel(t *testing.T, target string, options ...grpc.DialOption) *grpc.ClientConn {
-	conn := orPanic(newChannel(t, target, append(options, againAfterAStall)...))
+	conn := orPanic(bubble.NewChannel(t, target, append(options, againAfterAStall)...))
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
 }
@@ -55,7 +55,7 @@ func TestACallerWhoseEveryCallFailsEjectsNoGateway(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		c, dir, security := startSecured(t)
 		server := c.Dispatchers[0].GRPC
-		steered := steeredThrough(t, filepath.Join(dir, auth.CAFile), server)
+		steered := bubble.XDS(t, filepath.Join(dir, auth.CAFile), server)
 		service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop.example", steered, security))
 		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+orPanic(auth.Load(dir, node.Client)).Token())
 		if _, err := service.ModelInfer(ctx, message("first")); err != nil {
@@ -87,7 +87,7 @@ func TestACallerWhoseEveryCallFailsEjectsNoGateway(t *testing.T) {
 func TestANewChannelsFirstCallIsAnswered(t *testing.T) {
 	c := start(t, tiny.Options{})
 	for range 100 {
-		steered := steeredThrough(t, "", c.Dispatchers[0].GRPC)
+		steered := bubble.XDS(t, "", c.Dispatchers[0].GRPC)
 		conn := openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		if _, err := pb.NewGRPCInferenceServiceClient(conn).ModelInfer(t.Context(), message("")); err != nil {
 			t.Fatal(err)
@@ -102,7 +102,7 @@ func TestACallerReachesAServerThatIsNotReadyOnceTheOthersAreDead(t *testing.T) {
 		server, dead := c.Dispatchers[0], c.Dispatchers[1]
 		dead.Kill()
 		dead.Gateway.Close()
-		steered := steeredThrough(t, "", server.GRPC)
+		steered := bubble.XDS(t, "", server.GRPC)
 		service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials())))
 		for range 100 {
 			time.Sleep(5 * time.Millisecond)

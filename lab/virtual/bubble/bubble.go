@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/base/process"
 	"larkspur/lab/virtual"
 	"larkspur/lab/virtual/kernel"
 )
@@ -141,7 +140,7 @@ func (w *World) Borrow() (giveBack func()) {
 // Node is a process in the world. Post, Stop, Done and Freeze are safe on any goroutine.
 type Node struct {
 	*virtual.Node
-	Process process.Process
+	Process *kernel.Process
 	world   *World
 	done    chan struct{}
 }

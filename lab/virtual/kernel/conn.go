@@ -138,9 +138,11 @@ func (c *Conn) Close() {
 	if c.closed {
 		return
 	}
-	c.CloseWrite()
 	if c.resetOnExit || c.Unread() || !c.established {
+		c.Flush()
 		c.process.kernel.Post((*tcp)(c).reset)
+	} else {
+		c.CloseWrite()
 	}
 	c.closed = true
 	c.process.conns.Remove(c)
