@@ -71,7 +71,7 @@ func TestABenchNoticesARealModelsRowsInTheWrongOrder(t *testing.T) {
 
 func TestTheSimulatorPlaysAProfiledCatalog(t *testing.T) {
 	u := newUser(t)
-	if r := u.start("sim", "testdata/mock.yaml", "--json").passed(); r.Checked == 0 {
+	if r := u.start("sim", "testdata/mock.yaml", "--free-cpu", "--json").passed(); r.Checked == 0 {
 		t.Errorf("no query with features was checked: %+v", r.Totals)
 	}
 }

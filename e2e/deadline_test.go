@@ -18,7 +18,7 @@ import (
 func playTwice(t *testing.T, scenario, protocol string, check func(*testing.T, *report.Result), benchFlags ...string) {
 	t.Parallel()
 	t.Run("sim", func(t *testing.T) {
-		check(t, newUser(t).start("sim", scenario, "--json", "--protocol", protocol).passed())
+		check(t, newUser(t).start("sim", scenario, "--free-cpu", "--json", "--protocol", protocol).passed())
 	})
 	t.Run("bench", func(t *testing.T) {
 		u := newUser(t)

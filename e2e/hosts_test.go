@@ -83,7 +83,7 @@ func TestPromisesHoldThroughTheSameFaultsInTheSimulator(t *testing.T) {
   - {at: 1s, kill: {role: controller, count: 3, restart_after: 1s}}
   - {at: 2s, pause: {role: dispatcher, count: 1, for: 4s}}
 `)
-	if r := u.start("sim", scenario, "--json", "--duration=26s").passed(); len(r.Events) != 2 || r.SecondsAtRating < 10 {
+	if r := u.start("sim", scenario, "--free-cpu", "--json", "--duration=26s").passed(); len(r.Events) != 2 || r.SecondsAtRating < 10 {
 		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
 	}
 }

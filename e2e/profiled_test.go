@@ -25,7 +25,7 @@ func TestAProfiledCatalogNeverGivesSimulatedScores(t *testing.T) {
 	catalog := u.write("catalog.yaml", withSteadyTimes(profiled))
 	scenario := u.write("s.yaml", `{name: s, catalog: catalog.yaml, budget_usd_per_hour: 1, demand_qps: 5, dispatchers: 1,
 classes: [{name: c, share: 1, deadline: 3s, sizes: [[2, 1]]}], load: [{at: 0s, qps: 5}, {at: 10s, qps: 5}]}`)
-	if r := u.start("sim", scenario, "--json").passed(); r.Checked == 0 {
+	if r := u.start("sim", scenario, "--free-cpu", "--json").passed(); r.Checked == 0 {
 		t.Errorf("sim checked no query: %+v", r.Totals)
 	}
 	up := u.start("up", scenario, "--json")

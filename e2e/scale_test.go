@@ -29,7 +29,7 @@ func TestASharedPoolKeepsPromise2AtTheEndsOfASurge(t *testing.T) {
 	if os.Getenv("LARKSPUR_FULL_SCALE") == "" {
 		t.Skip("set LARKSPUR_FULL_SCALE, and a timeout of 30 minutes")
 	}
-	if out, err := exec.CommandContext(t.Context(), binary, "sim", "market", "--scale", "0.1", "--seed", "303").CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(t.Context(), binary, "sim", "market", "--scale", "0.1", "--seed", "303", "--free-cpu").CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
 	}
 }

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larkspur/internal/base/node"
 	"larkspur/internal/control/plan"
+	"larkspur/lab/cost"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
 	"larkspur/lab/sim"
@@ -27,13 +27,16 @@ func init() {
 
 type simCommand struct {
 	playFlags
-	ScoreEvery int         `placeholder:"N" help:"Compute and check the scores of one query in N. Default: all of a small run, and a sample of a large one."`
-	Threads    int         `placeholder:"N" help:"Keep at most this many cores busy. The result is the same. Default: 8, or one for every two dispatchers, if the host leaves them free."`
-	Cores      int         `placeholder:"N" help:"Charge CPU time for each wake-up, read, write and frame, on shared hosts with N cores each. Default: processing is free."`
-	Hosts      int         `placeholder:"N" help:"With --cores: how many hosts the processes are dealt out over. Default: 1."`
-	CoreSpeed  float64     `placeholder:"F" help:"With --cores: a core's speed, as a multiple of the reference host's. Default: 1."`
-	LogLevel   *slog.Level `placeholder:"LEVEL" help:"Show the nodes' logs from this level up: debug, info, warn or error."`
-	CPUProfile string      `placeholder:"FILE" hidden:"" help:"Write a CPU profile."`
+	ScoreEvery      int         `placeholder:"N" help:"Compute and check the scores of one query in N. Default: all of a small run, and a sample of a large one."`
+	Threads         int         `placeholder:"N" help:"Keep at most this many cores busy. The result is the same. Default: 8, or one for every two dispatchers, if the host leaves them free."`
+	FreeCPU         bool        `name:"free-cpu" help:"Charge no CPU time, so that only the machines and the network limit the cluster."`
+	DispatcherCores int         `placeholder:"N" help:"Give each dispatcher N cores of its own. Default: those that the plan counts on."`
+	Cores           int         `placeholder:"N" help:"Have the processes share hosts of N cores each, as in a bench. Default: each has cores of its own."`
+	Hosts           int         `placeholder:"N" help:"With --cores: how many hosts the processes are dealt out over. Default: 1."`
+	CoreSpeed       float64     `placeholder:"F" help:"A core's speed, as a multiple of the reference host's. Default: 1."`
+	TLS             bool        `help:"Also charge for TLS on every link."`
+	LogLevel        *slog.Level `placeholder:"LEVEL" help:"Show the nodes' logs from this level up: debug, info, warn or error."`
+	CPUProfile      string      `placeholder:"FILE" hidden:"" help:"Write a CPU profile."`
 }
 
 func (c *simCommand) Run(ctx context.Context) error {
@@ -67,7 +70,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "Simulated %.0f queries in %.1f s: %.0f a second, in %d turns.\n", queries, took, queries/took, result.Turns)
 		}
 		return result.Outcome, func(r *report.Result) {
-			r.Notes = append(r.Notes, simNote(&opts, result))
+			r.Notes, r.Bench = append(r.Notes, simNote(&opts)), result.Report()
 			if len(opts.Scenario.Catalog.Zones()) > 0 {
 				r.Notes = append(r.Notes, fmt.Sprintf("%.2f%% of the capacity served a dispatcher in another zone.", 100*result.CrossingShare))
 			}
@@ -90,12 +93,18 @@ const (
 )
 
 func (c *simCommand) hosts() (sim.Hosts, error) {
-	h := sim.Hosts{Count: cmp.Or(c.Hosts, 1), Cores: c.Cores, Speed: cmp.Or(c.CoreSpeed, 1)}
-	switch {
-	case c.Cores < 0:
-		return h, errors.New("--cores can't be negative")
-	case c.Cores == 0 && (c.Hosts != 0 || c.CoreSpeed != 0):
-		return h, errors.New("--hosts and --core-speed need --cores")
+	h := sim.Hosts{
+		Costs: cost.Fitted(), TLS: c.TLS, Speed: cmp.Or(c.CoreSpeed, 1), Cores: c.Cores, Count: cmp.Or(c.Hosts, 1), DispatcherCores: c.DispatcherCores,
+	}
+	switch setsCPU := c.Cores != 0 || c.DispatcherCores != 0 || c.CoreSpeed != 0 || c.TLS; {
+	case c.Cores < 0 || c.DispatcherCores < 0:
+		return h, errors.New("--cores and --dispatcher-cores can't be negative")
+	case c.Cores == 0 && c.Hosts != 0:
+		return h, errors.New("--hosts needs --cores")
+	case c.FreeCPU && setsCPU:
+		return h, errors.New("--free-cpu can't go with --cores, --dispatcher-cores, --core-speed or --tls")
+	case c.FreeCPU:
+		return sim.Hosts{}, nil
 	case h.Count < 1 || h.Count > maxSimHosts:
 		return h, fmt.Errorf("--hosts must be from 1 to %d", maxSimHosts)
 	case h.Speed >= minCoreSpeed && h.Speed <= maxCoreSpeed:
@@ -118,11 +127,16 @@ func tuneMemory() {
 	debug.SetGCPercent(300)
 }
 
-func simNote(opts *sim.Options, r *sim.Result) string {
-	note := fmt.Sprintf("Virtual time: each hop takes %v, and processing is free.", virtual.Hop)
-	if h := opts.Hosts; h.Cores > 0 {
-		note = fmt.Sprintf("Virtual time: each hop takes %v, and processing shares %d × %d cores: dispatchers kept %.2f busy, workers %.2f, registrars %.2f and load generators %.2f.",
-			virtual.Hop, h.Count, h.Cores, r.Cores[node.Dispatcher], r.Cores[node.Worker], r.Cores[node.Registrar], r.Cores[node.Client])
+func simNote(opts *sim.Options) string {
+	processing := "each process is charged for its CPU time on cores of its own"
+	if h := opts.Hosts; h.Costs == nil {
+		processing = "processing is free"
+	} else if h.Cores > 0 {
+		processing = fmt.Sprintf("processes are charged for their CPU time on %d × %d shared cores", h.Count, h.Cores)
+	}
+	note := fmt.Sprintf("Virtual time: each hop takes %v, and %s.", virtual.Hop, processing)
+	if cores := opts.Hosts.DispatcherCores; cores > 0 {
+		note += fmt.Sprintf(" Each dispatcher has %d to itself.", cores)
 	}
 	if opts.ScoreEvery > 1 {
 		note += fmt.Sprintf(" One query in %d had real products and checked scores; the others had only a size.", opts.ScoreEvery)

@@ -246,13 +246,11 @@ func limitThreads(slots int) {
 	}
 }
 
-// addThreadsForBytes gives a simulated machine, which starts with one thread, another for each GB of features that it can score
-// in a second. One thread reads and scores little more than that, and a real machine of that speed has the cores.
+// addThreadsForBytes gives a simulated machine, which starts with one thread, as many as its features need.
 // Such a machine also gets warm memory for the batches that it holds, since the first would otherwise wait for every page.
 func addThreadsForBytes(s *machine.Spec) {
-	const bytesPerThread, featureBytes, warmBytes = 1e9, 4, 128 << 20
-	threads := 1 + int(s.Type.Limit(time.Second)*float64(featureBytes*s.Features)/bytesPerThread)
-	if threads > runtime.GOMAXPROCS(0) {
+	const warmBytes = 128 << 20
+	if threads := s.Threads(s.Features); threads > runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(min(threads, runtime.NumCPU()))
 		warmHeap(warmBytes, warmBytes)
 	}

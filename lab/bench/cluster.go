@@ -14,6 +14,7 @@ import (
 	"larkspur/lab/host"
 	"larkspur/lab/noise"
 	"larkspur/lab/play"
+	result "larkspur/lab/report"
 	"larkspur/lab/scenario"
 	"larkspur/lab/witness"
 )
@@ -127,14 +128,7 @@ func (c *cluster) lay() error {
 }
 
 func nameOf(role node.Role, index int) string {
-	return fmt.Sprintf("%s-%d", roleName(role), index+1)
-}
-
-func roleName(role node.Role) string {
-	if role == node.Client {
-		return "loadgen"
-	}
-	return string(role)
+	return fmt.Sprintf("%s-%d", result.RoleName(role), index+1)
 }
 
 func (c *cluster) unlessFailed(next func(*host.Reply)) func(*host.Reply, error) {

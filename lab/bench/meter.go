@@ -120,6 +120,7 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 		u := result.Usage{Processes: first.Processes}
 		u.Cores = r.cores(func(c *charges) time.Duration { return c.cpu[role] })
 		main, fronts := r.rates(role)
+		main.Work[cost.Second] = float64(first.Processes)
 		u.SetWork(main.Work, fronts.Work, fronts.InTurns)
 		for _, sample := range r.samples {
 			if usage, ok := sample[role]; ok {
@@ -127,7 +128,7 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 				u.TotalMB = append(u.TotalMB, megabytes(usage.Resident))
 			}
 		}
-		roles[roleName(role)] = u
+		roles[result.RoleName(role)] = u
 	}
 	var hosts []result.Host
 	for _, remote := range m.crew.Remotes {
@@ -142,7 +143,7 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 		DispatcherCores: roles[string(node.Dispatcher)].Cores, ControllerCores: roles[string(node.Controller)].Cores,
 	}
 	b.CountStarved(r.loads)
-	b.BusyCores = thousandths(b.BusyCores)
+	b.BusyCores = result.Thousandths(b.BusyCores)
 	return b
 }
 
@@ -176,13 +177,11 @@ func (r *readings) cores(of func(*charges) time.Duration) (sum float64) {
 	for _, c := range r.hosts {
 		sum += of(c).Seconds() / c.span.Seconds()
 	}
-	return thousandths(sum)
+	return result.Thousandths(sum)
 }
 
 func (c *charges) cores(used time.Duration) float64 {
-	return thousandths(used.Seconds() / c.span.Seconds())
+	return result.Thousandths(used.Seconds() / c.span.Seconds())
 }
-
-func thousandths(x float64) float64 { return math.Round(x*1000) / 1000 }
 
 func megabytes(bytes int64) float64 { return math.Round(float64(bytes)/1e5) / 10 }

@@ -69,7 +69,7 @@ func (j *judge) contents() {
 func (j *judge) newsSlack(t time.Duration) time.Duration {
 	slack := newsDelay + j.run.ClockError
 	for _, f := range j.facts.Faults {
-		if f.Role == node.Controller && f.Kind != record.Noise && (f.At-t).Abs() <= newsDelay+j.run.ClockError {
+		if f.Role == node.Controller && f.Kind != record.Noise && f.Kind != record.SlowHost && (f.At-t).Abs() <= newsDelay+j.run.ClockError {
 			return Window + slack
 		}
 	}

@@ -26,7 +26,7 @@ func newReach(run *record.Run, tally *Tally, facts *record.Facts) *reach {
 		}
 	}
 	for i := range facts.Faults {
-		if f := &facts.Faults[i]; f.Role != node.Worker && f.Kind != record.Noise {
+		if f := &facts.Faults[i]; f.Role != node.Worker && f.Kind != record.Noise && f.Kind != record.SlowHost {
 			r.faults = append(r.faults, f)
 			for _, name := range f.Nodes {
 				add(f.Role, name)

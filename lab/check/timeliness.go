@@ -23,7 +23,7 @@ func excused(run *record.Run, faults []record.Fault, chosen func(class string) b
 	var starts []time.Duration
 	for _, f := range faults {
 		switch f.Kind {
-		case record.Kill, record.Pause, record.Partition, record.Slow:
+		case record.Kill, record.Pause, record.Partition, record.Slow, record.SlowHost:
 			starts = append(starts, f.At)
 		case record.Noise:
 			if opensWindow(&f) {

@@ -1,6 +1,14 @@
 package cost
 
-// Loop is a kind of event loop.
+import (
+	_ "embed"
+	"encoding/json"
+	"sync"
+
+	"larkspur/internal/base/catalog"
+)
+
+// Loop is a kind of event loop. A proxy has no kind of its own: it is a Gateway in front of a Client.
 type Loop string
 
 // The kinds of loop.
@@ -12,3 +20,41 @@ const (
 	Client     Loop = "client" // a load generator that uses the Go client
 	Caller     Loop = "caller" // one that uses a stock library
 )
+
+// Table has prices in layers, by name. A loop's price for an item is the sum over its Layers.
+type Table map[string]Prices
+
+// The layers that every kind of loop shares.
+const (
+	AnyLoop = "any"
+	TLS     = "tls"
+)
+
+// Layers names the layers that apply to a loop, in a cluster whose callers use that protocol. For a gateway with gRPC and TLS they
+// are "any", "gateway", "gateway/grpc" and "tls".
+func Layers(loop Loop, protocol catalog.Protocol, tls bool) []string {
+	layers := []string{AnyLoop, string(loop), string(loop) + "/" + protocol.String()}
+	if tls {
+		layers = append(layers, TLS)
+	}
+	return layers
+}
+
+// Prices returns a loop's prices.
+func (t Table) Prices(loop Loop, protocol catalog.Protocol, tls bool) (sum Prices) {
+	for _, layer := range Layers(loop, protocol, tls) {
+		sum.Add(new(t[layer]), 1)
+	}
+	return sum
+}
+
+//go:embed table.json
+var fittedJSON []byte
+
+// Fitted returns the table that tools/fitcosts has fitted to measured.csv. The caller must not change it.
+var Fitted = sync.OnceValue(func() (t Table) {
+	if err := json.Unmarshal(fittedJSON, &t); err != nil {
+		panic("table.json: " + err.Error())
+	}
+	return t
+})

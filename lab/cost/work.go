@@ -21,20 +21,21 @@ type Item int
 
 // The items.
 const (
-	Wake  Item = iota // the loop's thread has slept, and gets a core again
-	Turn              // the loop polls its sockets, and runs its timers and hooks
-	Read              // a system call that reads a socket
-	Write             // a system call that writes one. On loopback that includes delivering the packet
-	Byte              // read or written
-	Frame             // of the nodes' own protocol, in or out
-	Query             // that arrives as a frame, or the reply to one
-	Call              // a request by REST or gRPC, whether it is answered or refused
-	Batch             // sent to a worker, with its result
-	Part              // one query's share of a batch
-	Items             // counts them
+	Wake   Item = iota // the loop's thread has slept, and gets a core again
+	Turn               // the loop polls its sockets, and runs its timers and hooks
+	Read               // a system call that reads a socket
+	Write              // a system call that writes one. On loopback that includes delivering the packet
+	Byte               // read or written
+	Frame              // of the nodes' own protocol, in or out
+	Query              // that arrives as a frame, or the reply to one
+	Call               // a request by REST or gRPC, whether it is answered or refused
+	Batch              // sent to a worker, with its result
+	Part               // one query's share of a batch
+	Second             // for which a process lives: what its runtime and its other threads do whatever the load
+	Items              // counts them
 )
 
-var itemNames = [Items]string{"wake", "turn", "read", "write", "byte", "frame", "query", "call", "batch", "part"}
+var itemNames = [Items]string{"wake", "turn", "read", "write", "byte", "frame", "query", "call", "batch", "part", "second"}
 
 func (i Item) String() string { return itemNames[i] }
 

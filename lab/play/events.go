@@ -38,6 +38,8 @@ func (p *Player) perform(i int) {
 		p.loseZone(e.LoseZone, i+1)
 	case e.Slow != nil:
 		p.slow(e.Slow, p.victims(scenario.Victims{Role: node.Worker, Type: e.Slow.Type, Share: e.Slow.Share}, draw))
+	case e.SlowHost != nil:
+		p.slowHost(e.SlowHost, p.victims(e.SlowHost.Victims, draw))
 	case e.Noise != nil:
 		p.noise(e.Noise, draw)
 	case e.Restart != nil:
@@ -87,6 +89,7 @@ func (p *Player) insistOn(f *record.Fault, setting string, c admin.Change) {
 func needsLeader(e scenario.Event) bool {
 	return e.Kill != nil && e.Kill.Role == scenario.Leader ||
 		e.Pause != nil && e.Pause.Role == scenario.Leader ||
+		e.SlowHost != nil && e.SlowHost.Role == scenario.Leader ||
 		e.Noise != nil && e.Noise.Role == scenario.Leader ||
 		e.Restart != nil && e.Restart.Role == scenario.Leader ||
 		e.Partition != nil && (e.Partition.Role == scenario.Leader || slices.Contains(e.Partition.From, scenario.Leader))

@@ -11,9 +11,10 @@ import (
 
 // harm is the lasting faults on one node. They may overlap, and each must end alone.
 type harm struct {
-	pauses []*record.Fault
-	slows  []*record.Fault
-	cuts   cut.Set
+	pauses    []*record.Fault
+	slows     []*record.Fault // of a worker's model
+	slowHosts []*record.Fault
+	cuts      cut.Set
 }
 
 func (p *Player) harmOf(n node.Peer) *harm {
@@ -23,9 +24,10 @@ func (p *Player) harmOf(n node.Peer) *harm {
 	return p.harms[n]
 }
 
-func (h *harm) slowness() float64 {
+// slowness multiplies the factors of slowdowns.
+func slowness(faults []*record.Fault) float64 {
 	factor := 1.0
-	for _, f := range h.slows {
+	for _, f := range faults {
 		factor *= f.Factor
 	}
 	return factor
@@ -59,13 +61,13 @@ func (p *Player) slow(e *scenario.Slow, victims []node.Peer) {
 	for _, v := range victims {
 		h := p.harmOf(v)
 		h.slows = append(h.slows, f)
-		p.stage.Slow(v.Name, h.slowness())
+		p.stage.Slow(v.Name, slowness(h.slows))
 	}
 	p.after(e.For, func() {
 		for _, v := range victims {
 			h := p.harmOf(v)
 			h.slows = without(h.slows, f)
-			p.stage.Slow(v.Name, h.slowness())
+			p.stage.Slow(v.Name, slowness(h.slows))
 		}
 		f.Until = p.env.Now()
 	})
@@ -131,6 +133,7 @@ func (p *Player) revive(n node.Peer, disk scenario.Disk, done func()) {
 		p.stage.Cut(n, rule)
 	}
 	if len(h.slows) > 0 {
-		p.stage.Slow(n.Name, h.slowness())
+		p.stage.Slow(n.Name, slowness(h.slows))
 	}
+	p.setHostSpeed(n)
 }

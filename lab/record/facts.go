@@ -299,6 +299,7 @@ const (
 	Pause     Kind = "pause"
 	Partition Kind = "partition"
 	Slow      Kind = "slow"
+	SlowHost  Kind = "slow_host"
 	Reclaim   Kind = "reclaim"
 	Restart   Kind = "restart"
 	Budget    Kind = "budget"

@@ -109,7 +109,8 @@ type Result struct {
 	missed  misses.Seconds
 }
 
-// Bench is what only a run on real processes has. Cores are CPU seconds a second, from the operating system.
+// Bench is what a run has used of its hosts. Cores are CPU seconds a second, from the operating system or from the simulator's
+// charges. The simulator sets only the cores, processes and work of the roles that it charges.
 type Bench struct {
 	WorkerProcesses int     `json:"worker_processes"`
 	DispatcherCores float64 `json:"dispatcher_cores"`
@@ -151,7 +152,7 @@ type Usage struct {
 	MemoryMB  float64 `json:"memory_mb"` // of the largest
 	OwnMB     float64 `json:"own_mb"`    // the same, without the binary's pages, which they all share
 	// TotalMB is the resident memory of them all, at even steps through the run.
-	TotalMB []float64 `json:"total_mb"`
+	TotalMB []float64 `json:"total_mb,omitempty"`
 	// Work is what their first event loops did each second, and FrontWork what their gateways' loops did.
 	Work      cost.Work `json:"work,omitzero"`
 	FrontWork cost.Work `json:"front_work,omitzero"`
@@ -164,7 +165,18 @@ func (u *Usage) SetWork(main, fronts cost.Work, frontsInTurns time.Duration) {
 	for i := range cost.Items {
 		u.Work[i], u.FrontWork[i] = math.Round(main[i]), math.Round(fronts[i])
 	}
-	u.FrontCores = math.Round(ms(frontsInTurns)) / 1000
+	u.FrontCores = Thousandths(frontsInTurns.Seconds())
+}
+
+// Thousandths rounds a number of cores.
+func Thousandths(x float64) float64 { return math.Round(x*1000) / 1000 }
+
+// RoleName returns a role's key in Bench.Roles.
+func RoleName(role node.Role) string {
+	if role == node.Client {
+		return "loadgen"
+	}
+	return string(role)
 }
 
 // Group is a class, a zone, a size quartile or a busy client.

@@ -197,6 +197,11 @@ func (r *Result) roleTable() [][]string {
 			rows = append(rows, []string{role, format("%d", u.Processes), format("%.2f", u.Cores), format("%.0f MB", u.MemoryMB), format("%.0f MB", u.OwnMB)})
 		}
 	}
+	for i := range rows {
+		if r.Simulated { // it has no memory to report
+			rows[i] = rows[i][:3]
+		}
+	}
 	return rows
 }
 

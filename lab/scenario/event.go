@@ -32,6 +32,7 @@ type Event struct {
 	LoseZone    *LoseZone   `json:"lose_zone,omitempty"`
 	SwapShares  *SwapShares `json:"swap_shares,omitempty"`
 	Replace     *Replace    `json:"replace,omitempty"`
+	SlowHost    *SlowHost   `json:"slow_host,omitempty"`
 }
 
 // Leader stands for the controller that leads when an event happens. Events name other nodes by their node.Role.
@@ -67,6 +68,14 @@ type Reclaim struct {
 type Slow struct {
 	Type   string        `json:"type"`
 	Share  float64       `json:"share"`
+	Factor float64       `json:"factor"`
+	For    time.Duration `json:"for"`
+}
+
+// SlowHost makes the victims' own code take Factor times as long, unannounced, as on a slower processor. A worker's model keeps
+// its speed.
+type SlowHost struct {
+	Victims
 	Factor float64       `json:"factor"`
 	For    time.Duration `json:"for"`
 }

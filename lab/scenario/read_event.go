@@ -24,6 +24,7 @@ var (
 	eventKinds = []string{
 		"reclaim", "slow", "kill", "pause", "partition", "restart", "budget", "price", "spot_price",
 		"classes", "resend", "noise", "flood", "rollout", "rollback", "client_zones", "lose_zone", "swap_shares", "replace",
+		"slow_host",
 	}
 	victimRoles = []string{
 		string(node.Worker), string(node.Dispatcher), string(node.Controller), string(Leader), string(node.Cloud), string(node.Registrar),
@@ -43,7 +44,9 @@ func (s *Scenario) readEvent(item input.Value) Event {
 		e.Reclaim = &Reclaim{s.readFamily(v), readShare(v), readTime(v.Get("notice")), readTime(v.Get("sold_out_for").Or("0s"))}
 	case "slow":
 		v.Keys("type", "share", "factor", "for")
-		e.Slow = &Slow{s.readFamily(v), readShare(v), v.Get("factor").Float(0.001, 1000), readTime(v.Get("for"))}
+		e.Slow = &Slow{s.readFamily(v), readShare(v), readFactor(v), readTime(v.Get("for"))}
+	case "slow_host":
+		e.SlowHost = &SlowHost{s.readVictims(v, "factor", "for"), readFactor(v), readTime(v.Get("for"))}
 	case "kill":
 		e.Kill = s.readKill(v)
 	case "pause":
@@ -92,6 +95,8 @@ func (s *Scenario) readPrice(v input.Value) *Price {
 }
 
 func readTime(v input.Value) time.Duration { return v.Duration(0, longestRun) }
+
+func readFactor(event input.Value) float64 { return event.Get("factor").Float(0.001, 1000) }
 
 func readShare(event input.Value) float64 { return event.Get("share").Float(minShare, 1) }
 

@@ -36,7 +36,7 @@ func inTimeBetween(t *testing.T, path string, hosts sim.Hosts, from, until time.
 
 func TestHostsThatAreShortOfCPURecoverFromABurst(t *testing.T) {
 	long.Test(t)
-	if _, share := inTimeBetween(t, "testdata/cases/after-a-burst.yaml", sim.Hosts{Count: 6, Cores: 1, Speed: 0.3}, 10*time.Second, 20*time.Second); share < 0.99 {
+	if _, share := inTimeBetween(t, "testdata/cases/after-a-burst.yaml", flatPricedHosts(6, 1, 0.3), 10*time.Second, 20*time.Second); share < 0.99 {
 		t.Errorf("%.2f%% in time", 100*share)
 	}
 }
@@ -48,7 +48,7 @@ func TestNoSecondIsLostOnceHostsThatAreShortOfCPUHaveRecovered(t *testing.T) {
 			t.Parallel()
 			s := readScaled(t, "testdata/cases/after-a-burst.yaml", 1)
 			s.Seed, s.Load = seed+1, play.EndAt(s.Load, 20*time.Second)
-			options, hosts := play.Options{Scenario: s, Policy: policy.Default, Dispatchers: 2}, sim.Hosts{Count: 6, Cores: 1, Speed: 0.3}
+			options, hosts := play.Options{Scenario: s, Policy: policy.Default, Dispatchers: 2}, flatPricedHosts(6, 1, 0.3)
 			result := must(sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: options, Hosts: hosts, ScoreEvery: 50, Threads: 1}))
 			for i, second := range report.New(result.Run, result.Tally, result.Facts).Series[10:] {
 				if share := second.InTimeQPS / second.OfferedQPS; share < 0.99 {

@@ -29,7 +29,7 @@ func TestBusyDispatchersRefuseWithTimeToSpare(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	options := play.Options{Scenario: readScaled(t, "testdata/cases/threefold-step.yaml", 1), Policy: policy.Default, Dispatchers: 2, Folder: t.TempDir()}
-	hosts := sim.Hosts{Count: 1, Cores: 8, Speed: 0.65}
+	hosts := flatPricedHosts(1, 8, 0.65)
 	result := must(sim.Run(t.Context(), sim.Options{Options: options, RatedQPS: 37_500, Hosts: hosts, ScoreEvery: 200, Threads: 1}))
 	wantNoViolation(t, report.New(result.Run, result.Tally, result.Facts))
 	var file bytes.Buffer

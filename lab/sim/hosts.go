@@ -1,75 +1,107 @@
 package sim
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/lab/cost"
-	"larkspur/lab/play"
 	"larkspur/lab/virtual"
 )
 
-// Hosts makes work take time, on cores that dispatchers, workers, registrars and load generators share. It shows what a
-// cluster does when it is short of CPU. It is off by default, because the scenario format fixes a plain simulation at
-// 0.5 ms a hop and nothing else. Turn it on to judge a change in the number of frames. See journal/simulated-cpu.md.
+// Hosts says what CPU time work takes, and on whose cores. With the zero value it takes none. Controllers and the cloud, which are
+// off a query's path, are never charged.
 type Hosts struct {
-	Count int // each role's processes are dealt out over them
-	Cores int // of each; 0 turns all this off
-	// Speed is that of a core, as a multiple of those that the costs were measured on.
+	// Costs prices the work. It is usually cost.Fitted().
+	Costs cost.Table
+	// TLS adds the price of encrypting every link.
+	TLS bool
+	// Speed is that of a core, as a multiple of those that the costs were measured on. 0 means 1.
 	Speed float64
+	// Cores, unless it is 0, makes the processes share Count hosts of that many cores. Otherwise each has cores of its own.
+	Cores, Count int
+	// DispatcherCores, unless it is 0, gives each dispatcher that many cores of its own, whatever the plan counts on.
+	DispatcherCores int
 }
 
-// What work costs, from the CPU time and the counts of real processes on an AMD EPYC virtual machine, without TLS.
-const (
-	turnCost = 25 * time.Microsecond
-	// workerTurnCost is higher, because a worker wakes with cold caches, and computes the scores.
-	workerTurnCost = 43 * time.Microsecond
-	readCost       = 2500 * time.Nanosecond
-	// writeCost is mostly the kernel's delivery over loopback, which includes waking the reader.
-	writeCost = 10 * time.Microsecond
-	// frameCost is the role's own work, and the copying of a query of the reference size.
-	frameCost = 1500 * time.Nanosecond
-	// usableShare is the share of an overloaded host's cores that these roles were charged for. The rest went to other
-	// roles, to interrupts, and to cores that were idle while others had a queue.
-	usableShare = 0.85
-	// workerYield stands for the low priority of a crowded host's workers. If they gave way for ever they would starve,
-	// which real ones don't. It was fitted to runs with too few cores.
-	workerYield = 4 * time.Millisecond
-)
+func (h *Hosts) check() error {
+	switch {
+	case h.Costs == nil && (h.Cores != 0 || h.DispatcherCores != 0):
+		return errors.New("hosts that have cores need costs")
+	case h.Cores > 0 && h.Count < 1:
+		return errors.New("shared hosts need a count")
+	}
+	return nil
+}
 
-// start adds a node to a lane, with its role's costs.
+// workerYield stands for the low priority of a crowded host's workers. If they gave way for ever they would starve, which real ones
+// don't. See journal/simulated-cpu.md.
+const workerYield = 4 * time.Millisecond
+
+// loopKinds has the kind of each charged role's first loop.
+var loopKinds = map[node.Role]cost.Loop{
+	node.Dispatcher: cost.Dispatcher, node.Registrar: cost.Registrar, node.Worker: cost.Worker, node.Client: cost.Client,
+}
+
+// costsByRole returns the costs of each role that is charged.
+func costsByRole(opts *Options) map[node.Role]*virtual.Costs {
+	h, protocol, byRole := &opts.Hosts, opts.Scenario.Protocol, map[node.Role]*virtual.Costs{}
+	if h.Costs == nil {
+		return nil
+	}
+	prices := func(loop cost.Loop) (p cost.Prices) {
+		p.Add(new(h.Costs.Prices(loop, protocol, h.TLS)), 1/cmp.Or(h.Speed, 1))
+		return p
+	}
+	for role, loop := range loopKinds {
+		if loop == cost.Client && protocol != catalog.Native {
+			loop = cost.Caller
+		}
+		byRole[role] = &virtual.Costs{Main: prices(loop), Fronts: prices(cost.Gateway)}
+	}
+	byRole[node.Worker].Yield = workerYield
+	return byRole
+}
+
+// start adds a node to a lane, with its role's cores and costs.
 func (s *stage) start(lane *virtual.Lane, peer node.Peer) *virtual.Node {
 	n := lane.Start(peer)
-	if h := s.opts.Hosts; h.Cores > 0 && lane != s.world.Main() {
-		at := func(d time.Duration) float64 { return float64(d) / (h.Speed * usableShare) }
-		costs := &virtual.Costs{Main: cost.Prices{cost.Turn: at(turnCost), cost.Read: at(readCost), cost.Write: at(writeCost), cost.Frame: at(frameCost)}}
-		if peer.Role == node.Worker {
-			costs.Main[cost.Turn], costs.Yield = at(workerTurnCost), workerYield
-		}
-		n.SetCosts(costs)
-	}
 	s.started = append(s.started, n)
+	costs, h := s.costs[peer.Role], &s.opts.Hosts
+	if costs == nil {
+		return n
+	}
+	switch cores := s.coresOf(peer); {
+	case peer.Role == node.Dispatcher && h.DispatcherCores > 0:
+		n.SetOwnCores(h.DispatcherCores)
+	case h.Cores == 0:
+		n.SetOwnCores(cores)
+	default:
+		n.LimitCores(cores)
+	}
+	n.SetCosts(costs)
 	return n
 }
 
-// Usage is what each role did during a run.
-type Usage struct {
-	// Cores is how many it kept busy, on average. They are 0 without Hosts.
-	Cores map[node.Role]float64
-	// Writes counts the socket writes that it would have made.
-	Writes map[node.Role]float64
+// coresOf returns how many cores a process uses at once, as bench sets its GOMAXPROCS.
+func (s *stage) coresOf(peer node.Peer) int {
+	const generatorCores = 4 // one that uses the Go client shares its large reads and writes with other cores
+	switch sc := s.opts.Scenario; {
+	case peer.Role == node.Dispatcher:
+		return sc.DispatcherCores()
+	case peer.Role == node.Client && sc.Protocol == catalog.Native:
+		return generatorCores
+	case peer.Role == node.Worker:
+		return s.fleet.machines[peer.Name].spec.Threads(sc.Catalog.Features)
+	}
+	return 1
 }
 
-// meter measures a run's Usage.
-func (s *stage) meter(o play.Offer) {
-	u := Usage{map[node.Role]float64{}, map[node.Role]float64{}}
-	s.usage[o.Zero] = u
-	count := func(sign float64) {
-		for _, n := range s.started {
-			u.Cores[n.Self().Role] += sign * usableShare * n.CPU().Seconds() / o.Run.End().Seconds()
-			u.Writes[n.Self().Role] += sign * float64(n.Writes())
-		}
+// SlowHost implements play.HostSlower.
+func (s *stage) SlowHost(n node.Peer, factor float64) {
+	if p := s.processes[n]; p != nil {
+		p.Slow(factor)
 	}
-	s.env.NewTimer(func() { count(-1) }).Set(o.Zero)
-	s.env.NewTimer(func() { count(1) }).Set(o.Zero + o.Run.End())
 }

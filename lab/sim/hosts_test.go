@@ -5,11 +5,22 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/cost"
 	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/scenario"
 	"larkspur/lab/sim"
 )
+
+// flatPricedHosts charges every role alike, by prices that never change. Cases whose loads were chosen to sit just past a host's
+// limit use it, since fitting the table again would move that limit. Only 85% of each core is usable.
+func flatPricedHosts(count, cores int, speed float64) sim.Hosts {
+	costs := cost.Table{
+		cost.AnyLoop:        {cost.Turn: 25_000, cost.Read: 2500, cost.Write: 10_000, cost.Frame: 1500},
+		string(cost.Worker): {cost.Turn: 18_000},
+	}
+	return sim.Hosts{Costs: costs, Count: count, Cores: cores, Speed: 0.85 * speed}
+}
 
 // playOnHosts plays the first seconds of a small peak.
 func playOnHosts(t *testing.T, hosts sim.Hosts, threads int) (r *sim.Result, inTime, cores float64) {
@@ -32,7 +43,7 @@ func playOnHosts(t *testing.T, hosts sim.Hosts, threads int) (r *sim.Result, inT
 
 func TestHostsWithCoresToSpareLoseNothingAndRepeat(t *testing.T) {
 	t.Parallel()
-	hosts := sim.Hosts{Count: 3, Cores: 2, Speed: 1}
+	hosts := flatPricedHosts(3, 2, 1)
 	r, inTime, _ := playOnHosts(t, hosts, 1)
 	if inTime < 0.99 || r.Cores[node.Dispatcher] <= 0 || r.Cores[node.Worker] <= 0 {
 		t.Errorf("%.4f in time, on %v", inTime, r.Cores)
@@ -45,7 +56,7 @@ func TestHostsWithCoresToSpareLoseNothingAndRepeat(t *testing.T) {
 func TestAHostGivesNoMoreThanItsCores(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	if _, inTime, cores := playOnHosts(t, sim.Hosts{Count: 1, Cores: 1, Speed: 0.1}, 1); inTime > 0.9 || cores > 1 {
+	if _, inTime, cores := playOnHosts(t, flatPricedHosts(1, 1, 0.1), 1); inTime > 0.9 || cores > 1 {
 		t.Errorf("%.4f in time, on %.2f cores", inTime, cores)
 	}
 }

@@ -57,5 +57,5 @@ func TestKnownIssueAFloodWithAVeryShortDeadlineGetsTheRatedGoodput(t *testing.T)
 
 func TestKnownIssueAGoClientsFloodBreaksNoPromiseOnSlowCores(t *testing.T) {
 	known.Issue(t, "a refusal costs CPU too, so refusals come late")
-	keepsEveryPromiseOnSeeds(t, "testdata/known/cpu-flood.yaml", 1, sim.Hosts{Count: 1, Cores: 16, Speed: 0.2})
+	keepsEveryPromiseOnSeeds(t, "testdata/known/cpu-flood.yaml", 1, flatPricedHosts(1, 16, 0.2))
 }

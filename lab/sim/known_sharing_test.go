@@ -41,14 +41,14 @@ func TestKnownIssueAModelThatIsSuddenlyTheBusiestKeepsPromise2(t *testing.T) {
 
 func TestKnownIssueAFloodThatParksMachinesCostsAnotherModelNothing(t *testing.T) {
 	known.Issue(t, "the models share the hosts' CPU, and so the waits for it")
-	wantKeptOn(t, readScaled(t, "testdata/shop/parking-flood.yaml", 1), sim.Hosts{Count: 1, Cores: 2, Speed: 0.25})
+	wantKeptOn(t, readScaled(t, "testdata/shop/parking-flood.yaml", 1), flatPricedHosts(1, 2, 0.25))
 }
 
 func TestKnownIssueManyModelsInOneCellKeepPromise2OnSlowerCores(t *testing.T) {
 	known.Issue(t, "its one dispatcher is planned to be 40% busy, and is nearly full")
 	s := readScaled(t, "many-models", 0.1)
 	s.Load[1].At, s.Events, s.Dispatchers = 4*time.Second, nil, 3
-	wantKeptOn(t, s, sim.Hosts{Count: 1, Cores: 32, Speed: 0.7})
+	wantKeptOn(t, s, flatPricedHosts(1, 32, 0.7))
 }
 
 func wantKeptOn(t *testing.T, s *scenario.Scenario, hosts sim.Hosts) {

@@ -12,10 +12,19 @@ type lanes struct {
 }
 
 func newLanes(world *virtual.World, opts Options) lanes {
-	s := opts.Scenario
 	if opts.Hosts.Cores > 0 {
 		return hostLanes(world, opts)
 	}
+	l := ownLanes(world, opts)
+	if opts.Hosts.Costs != nil { // a load generator then carries only what a real one does
+		l.generators = deal(l.generators, 0, opts.Generators(opts.RatedQPS))
+	}
+	return l
+}
+
+// ownLanes lays out processes that share no cores.
+func ownLanes(world *virtual.World, opts Options) lanes {
+	s := opts.Scenario
 	if s.Load.Peak(opts.RatedQPS) < parallelQPS {
 		main := []*virtual.Lane{world.Main()}
 		return lanes{main, main, main, main}
@@ -38,14 +47,16 @@ func hostLanes(world *virtual.World, opts Options) lanes {
 		hosts[i] = world.NewLane()
 		hosts[i].SetCores(opts.Hosts.Cores)
 	}
-	next := 0
-	deal := func(count int) (dealt []*virtual.Lane) {
-		for range count {
-			dealt, next = append(dealt, pick(hosts, next)), next+1
-		}
-		return dealt
+	n := opts.Dispatchers
+	return lanes{deal(hosts, 0, n), hosts, deal(hosts, n, registrars), deal(hosts, n+registrars, opts.Generators(opts.RatedQPS))}
+}
+
+// deal returns a lane for each of count processes, taking them in turn from the index first on.
+func deal(lanes []*virtual.Lane, first, count int) (dealt []*virtual.Lane) {
+	for i := range count {
+		dealt = append(dealt, pick(lanes, first+i))
 	}
-	return lanes{deal(opts.Dispatchers), hosts, deal(registrars), deal(opts.Generators(opts.RatedQPS))}
+	return dealt
 }
 
 func pick(lanes []*virtual.Lane, i int) *virtual.Lane { return lanes[i%len(lanes)] }

@@ -73,7 +73,7 @@ func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 	name := p.Self().Name
 	p.SetPace(netloop.BusyPace)
 	env := node.Env(p.Node)
-	if s.opts.Hosts.Cores > 0 {
+	if s.costs != nil {
 		env = virtual.Paced{Node: p.Node}
 	}
 	g, err := s.openGateway(p)

@@ -65,6 +65,9 @@ func (opts *Options) DefaultScoreEvery() int {
 
 // Run plays the scenario to its end, unless ctx ends first.
 func Run(ctx context.Context, opts Options) (*Result, error) {
+	if err := opts.Hosts.check(); err != nil {
+		return nil, err
+	}
 	opts.Scenario = opts.Scenario.WithTokens("")
 	world := virtual.NewWorld(opts.Scenario.Seed)
 	if opts.Log != nil {

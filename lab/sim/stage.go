@@ -36,15 +36,17 @@ type stage struct {
 	cloud       *cloud.Cloud
 	ledger      cloud.Memory
 	generators  []generator
-	started     []*virtual.Node         // every node that has run
-	usage       map[time.Duration]Usage // of each offer, by its time 0
-	noise       noise.Rules             // in true time
+	costs       map[node.Role]*virtual.Costs // nil if work is free
+	started     []*virtual.Node              // every node that has run
+	usage       map[time.Duration]Usage      // of each offer, by its time 0
+	noise       noise.Rules                  // in true time
 }
 
 func newStage(world *virtual.World, opts Options) *stage {
 	s := &stage{
 		world: world, env: world.Start(node.Peer{Role: node.Operator, Name: "player"}), opts: opts, lanes: newLanes(world, opts),
 		processes: map[node.Peer]*process{}, controllers: map[string]*controllerHost{}, usage: map[time.Duration]Usage{},
+		costs: costsByRole(&opts),
 	}
 	s.fleet = fleet{stage: s, machines: map[string]*rented{}}
 	return s

@@ -26,6 +26,7 @@ type cpu struct {
 	used     time.Duration // in all
 	inTurns  time.Duration // used, less the wake-ups
 	lastTurn time.Duration // the latest turn's part of inTurns
+	bulk     int           // bytes of large reads and writes in this turn
 	calls    int           // that it has read, and not yet handed to the main loop
 	yield    time.Duration
 
@@ -36,14 +37,15 @@ type cpu struct {
 	acting    alarm.Alarm // in the lane's queue
 
 	// Only the main loop's are used.
-	slowdown    float64
+	mostCores   int
+	livedUntil  time.Duration // as far as its seconds have been charged
 	frontPrices *cost.Prices
 	gauge       turns.Gauge
 }
 
 func (n *Node) runOn(c *cores) {
 	free := new(cost.Prices)
-	n.cpu = &cpu{cores: c, prices: free, frontPrices: free, slowdown: 1}
+	n.cpu = &cpu{cores: c, prices: free, frontPrices: free, mostCores: c.count, livedUntil: n.lane.now}
 	n.cpu.queued.Fire, n.cpu.acting.Fire = n.takeCore, n.act
 	n.cpu.gauge.Watch(n)
 }
@@ -54,11 +56,7 @@ func (n *Node) SetCosts(c *Costs) {
 }
 
 // Slow makes the process's work take factor times as long from now on, as on a slower processor. 1 restores it.
-func (n *Node) Slow(factor float64) {
-	if c := n.main.cpu; c != nil {
-		c.slowdown = factor
-	}
-}
+func (n *Node) Slow(factor float64) { n.main.slowdown = factor }
 
 // Charge counts work that the loop is doing, and moves its clock on by the price. Turns and node.Conns are charged without it.
 func (n *Node) Charge(item cost.Item, count int) {
@@ -69,7 +67,7 @@ func (n *Node) Charge(item cost.Item, count int) {
 	if item == cost.Call {
 		n.cpu.calls += count
 	}
-	n.lengthenTurn(n.use(item, count))
+	n.lengthenTurn(n.use(item, float64(count)))
 }
 
 // ChargeRead charges for one read of a byte stream.
@@ -80,14 +78,41 @@ func (n *Node) ChargeWrite(bytes int) { n.chargeTransfer(cost.Write, bytes) }
 
 func (n *Node) chargeTransfer(call cost.Item, bytes int) {
 	n.Charge(call, 1)
-	n.Charge(cost.Byte, bytes)
-	n.noteLoad(1, bytes)
+	n.chargeBytes(bytes)
+	n.noteLoad(1, 0)
+}
+
+// chargeBytes charges for bytes that are read or written together. As on netloop, once a turn has many large reads and writes, the
+// process's idle cores share them. Those cores' time counts as used, but other threads don't wait for it.
+func (n *Node) chargeBytes(bytes int) {
+	c := n.cpu
+	if c == nil {
+		n.Charge(cost.Byte, bytes)
+		return
+	}
+	hands := 1
+	if bytes >= turns.LeastChore {
+		c.bulk += bytes
+		hands = min(n.Cores(), 1+c.cores.idle, 1+c.bulk/turns.BytesPerHelper)
+	}
+	n.lengthenTurn(n.use(cost.Byte, float64(bytes)) / time.Duration(hands))
+	n.noteLoad(0, bytes)
+}
+
+// chargeBackground ends a turn with what the process's runtime and other threads have done since its last. A process that is paused
+// does none of that, so no more than longestGap counts.
+func (n *Node) chargeBackground() {
+	const longestGap = time.Second
+	if c := n.cpu; n == n.main {
+		n.busyUntil += n.use(cost.Second, min(n.lane.now-c.livedUntil, longestGap).Seconds())
+		c.livedUntil = n.lane.now
+	}
 }
 
 // use counts work, and returns the CPU time that it takes.
-func (n *Node) use(item cost.Item, count int) time.Duration {
-	n.work[item] += float64(count)
-	took := time.Duration(n.cpu.prices[item] * float64(count) * n.main.cpu.slowdown)
+func (n *Node) use(item cost.Item, count float64) time.Duration {
+	n.work[item] += count
+	took := time.Duration(n.cpu.prices[item] * count * n.main.slowdown)
 	n.cpu.used += took
 	return took
 }
@@ -116,7 +141,7 @@ func (n *Node) chargeFrame() {
 func (c *conn) chargeArrival(kind byte, body []byte) {
 	if n := c.node; n.cpu != nil {
 		n.chargeFrame()
-		c.chargeBytes(kind, body)
+		n.chargeBytes(c.fullSize(kind, body))
 		n.lane.frames.Received(c.peer.Role, n.self.Role, kind, body, n.Charge)
 	}
 }
@@ -127,29 +152,29 @@ func (c *conn) chargeWrite(frames []byte) {
 	n.Charge(cost.Write, 1)
 	for n.cpu != nil && len(frames) > 0 {
 		kind, body, rest := frame.Cut(frames)
-		c.chargeBytes(kind, body)
+		n.chargeBytes(c.fullSize(kind, body))
 		n.lane.frames.Sent(n.self.Role, c.peer.Role, kind, body, n.Charge)
 		frames = rest
 	}
 }
 
-// chargeBytes charges for a frame's bytes, and for those that it only stands for.
-func (c *conn) chargeBytes(kind byte, body []byte) {
+// fullSize returns a frame's bytes, with those that it only stands for.
+func (c *conn) fullSize(kind byte, body []byte) int {
 	n, bytes := c.node, frame.Header+len(body)
 	if leftOut := n.lane.world.LeftOut; leftOut != nil && cost.CarriesRows(n.self.Role, c.peer.Role) {
 		bytes += int(leftOut(kind, body))
 	}
-	n.Charge(cost.Byte, bytes)
-	n.noteLoad(0, bytes)
+	return bytes
 }
 
 // Work returns what the process's first loop has done, and what its others have. If work takes no time, frames on a node.Conn
 // count only as reads and writes.
-func (n *Node) Work() (main, fronts cost.Work) {
+func (n *Node) Work() (main, fronts cost.Work, frontsInTurns time.Duration) {
 	for _, loop := range n.main.loops {
 		fronts.Add(&loop.work, 1)
+		frontsInTurns += loop.InTurns()
 	}
-	return n.main.work, fronts
+	return n.main.work, fronts, frontsInTurns
 }
 
 // CPU is how long the process has kept cores, summed over its loops.

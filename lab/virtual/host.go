@@ -27,13 +27,16 @@ func (l *Lane) SetCores(count int) { l.cores = &cores{count: count, idle: count}
 // SetOwnCores gives a process cores that no other uses. Call it before its first turn, and before NewLoop.
 func (n *Node) SetOwnCores(count int) { n.runOn(&cores{count: count, idle: count}) }
 
+// LimitCores keeps a process to so many of the cores that it shares, as GOMAXPROCS does.
+func (n *Node) LimitCores(most int) { n.cpu.mostCores = min(most, n.cpu.cores.count) }
+
 // usualCores is what Cores reports if work takes no time.
 const usualCores = 2
 
 // Cores is how many cores the process may use, as GOMAXPROCS would say.
 func (n *Node) Cores() int {
 	if c := n.main.cpu; c != nil {
-		return c.cores.count
+		return c.mostCores
 	}
 	return usualCores
 }
@@ -63,13 +66,14 @@ func (n *Node) takeCore() {
 	if began > max(n.notBefore, n.busyUntil) {
 		sleeps++
 	}
-	began += n.use(cost.Wake, sleeps)
+	began += n.use(cost.Wake, float64(sleeps))
 	n.handle(began)
 	n.notBefore = began
 	if gap := c.load.Gap(n.busyUntil, max(n.pace, n.rolePace)); !n.hurried {
 		n.notBefore += gap
 	}
 	n.hurried = false
+	n.chargeBackground()
 	n.awaitAction()
 }
 

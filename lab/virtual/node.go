@@ -44,9 +44,10 @@ type Node struct {
 	guests         []*Node
 
 	// Only the main loop has these.
-	loops  []*Node // the others
-	kernel *Node
-	onKill []func()
+	loops    []*Node // the others
+	kernel   *Node
+	onKill   []func()
+	slowdown float64
 
 	self    node.Peer
 	zone    string
@@ -67,6 +68,7 @@ func (l *Lane) Start(self node.Peer) *Node {
 		lane:       l,
 		self:       self,
 		nextFreeze: node.Never,
+		slowdown:   1,
 		origin:     time.Hour + time.Duration(w.rand.Int64N(int64(1000*time.Hour))),
 		rand:       rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
 		log:        w.Log.With("node", self.Name),
@@ -140,7 +142,7 @@ func (n *Node) Go(work, done func()) {
 	}
 	work()
 	if done != nil {
-		n.NewTimer(done).Set(n.Now() + WorkTime)
+		n.NewTimer(done).Set(n.Now() + time.Duration(float64(WorkTime)*n.main.slowdown))
 	}
 }
 

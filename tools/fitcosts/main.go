@@ -17,6 +17,7 @@ import (
 func main() {
 	var commands struct {
 		Measure measureCommand `cmd:"" help:"Play the runs of runs.go on real processes, and print what each kind of loop did and used."`
+		Fit     fitCommand     `cmd:"" help:"Fit the prices to those rows, write the table, and print its errors."`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	parsed := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -64,17 +63,6 @@ func runNamed(name string) (run, error) {
 	return runs[i], nil
 }
 
-// row is what all the loops of one kind did in an average second of a run.
-type row struct {
-	run             run
-	offered, inTime float64
-	hostCores       float64 // that all processes kept busy
-	loop            cost.Loop
-	// cores is the CPU time of the loops' processes. For a gateway it is the time in its turns, which the dispatcher's includes.
-	cores float64
-	work  cost.Work
-}
-
 func rowsOf(r run, result *report.Result) (rows []row) {
 	offered, inTime := trial.Rates(result, time.Second) // as long as the first sample of the CPU time waits
 	hostCores := 0.0
@@ -82,7 +70,7 @@ func rowsOf(r run, result *report.Result) (rows []row) {
 		hostCores += usage.Cores
 	}
 	add := func(loop cost.Loop, cores float64, work cost.Work) {
-		rows = append(rows, row{r, offered, inTime, hostCores, loop, cores, work})
+		rows = append(rows, row{r, loop, offered, inTime, hostCores, cores, work})
 	}
 	dispatchers, callers := result.Roles["dispatcher"], result.Roles["loadgen"]
 	if r.protocol == catalog.Native {
@@ -101,24 +89,4 @@ func rowsOf(r run, result *report.Result) (rows []row) {
 		add(cost.Worker, result.Roles["worker"].Cores, result.Roles["worker"].Work)
 	}
 	return rows
-}
-
-func header() []string {
-	names := []string{"run", "offered", "in_time", "host_cores", "loop", "cores"}
-	for item := range cost.Items {
-		names = append(names, item.String())
-	}
-	return names
-}
-
-func (r *row) fields() []string {
-	number := func(x float64) string { // with three significant digits
-		rounded, _ := strconv.ParseFloat(strconv.FormatFloat(x, 'g', 3, 64), 64)
-		return strconv.FormatFloat(rounded, 'f', -1, 64)
-	}
-	fields := []string{r.run.name, number(r.offered), number(r.inTime), number(r.hostCores), string(r.loop), number(r.cores)}
-	for _, count := range r.work {
-		fields = append(fields, number(count))
-	}
-	return fields
 }

@@ -17,6 +17,9 @@ const oneZone = "scenarios/extra/market-one-zone.yaml"
 // runs vary each item of work apart from the others: the load on a loop (wake-ups), the clients (reads and writes), the features
 // (bytes), the pool (batches), and the share of the queries that are refused (parts).
 var runs = []run{
+	{name: "peak-idle", args: "peak --scale 0.1 --qps 20"},
+	{name: "peak-trickle", args: "peak --scale 0.002 --dispatchers 4"},
+	{name: "peak-1core-trickle", args: "peak --scale 0.005 --dispatchers 1", pinned: 1},
 	{name: "peak-light", args: "peak --scale 0.01"},
 	{name: "peak-0.05", args: "peak --scale 0.05"},
 	{name: "peak-0.15", args: "peak --scale 0.15"},
@@ -25,6 +28,8 @@ var runs = []run{
 	{name: "peak-1core", args: "peak --scale 0.2 --dispatchers 1 --qps 50000", pinned: 1},
 	{name: "peak-1core-big-pool", args: "peak --scale 0.6 --dispatchers 1 --qps 25000", pinned: 1, pack: 400},
 	{name: "peak-1core-flood", args: "peak --scale 0.3 --dispatchers 1 --qps 130000", pinned: 1, pack: 400},
+	{name: "peak-1core-idle-pool", args: "peak --scale 0.6 --dispatchers 1 --qps 1000", pinned: 1, pack: 400},
+	{name: "models-1core", args: "many-models --scale 0.1 --dispatchers 1 --qps 15000", pinned: 1},
 	{name: "models-0.05", args: "many-models --scale 0.05"},
 	{name: "models-0.2", args: "many-models --scale 0.2"},
 	{name: "mixed", args: "mixed --scale 0.1"},
@@ -33,6 +38,8 @@ var runs = []run{
 	{name: "market-native", args: "market --scale 0.04"},
 	{name: "market-native-1core", args: oneZone + " --scale 0.1 --dispatchers 1 --qps 9000", pinned: 1, pack: 150},
 
+	{name: "grpc-idle", protocol: catalog.GRPC, args: "peak --scale 0.01 --qps 20"},
+	{name: "grpc-trickle", protocol: catalog.GRPC, args: "peak --scale 0.002"},
 	{name: "grpc-light", protocol: catalog.GRPC, args: "peak --scale 0.01"},
 	{name: "grpc-0.05", protocol: catalog.GRPC, args: "peak --scale 0.05"},
 	{name: "grpc-0.15", protocol: catalog.GRPC, args: "peak --scale 0.15"},
@@ -43,6 +50,7 @@ var runs = []run{
 	{name: "market-0.04", protocol: catalog.GRPC, args: "market --scale 0.04"},
 	{name: "market-0.07", protocol: catalog.GRPC, args: "market --scale 0.07"},
 	{name: "market-0.12", protocol: catalog.GRPC, args: "market --scale 0.12"},
+	{name: "market-1core-light", protocol: catalog.GRPC, args: oneZone + " --scale 0.05 --dispatchers 1 --qps 2500", pinned: 1},
 	{name: "market-1core", protocol: catalog.GRPC, args: oneZone + " --scale 0.1 --dispatchers 1 --qps 5500", pinned: 1, pack: 150},
 	{name: "market-1core-flood", protocol: catalog.GRPC, args: oneZone + " --scale 0.1 --dispatchers 1 --qps 17000", pinned: 1, pack: 150},
 	{name: "market-4cores", protocol: catalog.GRPC, args: oneZone + " --scale 0.1 --dispatchers 1 --qps 14000", pinned: 4, pack: 150},

@@ -4,14 +4,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"larkspur/internal/base/node/turns"
 )
 
 const (
-	// bytesPerHelper is how much work must wait for each helper that is woken. It takes about 150 µs. A wake-up takes about 20
-	// of CPU, and the helper starts about 80 later.
-	bytesPerHelper = 384 << 10
-	// leastChore is the fewest bytes that are worth a chore. Fewer are read or written at once, while they are in the cache.
-	leastChore = 16 << 10
+	bytesPerHelper, leastChore = turns.BytesPerHelper, turns.LeastChore
 	// tlsWeight is how many bytes in the clear cost as much as one under TLS.
 	tlsWeight = 2
 )
