@@ -30,9 +30,6 @@ func (n *Node) turn() {
 	default:
 		n.notBefore = n.lane.now + max(n.pace, n.rolePace)
 		n.handle(n.lane.now)
-		if n.hurried {
-			n.notBefore, n.hurried = n.lane.now, false
-		}
 		n.endTurn()
 	}
 }
@@ -108,7 +105,8 @@ func (n *Node) nextTurn() time.Duration {
 	return next
 }
 
-// Hurry has the next turn begin without waiting for the pace.
+// Hurry has the next turn begin without waiting for the pace. If work takes no time it does nothing, since the pace then
+// stands for the length of a turn.
 func (n *Node) Hurry() { n.thread().hurried = true }
 
 // Paced is a node whose role may space its turns further apart, as it does on real sockets to save CPU.
