@@ -239,6 +239,9 @@ func (c *conn) deliver(kind byte, body []byte, buffer payload.Ref) {
 	l := c.loop
 	l.stats.FramesIn++
 	l.load.Events++
+	if l.meter != nil {
+		l.meter.Frame(c.Peer().Role, kind, body)
+	}
 	l.delivering = buffer
 	if b := c.braid; b == nil || b.isSending() || !b.take(kind, body) {
 		c.hand(kind, body, buffer)
@@ -253,9 +256,6 @@ func (c *conn) hand(kind byte, body []byte, buffer payload.Ref) {
 	case kind == kindLink && len(body) == 0 && c.hearPresence():
 	case kind == kindLink && len(body) > 0 && c.hearOfStrands(body):
 	default:
-		if m := c.loop.meter; m != nil {
-			m.Frame(c.Peer().Role, kind, body)
-		}
 		c.handler.Frame(c, kind, body)
 	}
 }
