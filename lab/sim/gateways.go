@@ -49,7 +49,7 @@ func (s *stage) newStockGenerator(env *virtual.Node, o load.Options) (*load.Gene
 	for i, name := range o.Dispatchers {
 		gateways[name] = netip.AddrPortFrom(hostAddr(dispatchersSubnet, i), port).String()
 	}
-	if s.opts.Hosts.Cores > 0 {
+	if s.costs != nil {
 		virtual.Paced{Node: env}.Pace(load.StockPace(sc))
 	}
 	return load.NewStock(env, o, stock.Options{Gateways: gateways, Simulation: &stock.Simulation{

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/lab/cost"
 	"larkspur/lab/virtual"
@@ -56,7 +55,7 @@ func costsByRole(opts *Options) map[node.Role]*virtual.Costs {
 		return p
 	}
 	for role, loop := range loopKinds {
-		if loop == cost.Client && protocol != catalog.Native {
+		if loop == cost.Client && opts.ThroughGateways() {
 			loop = cost.Caller
 		}
 		byRole[role] = &virtual.Costs{Main: prices(loop), Fronts: prices(cost.Gateway)}
@@ -91,7 +90,7 @@ func (s *stage) coresOf(peer node.Peer) int {
 	switch sc := s.opts.Scenario; {
 	case peer.Role == node.Dispatcher:
 		return sc.DispatcherCores()
-	case peer.Role == node.Client && sc.Protocol == catalog.Native:
+	case peer.Role == node.Client && !s.opts.ThroughGateways():
 		return generatorCores
 	case peer.Role == node.Worker:
 		return s.fleet.machines[peer.Name].spec.Threads(sc.Catalog.Features)
