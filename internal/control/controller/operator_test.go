@@ -132,8 +132,8 @@ func TestSnapshotsHoldEverything(t *testing.T) {
 	renumbered, err = renumber(c.Snapshot(), 1)
 	r.must(errors.Join(err, restored.Restore(renumbered)))
 	r.expect(restored.Version.Number > c.Config().Version.Number, "a backup was renumbered downwards")
-	err = restored.Restore([]byte(`{"format":8}`))
-	r.expect(err != nil && strings.Contains(err.Error(), "format 8"), "a later format gave %v", err)
+	err = restored.Restore([]byte(`{"format":9}`))
+	r.expect(err != nil && strings.Contains(err.Error(), "format 9"), "a later format gave %v", err)
 }
 
 func TestAModelThatIsBeingRetiredTakesNoDemand(t *testing.T) {
