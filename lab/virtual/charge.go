@@ -66,6 +66,9 @@ func (n *Node) Charge(item cost.Item, count int) {
 	}
 	if item == cost.Call {
 		n.cpu.calls += count
+		if n.usesLibrary() {
+			n.cpu.load.Events += count
+		}
 	}
 	n.lengthenTurn(n.use(item, float64(count)))
 }
@@ -79,8 +82,14 @@ func (n *Node) ChargeWrite(bytes int) { n.chargeTransfer(cost.Write, bytes) }
 func (n *Node) chargeTransfer(call cost.Item, bytes int) {
 	n.Charge(call, 1)
 	n.chargeBytes(bytes)
-	n.noteLoad(1, 0)
+	if !n.usesLibrary() {
+		n.noteLoad(1, 0)
+	}
 }
+
+// usesLibrary reports whether a real process would leave the node's byte streams to a stock library's goroutines. Its loop would then
+// see one event for each call, and none for a read or a write.
+func (n *Node) usesLibrary() bool { return n.self.Role == node.Client }
 
 // chargeBytes charges for bytes that are read or written together. As on netloop, once a turn has many large reads and writes, the
 // process's idle cores share them. Those cores' time counts as used, but other threads don't wait for it.

@@ -35,6 +35,8 @@ var terms = map[string][]cost.Item{
 	"caller":     {cost.Second, cost.Turn},
 	"gateway":    {cost.Wake, cost.Turn},
 
+	"dispatcher/grpc": {cost.Part}, // a call that is answered costs more than one that is refused
+
 	"gateway/grpc": perCall, "gateway/grpc-stream": perCall, "gateway/rest": perCall, "gateway/rest-binary": perCall,
 	"caller/grpc": perCall, "caller/grpc-stream": perCall, "caller/rest": perCall, "caller/rest-binary": perCall,
 }

@@ -56,6 +56,13 @@ var runs = []run{
 	{name: "market-4cores", protocol: catalog.GRPC, args: oneZone + " --scale 0.1 --dispatchers 1 --qps 14000", pinned: 4, pack: 150},
 	{name: "wide-grpc", protocol: catalog.GRPC, args: "wide-rows --scale 0.1"},
 
+	{name: "peak-0.6", args: "peak --scale 0.6"},
+	{name: "peak-1", args: "peak"},
+	{name: "grpc-0.3", protocol: catalog.GRPC, args: "peak --scale 0.3"},
+	{name: "grpc-0.45", protocol: catalog.GRPC, args: "peak --scale 0.45"},
+	{name: "market-0.09", protocol: catalog.GRPC, args: "market --scale 0.09"},
+	{name: "wide-grpc-0.25", protocol: catalog.GRPC, args: "wide-rows --scale 0.25"},
+
 	{name: "peak-tls", args: "peak --scale 0.1", tls: true},
 	{name: "models-tls", args: "many-models --scale 0.1", tls: true},
 	{name: "wide-native-tls", args: "wide-rows --scale 0.1", tls: true},
