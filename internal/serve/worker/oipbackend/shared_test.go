@@ -58,8 +58,8 @@ func startSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options, s
 		}
 		for _, h := range s.Holdings {
 			b.report.Store(&h.Holdings)
-			b.confirm(&h.Holdings)
 		}
+		b.confirm(b.report.Load())
 	}})
 	address := map[string]string{"http": b.HTTP, "grpc": b.GRPC}[scheme]
 	b.name = b.cluster.AddShared(scheme+"://"+address+"/v2/models/"+layout+"?per_row=*", time.Minute, start...)
@@ -96,10 +96,11 @@ func (b *sharedBox) order(ids ...string) {
 	})
 }
 
-// confirm answers a report as the leader does, once it has saved the configurations in it.
+// confirm answers a report as the leader does, once it has saved the configurations in it. It repeats an order that was lost.
 func (b *sharedBox) confirm(h *wire.Holdings) {
-	if b.leader.save(h.Configs) {
-		go b.cluster.Order(b.name, b.leader.latest())
+	b.leader.save(h.Configs)
+	if o := b.leader.latest(); o.Number > h.Order.Number {
+		b.cluster.Order(b.name, o)
 	}
 }
 

@@ -34,8 +34,8 @@ func (s *standIn) latest() wire.Order {
 	return o
 }
 
-// save keeps each version's first configuration, and reports whether that has made a new order.
-func (s *standIn) save(configs map[string]string) (changed bool) {
+// save keeps each version's first configuration, which makes a new order.
+func (s *standIn) save(configs map[string]string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.configs == nil {
@@ -43,8 +43,7 @@ func (s *standIn) save(configs map[string]string) (changed bool) {
 	}
 	for id, digest := range configs {
 		if s.configs[id] == "" {
-			s.configs[id], s.number, changed = digest, s.number+1, true
+			s.configs[id], s.number = digest, s.number+1
 		}
 	}
-	return changed
 }
