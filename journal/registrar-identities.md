@@ -49,6 +49,10 @@ These were argued before the code was written. Each changed the design.
 | After a crash, a folder is a restart only on its host | 7 |
 | A later identity supersedes an earlier | 1 |
 
+## A wrong guess
+
+A replacement wins nothing without its peers' grants until it has copied them. At first the word lifted that only if a peer was down at that moment. The audit's case `registrars` then replaced all three and killed one 7 s after the word, and the other two waited for good to copy a peer that had nothing. The leader now says with the word whether there is any full copy to wait for.
+
 ## Options that weren't taken
 
 | option | why not |

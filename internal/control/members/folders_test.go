@@ -121,6 +121,19 @@ func TestReplacedRegistrarsWaitForTheOperatorsWordAndTheLeaderSaysSo(t *testing.
 	c.expectNamedWait("d0", "or until r2 answers", 4)
 }
 
+// None has anything that the others could copy, so they must not wait for the one that dies.
+func TestThreeReplacementsServeThoughOneDiesJustAfterTheWord(t *testing.T) {
+	c := newClusterWith(t, 1, 3, 1, newFolders(3))
+	maps.Copy(c.folders, newFolders(3))
+	c.start("r0", "r1", "r2")
+	c.RunFor(3 * time.Second)
+	c.must(c.edit(members.Edit{Forget: true}))
+	c.RunFor(time.Second)
+	c.kill("r1")
+	c.RunFor(registrar.LookBack + time.Second)
+	c.expect("d0", 7, won)
+}
+
 func TestAFoundingNeedsNoWordInAnyOrder(t *testing.T) {
 	for _, order := range []string{"r0 r1 r2 c0 c1 c2 d0", "c0 c1 c2 d0 d0 r0 c0 r0 r1", "d0 r0 c0 c1 c2 r1 r2 r1"} {
 		c := newStoppedCluster(t, 1, newFolders(3))

@@ -114,10 +114,13 @@ func replacedBy(l Lists, asked []config.Identity) string {
 
 // vouched returns the lists once the operator has given the word, and a note unless nothing waited for it.
 func (d *Driver) vouched(l Lists) (next Lists, note string) {
-	asked, _ := d.stranded(l)
+	asked, silent := d.stranded(l)
 	replaced := replacedBy(l, asked)
 	if replaced == "" {
 		return l, ""
+	}
+	for i := range asked {
+		asked[i].AfterLoss = len(silent) > 0 || len(asked) == len(l.lineup().Voters())
 	}
 	l = l.withIdentities(asked)
 	if len(l.Handover.Awaited) > 0 {

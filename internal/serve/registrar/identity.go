@@ -189,10 +189,9 @@ func (s *Server) seekIdentity() {
 		s.hold(t.candidate)
 		t.replaces = false // any earlier process here had no identity, and so no vote
 	case t.given:
+		t.replaces = t.replaces && !t.candidate.AfterLoss
 		s.hold(t.candidate)
 		s.startAgain() // the old processes may have granted keys until now
-		// The word must end the wait. A peer that is down can't be copied, so the IDs that only it had are lost.
-		t.replaces = t.replaces && !slices.ContainsFunc(s.peers.all, func(p *peer) bool { return p.down })
 	case !votes:
 	case s.holdersAreEnough(func(p *peer) bool { return p.last.yours.ID == t.candidate.ID }):
 		s.hold(t.candidate)

@@ -16,7 +16,7 @@ func (c *cluster) giveIdentities(first bool) (saved config.Lineup) {
 	saved.Addrs = c.addrs
 	for _, s := range c.running() {
 		if asked := s.tenure.candidate; asked.ID != 0 {
-			asked.First = first
+			asked.First, asked.AfterLoss = first, len(c.running()) < len(c.addrs)
 			saved.Founded, saved.Identities = s.briefing.lineup.Founded, append(saved.Identities, asked)
 		}
 	}
