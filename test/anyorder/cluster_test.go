@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -18,12 +19,15 @@ import (
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/settings"
 	"larkspur/internal/control/store"
+	"larkspur/internal/serve/colocate"
 	"larkspur/internal/serve/dispatch"
+	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/worker"
 	"larkspur/lab/cloud"
 	"larkspur/lab/twotower"
 	"larkspur/lab/virtual"
+	"larkspur/lab/virtual/kernel"
 )
 
 const (
@@ -49,6 +53,8 @@ type cluster struct {
 	t    *testing.T
 	draw *rand.Rand
 	net  *network
+	// tcp carries the stock caller's connections, which only pauses and partitions disturb.
+	tcp *kernel.Network
 
 	first                    store.Settings
 	zones                    []string
@@ -66,16 +72,18 @@ type process struct {
 	boot func(p *process, env node.Env)
 	stop func(done func()) // nil if the role has no graceful stop
 
-	controller *controller.Controller
-	disk       *consensus.MemoryDisk
-	worker     *worker.Worker
-	server     *server
+	controller    *controller.Controller
+	disk, oldDisk *consensus.MemoryDisk
+	worker        *worker.Worker
+	server        *server
 }
 
 func found(t *testing.T, seed uint64, how disorder) *cluster {
 	t.Helper()
 	draw := rand.New(rand.NewPCG(seed, uint64(how)))
 	c := &cluster{World: virtual.NewWorld(seed), t: t, draw: draw, net: &network{how: how, draw: draw, heard: map[direction][][]message{}}}
+	c.tcp = new(kernel.Network)
+	t.Cleanup(c.tcp.Close)
 	if *nodeLogs {
 		c.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
 	}
@@ -99,7 +107,7 @@ func found(t *testing.T, seed uint64, how disorder) *cluster {
 		c.cloud, err = cloud.New(env, cloud.Options{Listen: "cloud", Catalog: c.first.Describe().Catalog, Store: ledger, Launcher: fleet{c}, Clock: c.Now})
 		c.must(err)
 	})
-	for _, name := range c.first.Registrars {
+	for _, name := range numbered("r", 4) { // the last is a spare
 		c.add(node.Registrar, name, c.bootRegistrar)
 	}
 	for _, name := range c.controllers {
@@ -149,13 +157,18 @@ func (c *cluster) zoneOf(env node.Env) string {
 }
 
 func (c *cluster) bootRegistrar(_ *process, env node.Env) {
-	_, err := registrar.New(env, registrar.Options{Listen: env.Self().Name, Zone: c.zoneOf(env), Fresh: c.Now() == 0, MaxKeys: 1 << 26})
+	_, err := registrar.New(env, registrar.Options{Listen: env.Self().Name, Zone: c.zoneOf(env), Fresh: c.Now() == 0 && slices.Contains(c.first.Registrars, env.Self().Name), MaxKeys: 1 << 26})
 	c.must(err)
 }
 
 func (c *cluster) bootController(p *process, env node.Env) {
-	if p.disk == nil {
-		p.disk = new(consensus.MemoryDisk)
+	switch {
+	case p.disk == nil:
+		p.disk, p.oldDisk = new(consensus.MemoryDisk), new(consensus.MemoryDisk)
+	case len(c.controllers) > 1 && oneIn(c.draw, 3):
+		p.disk = p.oldDisk.Copy()
+	default:
+		p.oldDisk = p.disk.Copy()
 	}
 	var err error
 	p.controller, err = controller.New(env, controller.Options{
@@ -171,9 +184,23 @@ func (c *cluster) bootController(p *process, env node.Env) {
 }
 
 func (c *cluster) bootDispatcher(p *process, env node.Env) {
-	d, err := dispatch.New(env, dispatch.Options{Listen: env.Self().Name, Zone: c.zoneOf(env), Controllers: c.controllers, MustRestart: func(error) { p.Exit() }})
+	ip := addressOf(env.Self().Name)
+	g, err := gateway.Listen(gateway.Options{HTTP: ip.String() + restPort, GRPC: ip.String() + grpcPort, Process: c.tcp.Start(p.Node, ip)})
 	c.must(err)
-	p.stop = d.Stop
+	rest, grpc := g.Addrs()
+	d, err := dispatch.New(env, dispatch.Options{
+		Listen: env.Self().Name, HTTP: rest, GRPC: grpc, Zone: c.zoneOf(env), Controllers: c.controllers, MustRestart: func(error) { p.Exit() },
+	})
+	c.must(err)
+	colocate.Serve(env, g, d, nil)
+	p.stop = func(done func()) { g.StopWith(d.Stop, done) }
+}
+
+const restPort, grpcPort = ":8000", ":8001"
+
+// addressOf makes a loopback address of a name's first and last letters.
+func addressOf(name string) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 1, name[0], name[len(name)-1]})
 }
 
 // fleet runs the cloud's machines.

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/edits"
+	"larkspur/internal/control/members"
 	"larkspur/lab/cut"
 )
 
@@ -106,6 +107,8 @@ func (c *cluster) edit() {
 	rollout := edits.Edit{Rollout: &edits.RolloutEdit{
 		ModelID: catalog.ParseModelID(version), Canary: pick(draw, 0, config.WholeWeight/4), Bake: 2 * time.Second, Weight: config.WholeWeight / pick(draw, 1, 1, 2),
 	}}
+	offered := c.first.Describe().Catalog
+	offered.Types = slices.Clone(pick(draw, offered.Types, offered.Types[:1], offered.Types[1:]))
 	someone := pick(draw, c.processes...).Self().Name
 	e := pick(draw, rollout, rollout, rollout, rollout,
 		edits.Edit{Rollback: &edits.RollbackEdit{Model: model, Now: oneIn(draw, 2)}},
@@ -114,6 +117,9 @@ func (c *cluster) edit() {
 		edits.Edit{DemandQPS: new(float64(100 + draw.IntN(700))), Auto: oneIn(draw, 3)},
 		edits.Edit{Drain: someone}, edits.Edit{Undrain: someone},
 		edits.Edit{RemoveDispatcher: pick(draw, c.dispatchers...)},
+		edits.Edit{Members: &members.Edit{Role: node.Registrar, Remove: pick(draw, "r0", "r3"), Add: pick(draw, "r0", "r3")}},
+		edits.Edit{Members: &members.Edit{Withdraw: true}},
+		edits.Edit{Catalog: &offered},
 		edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Revoke: true}})
 	for _, p := range c.processes {
 		if target := p.controller; target != nil {

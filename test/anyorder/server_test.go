@@ -48,10 +48,21 @@ func (s *server) Start(j *worker.Job) {
 		err = &worker.Failure{End: s.failsWith, HungUp: oneIn(s.draw, 4), Reshaped: oneIn(s.draw, 4), Cause: errUpset}
 	}
 	for i := 0; err == nil && i < len(j.Parts); i++ {
-		j.Scores = twotower.AppendAs(j.Model, j.Scores, &j.Parts[i])
+		j.Scores = appendScores(j.Scores, j.Model, &j.Parts[i])
 	}
 	takes := s.kind.Curve.Time(min(j.Products, s.kind.Curve.Max()))
 	s.after(time.Duration(s.slowdown*float64(takes)), func() { j.Finish(s.env.Now(), err) })
+}
+
+// appendScores answers a model's own tensors with the first of them.
+func appendScores(scores []byte, m wire.Model, rows *wire.Rows) []byte {
+	if !rows.Format.IsColumnar() {
+		return twotower.AppendAs(m, scores, rows)
+	}
+	if len(rows.Columns) == 0 {
+		return append(scores, wire.NewTable(nil)...)
+	}
+	return append(scores, wire.NewTable(nil).Add(rows.Columns[0])...)
 }
 
 func (s *server) Load(v wire.Wanted, done func(wire.Model, error)) {
