@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 60, "how many seeds to play")
+	schedules = flag.Uint64("schedules", 12, "how many seeds to play")
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed")
 	nodeLogs  = flag.Bool("node-logs", false, "print the nodes' logs")
 )

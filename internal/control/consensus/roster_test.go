@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -230,12 +231,17 @@ func playChanges(t testing.TB, seed uint64) (rosters uint64) {
 
 func TestRandomSchedulesWhileTheMembersChange(t *testing.T) {
 	long.Test(t)
-	var added uint64
+	var added atomic.Uint64
 	for seed := range *schedules / 2 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { added += playChanges(t, seed) - 3 })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			added.Add(playChanges(t, seed) - 3)
+		})
 	}
-	t.Logf("%d members were added", added)
-	if added < *schedules {
-		t.Error("that is too few to show anything")
-	}
+	t.Cleanup(func() { // once every seed has been played
+		t.Logf("%d members were added", added.Load())
+		if added.Load() < *schedules {
+			t.Error("that is too few to show anything")
+		}
+	})
 }

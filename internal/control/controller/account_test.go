@@ -20,6 +20,7 @@ import (
 // The rig fails if the restored cluster spends the money of the machines that were rented since its backup.
 func TestARestoredClusterRentsNothingUntilTheListingsHaveCaughtUp(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := readyOn(t, settings(30, 300), cloud.Habits{ListLag: 40 * time.Second})
 	backup := r.leader().Snapshot()
 	r.change(edits.Edit{DemandQPS: new(0.0)})
@@ -33,6 +34,7 @@ func TestARestoredClusterRentsNothingUntilTheListingsHaveCaughtUp(t *testing.T) 
 }
 
 func TestAnotherClustersInstancesUnderTheSameTagAreLeftAlone(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 2000))
 	ours := r.store.Entries[0].Request
 	r.expect(!r.leader().Config().Foreign(ours.Token) && (&store.Config{Lineage: store.Lineage{Cluster: "other"}}).Foreign(ours.Token), "%s names no cluster", ours.Token)
@@ -65,6 +67,7 @@ func (r *rig) restoreFrom(backup []byte) {
 }
 
 func TestARestoredClusterKeepsTheMachinesThatReplacedItsBackups(t *testing.T) {
+	t.Parallel()
 	for _, dispatchersAway := range []time.Duration{0, 12 * time.Second} {
 		restoreBesideReplacements(t, dispatchersAway)
 	}
@@ -89,6 +92,7 @@ func restoreBesideReplacements(t *testing.T, dispatchersAway time.Duration) {
 }
 
 func TestACatalogsPricesHoldForEveryModelVersion(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 1000))
 	r.change(edits.Edit{Rollout: &edits.RolloutEdit{ModelID: catalog.ModelID{Model: "ranker", Version: "2"}, Weight: config.WholeWeight / 2}})
 	next := r.initial.Catalog
@@ -100,6 +104,7 @@ func TestACatalogsPricesHoldForEveryModelVersion(t *testing.T) {
 }
 
 func TestAFixedPoolGivesUpOnlyWhatTheBudgetCannotPayFor(t *testing.T) {
+	t.Parallel()
 	s := settings(10, 0)
 	s.Pool = plan.Pool{"dear": 1, "cheap": 2}
 	r := ready(t, s)
@@ -112,6 +117,7 @@ func TestAFixedPoolGivesUpOnlyWhatTheBudgetCannotPayFor(t *testing.T) {
 }
 
 func TestANewInstanceIsToldOfTheDispatchersThatReportFirst(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, settings(100, 500))
 	first := r.leader().Config().Membership.Dispatchers[0].Name
 	r.dispatchers[slices.IndexFunc(r.dispatchers, func(d *standIn) bool { return d.name == first })].node.Kill()
@@ -123,6 +129,7 @@ func TestANewInstanceIsToldOfTheDispatchersThatReportFirst(t *testing.T) {
 }
 
 func TestACutAfterAPriceRiseKeepsTheMachinesThatFit(t *testing.T) {
+	t.Parallel()
 	s := settings(60, 500)
 	s.Catalog.Types = s.Catalog.Types[1:]
 	r := ready(t, withoutReserve(s))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestARaiseEndsTheCutThatARestoreLeftPending(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, quick(5, 0))
 	backup := r.leader().Snapshot()
 	r.change(edits.Edit{Budget: new(7 * catalog.Dollar)})
@@ -47,6 +48,7 @@ func TestARestoredPoolStaysRatedWhileTheCloudIsDown(t *testing.T) {
 }
 
 func TestNoOperatorIsAnsweredFromAnOldDiskDuringTheRollCall(t *testing.T) {
+	t.Parallel()
 	r := ready(t, quick(100, 500))
 	r.killControllers()
 	r.startControllers()
@@ -68,6 +70,7 @@ func TestNoOperatorIsAnsweredFromAnOldDiskDuringTheRollCall(t *testing.T) {
 }
 
 func TestARestoreUnderDemandMaxKeepsThePoolThatItFinds(t *testing.T) {
+	t.Parallel()
 	r := ready(t, quick(10, 0))
 	rollOut := func(id string) {
 		r.rollOut(id)
@@ -88,6 +91,7 @@ func TestARestoreUnderDemandMaxKeepsThePoolThatItFinds(t *testing.T) {
 }
 
 func TestAnyWitnessKeepsARaisedPriceUnlessTheOperatorHasSetItSince(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, quick(100, 100))
 	backup := r.leader().Snapshot()
 	r.change(edits.Edit{Prices: map[string]catalog.Money{"dear": 16 * catalog.Dollar}})
@@ -225,6 +229,7 @@ func TestTheFoldersShowThatTheLastRaiseWasSaved(t *testing.T) {
 }
 
 func TestALateWitnessRaisesThePriceOfWhatWasRentedMeanwhile(t *testing.T) {
+	t.Parallel()
 	s := quick(32, 0)
 	s.Catalog.Types = s.Catalog.Types[:1]
 	r := onEC2(t, s)

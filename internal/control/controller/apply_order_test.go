@@ -11,6 +11,7 @@ import (
 
 func TestALateFileDoesNotFollowOneThatChangedNothing(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := foundedFrom(t, modelsFile)
 	late := r.applying(modelsFile.with("hour: 100", "hour: 1000"))
 	late.Base = new(r.latest().Number)
@@ -20,6 +21,7 @@ func TestALateFileDoesNotFollowOneThatChangedNothing(t *testing.T) {
 }
 
 func TestARestoreFromBeforeTheFirstRolloutKeepsItsRollback(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, plainFile)
 	backup := r.leader().Snapshot()
 	r.rollOut("ranker/2")
@@ -32,6 +34,7 @@ func TestARestoreFromBeforeTheFirstRolloutKeepsItsRollback(t *testing.T) {
 }
 
 func TestASlowPlannerDoesNotHoldUpTheAnswerToAFile(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sharedFile)
 	r.slowness = 25 * time.Second
 	r.apply(sharedFile.with("demand_qps: 500", "demand_qps: 600")) // the rig allows 10 s

@@ -79,6 +79,7 @@ func endRollouts(draw *rand.Rand, d *store.Draft) {
 
 func TestAnyMixOfFilesAndCommandsKeepsCutsAndExportsFaithfully(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, first := range []settingsFile{modelsFile, sharedFile} {
 		r, changes := foundedFrom(t, first), 0
 		for seed := range uint64(200) {

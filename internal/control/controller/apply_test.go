@@ -283,6 +283,7 @@ func TestTheFirstFileOfAnUpgradedClusterChangesNothingUnasked(t *testing.T) {
 }
 
 func TestTheFirstFileOfAnUpgradedClusterBringsBackNoDroppedType(t *testing.T) {
+	t.Parallel()
 	r := ready(t, quick(100, 50))
 	founding := r.export()
 	r.change(r.edited(withoutCheap))
@@ -332,6 +333,7 @@ func TestAFileNamesTheModelOfAClusterThatHadNone(t *testing.T) {
 }
 
 func TestAFileThatCannotBeMadeSavesNothing(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, sharedFile.with("boot: 3s", "boot: 3s, instance_types: [c7i.large]"))
 	r.refuses(sharedFile, edits.ErrInvalid, "catalog.types.cheap.instance_types can't be changed")
 	r = foundedFrom(t, sharedFile)
@@ -343,6 +345,7 @@ func TestAFileThatCannotBeMadeSavesNothing(t *testing.T) {
 
 func TestAnExportHasWhatCommandsMadeAndNoToken(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, first := range []settingsFile{plainFile, modelsFile, sharedFile} {
 		r, hash := foundedFrom(t, first), auth.Hash("tenant.secret")
 		name := r.leader().Config().ConfigSnapshot().Models[0].Name
@@ -368,6 +371,7 @@ func TestAnExportHasWhatCommandsMadeAndNoToken(t *testing.T) {
 
 func TestAFileGivesEveryModelTheCatalogThatACommandGaveOne(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r, faster := foundedFrom(t, modelsFile), modelsFile.with("[1000, 101]", "[1000, 80]")
 	r.change(edits.Edit{Catalog: &r.applying(faster).Apply.File.Catalog})
 	r.apply(modelsFile, "catalog.types.cheap.curve")
@@ -376,6 +380,7 @@ func TestAFileGivesEveryModelTheCatalogThatACommandGaveOne(t *testing.T) {
 
 func TestAFilesPriceHoldsForAModelThatACommandAdded(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r, added := foundedFrom(t, modelsFile), rolloutOf("news/1")
 	added.DemandQPS, added.Rollout.Catalog = new(40.0), &r.applying(modelsFile.with("101]", "80]")).Apply.File.Catalog
 	r.change(added)
@@ -391,6 +396,7 @@ func TestAFileGivesTheLastModelWithAShareItsOwnDemand(t *testing.T) {
 }
 
 func TestAFloorThatIsOverIsNoDifference(t *testing.T) {
+	t.Parallel()
 	first := plainFile.with("qps: 500", "qps: auto\nfirst_demand_qps: 400\nfloors: [{name: sale, qps: 900, from: 1970-01-01T00:00:00Z, for: 30s}]")
 	r := foundedFrom(t, first)
 	r.RunFor(time.Minute)
@@ -408,6 +414,7 @@ func manyModelsFile(n int, version, footprint string) settingsFile {
 
 func TestOneApplyRenewsAndRepricesManyModels(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	const models = 200
 	r, next := foundedFrom(t, manyModelsFile(models, "v1", "")), manyModelsFile(models, "v2", "").with("101]", "90]", "hour: 1,", "hour: 2,")
 	r.expect(len(r.apply(next).Changed) == models+2, "it changed something else")

@@ -8,6 +8,7 @@ import (
 )
 
 func TestACanaryDoesNotBakeWhileNoneOfItsMachinesServes(t *testing.T) {
+	t.Parallel()
 	r := ready(t, quick(40, 300))
 	r.change(canaryOf("ranker/2", whole/5, time.Minute))
 	r.awaitWeight("2", whole/5)

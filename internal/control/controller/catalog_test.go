@@ -39,6 +39,7 @@ func (r *rig) retired() bool {
 }
 
 func TestACatalogThatLeavesNothingAbleToServeIsRefused(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	for cause, change := range map[string]func(c *catalog.Catalog){
 		"no cloud is known to rent": renamed,
@@ -66,6 +67,7 @@ func TestFeaturesChangeOnceNoMachineIsLeft(t *testing.T) {
 
 func TestADroppedTypeIsReplacedBeforeItIsDrained(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, budget := range []catalog.Money{150, 72} { // with room for both pools, and for a part of the overlap
 		r := ready(t, settings(budget, 3000))
 		began := r.Now()
@@ -80,6 +82,7 @@ func TestADroppedTypeIsReplacedBeforeItIsDrained(t *testing.T) {
 
 func TestADroppedTypeIsSwappedInWavesOnAFullBudget(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := ready(t, settings(48, 0))
 	began := r.Now()
 	r.change(r.edited(withoutCheap))
@@ -99,6 +102,7 @@ func TestADroppedTypeStaysWhileItsSuccessorIsSoldOut(t *testing.T) {
 
 func TestTheOperatorsMachinesAreRenamedInTwoSteps(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	r.startOwn("old", r.initial.Catalog.Types[0], true)
 	r.await("a real pool", 5*time.Second, r.steady)

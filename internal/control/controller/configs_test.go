@@ -39,6 +39,7 @@ func (r *rig) ordersName(id, digest string) (listed bool) {
 }
 
 func TestAVersionKeepsItsFirstConfigurationThroughANewLeaderAndARollback(t *testing.T) {
+	t.Parallel()
 	r, file := sharing(t, 2, 500), "first"
 	r.reportConfigs(&file)
 	r.await("orders that name it", 5*time.Second, func() bool { return r.ordersName("m0/1", "first") })
@@ -56,6 +57,7 @@ func TestAVersionKeepsItsFirstConfigurationThroughANewLeaderAndARollback(t *test
 }
 
 func TestAVersionOnMachinesOfItsOwnKeepsTheConfigurationThatMostHadFirst(t *testing.T) {
+	t.Parallel()
 	r := ready(t, quick(100, 5))
 	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	files := map[string]string{"w1": "changed", "w2": "first", "w3": "first"}

@@ -28,6 +28,7 @@ func restoredWithNoWitness(t *testing.T) *rig {
 func (r *rig) admitted() config.Tenants { return r.leader().state.Published().Tenants }
 
 func TestSilenceConfirmsNoRestore(t *testing.T) {
+	t.Parallel()
 	r := restoredWithNoWitness(t)
 	rented, billed := r.count(cloud.Rented), r.billed
 	for _, step := range []struct {
@@ -54,6 +55,7 @@ func TestSilenceConfirmsNoRestore(t *testing.T) {
 }
 
 func TestARestoreWithNoInformantShowsItsCutBeforeTheListing(t *testing.T) {
+	t.Parallel()
 	r := newRigOn(t, 1, quick(5, 0), &cloud.Habits{ListLag: 20 * time.Second})
 	r.await("the first pool", time.Minute, r.steady)
 	backup := r.leader().Snapshot()
@@ -66,6 +68,7 @@ func TestARestoreWithNoInformantShowsItsCutBeforeTheListing(t *testing.T) {
 }
 
 func TestTheOperatorCanRepeatLostChangesBeforeConfirmingARestore(t *testing.T) {
+	t.Parallel()
 	r := restoredWithNoWitness(t)
 	rented := r.count(cloud.Rented)
 	r.change(edits.Edit{Budget: new(3 * catalog.Dollar)})

@@ -37,6 +37,7 @@ func realSharing(t *testing.T, cost *float64, signature *tensor.Signature) *rig 
 }
 
 func TestASharedPoolIsRentedAndRatedForItsModelsCosts(t *testing.T) {
+	t.Parallel()
 	cost := 1.0
 	r := realSharing(t, &cost, new(tensor.Signature))
 	spend, part := r.latest().Spend, r.leader().Config().ConfigSnapshot().RatedPart
@@ -48,6 +49,7 @@ func TestASharedPoolIsRentedAndRatedForItsModelsCosts(t *testing.T) {
 }
 
 func TestASharedPoolFollowsWhatItsMachinesSayOfTheModels(t *testing.T) {
+	t.Parallel()
 	signature := new(tensor.Signature)
 	r := realSharing(t, new(1.0), signature)
 	signature.Whole, signature.Ranking.Width = true, 5
@@ -61,6 +63,7 @@ func TestASharedPoolFollowsWhatItsMachinesSayOfTheModels(t *testing.T) {
 // The machines' time that the models' ratings need must fit in the pool, and fill most of it, whichever kind has most of the work.
 func TestAPoolOfWholeAndMergedModelsIsRatedForTheTimeThatEachTakes(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, wholeCost := range []float64{0.15, 1} {
 		r := realSharing(t, &wholeCost, new(tensor.Signature))
 		inner := r.edit

@@ -13,6 +13,7 @@ import (
 )
 
 func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
+	t.Parallel()
 	const demand = 160_000
 	s := settings(2000, demand)
 	s.Catalog.Types = s.Catalog.Types[:1]

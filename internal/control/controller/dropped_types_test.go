@@ -21,6 +21,7 @@ func (r *rig) catalogOf(name string) *catalog.Catalog {
 }
 
 func TestNoVersionRentsATypeThatItsCatalogDropped(t *testing.T) {
+	t.Parallel()
 	second := modelsFile.with("version: v1", "version: v2", "{name: ads}", "{name: ads, version: '2', canary: 0}")
 	for name, drop := range map[string]func(*rig){
 		"by the cluster's catalog": func(r *rig) { r.change(edits.Edit{Catalog: r.catalogOf("dear")}) },
@@ -84,6 +85,7 @@ func TestAFileDropsATypeThatOnlyAnEarlierVersionHas(t *testing.T) {
 }
 
 func TestTheClustersCatalogLeavesAModelItsOwnProfiles(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, modelsFile)
 	own := r.catalogOf("cheap")
 	own.Types[0].Curve = catalog.Curve{{Products: 1, Time: time.Millisecond}, {Products: 1000, Time: 50 * time.Millisecond}}
@@ -96,6 +98,7 @@ func TestTheClustersCatalogLeavesAModelItsOwnProfiles(t *testing.T) {
 
 func TestACatalogThatASharedModelCouldNotLiveWithIsRefused(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := foundedFrom(t, sharedFile.with("boot: 4s", "boot: 4s, zones: [a, b]", "boot: 3s", "boot: 3s, zones: [a, b]", "[[1, 1], [1000, 101]]", "[[1, 40], [1000, 101]]"))
 	urgent := rolloutOf("feed/1")
 	urgent.DemandQPS, urgent.Rollout.Footprint, urgent.Rollout.Deadline = new(5.0), store.Footprint{MemoryGB: 1, MinZones: 2}, 35*time.Millisecond

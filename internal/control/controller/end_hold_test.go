@@ -25,6 +25,7 @@ func (p lingering) List(page string, done func(provider.Page, error)) {
 }
 
 func TestAnEndedMachineKeepsItsMoneyThroughTheHold(t *testing.T) {
+	t.Parallel()
 	const hold = 3 * time.Minute
 	r := newRigOn(t, 1, settings(30, 0), &cloud.Habits{}, func(r *rig) {
 		r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return lingering{p, hold} }

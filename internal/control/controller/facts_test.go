@@ -184,6 +184,7 @@ func TestARestoreHoldsTheMoneyOfALaunchThatMayStillLand(t *testing.T) {
 }
 
 func TestARestoreFromALogWithAnOpenLaunchGetsItsOutcome(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, quick(7, 100))
 	held := r.holdUpALaunch()
 	r.restoreWith(ownFolder, r.controllers[0].Snapshot())
@@ -208,6 +209,7 @@ func TestARestoreHoldsNothingForALaunchThatAnInformantSawSettled(t *testing.T) {
 }
 
 func TestARestoreKeepsARaisedPriceThatTheCloudDoesNotCap(t *testing.T) {
+	t.Parallel()
 	restoreAfterAPriceRose(t, false)
 	restoreAfterAPriceRose(t, true)
 }

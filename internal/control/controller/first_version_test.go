@@ -9,6 +9,7 @@ import (
 )
 
 func TestAVersionThatARestoreGaveUpIsRentedByNameOnceAFileListsIt(t *testing.T) {
+	t.Parallel()
 	for _, listed := range []bool{true, false} {
 		first := plainFile.with("boot: 4s", "boot: 20s", "boot: 3s", "boot: 20s")
 		r, next := foundedFrom(t, first), first+"models: [{name: ranker, version: v8, canary: 0}]\n"

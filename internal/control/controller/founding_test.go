@@ -33,6 +33,7 @@ func (e *ec2Rig) launchFromNothing() {
 }
 
 func TestAFoundingUnderANewTagCountsALostClusterThatIsNotListedYet(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]func(*ec2Rig){
 		"after its first launch":     func(*ec2Rig) {},
 		"during an outage":           func(e *ec2Rig) { e.outage(false) },
@@ -47,6 +48,7 @@ func TestAFoundingUnderANewTagCountsALostClusterThatIsNotListedYet(t *testing.T)
 }
 
 func TestAServerErrorOnTheFirstLaunchIntoAnEmptyPoolDoesNotStopTheRenting(t *testing.T) {
+	t.Parallel()
 	e := onEC2(t, quick(10, 0))
 	e.launch = func(provider.Request) error {
 		e.heal()
@@ -56,6 +58,7 @@ func TestAServerErrorOnTheFirstLaunchIntoAnEmptyPoolDoesNotStopTheRenting(t *tes
 }
 
 func TestAFoundingWaitsOneLagUnlessTheOperatorSaysThatItIsTheFirst(t *testing.T) {
+	t.Parallel()
 	const lag = 30 * time.Second
 	for _, saysFirst := range []bool{false, true} {
 		for _, newTag := range []bool{false, true} {
@@ -68,6 +71,7 @@ func TestAFoundingWaitsOneLagUnlessTheOperatorSaysThatItIsTheFirst(t *testing.T)
 
 // The rig fails at a rent over the budget.
 func TestAListingOutweighsTheOperatorsWordThatAClusterIsTheFirst(t *testing.T) {
+	t.Parallel()
 	e := onEC2(t, quick(10, 0))
 	e.saysFirst = true
 	e.foundAnew()

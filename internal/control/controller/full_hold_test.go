@@ -14,6 +14,7 @@ import (
 // The demand needs 11 machines, and 16 insure it. Of those 5, 8 and 8 are reclaimed within one hold.
 func TestHoldsThatFillTheBudgetCostNoHealthyMachine(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	s := withoutReserve(settings(35, 200))
 	s.Catalog.Types = s.Catalog.Types[1:]
 	k := &s.Catalog.Types[0]

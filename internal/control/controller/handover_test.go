@@ -20,6 +20,7 @@ import (
 )
 
 func TestAChangeOfLeaderDoesNotStartTheWaitForDeadMachinesAgain(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []int{1, 25} { // a few are dead after DeadAfter, and most after sharedAfter
 		r := ready(t, settings(100, 3000))
 		rented := r.count(cloud.Rented)
@@ -94,6 +95,7 @@ func TestAControllerThatWasStartedWithoutItsCloudHandsOver(t *testing.T) {
 
 func TestADrainLastsAsLongAsTheWorkerRuns(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := ready(t, withoutReserve(settings(100, 300)))
 	r.startOwn("mine", r.initial.Catalog.Types[1], false)
 	r.RunFor(5 * time.Second)

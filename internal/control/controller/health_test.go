@@ -15,6 +15,7 @@ import (
 )
 
 func TestFirstPoolIsRatedAndThenNothingChanges(t *testing.T) {
+	t.Parallel()
 	r := ready(t, withoutReserve(settings(100, 3000)))
 	first := r.latest()
 	r.expect(first.RatedQPS >= 3000 && first.RatedQPS >= 0.8*r.leader().Config().Rating.LimitQPS, "rated at %.0f", first.RatedQPS)
@@ -39,6 +40,7 @@ func TestDeadMachinesLeaveTheRatingAndAreReplaced(t *testing.T) {
 }
 
 func TestParkedMachinesLeaveTheRatingAndAreNotReplaced(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	before, rented := r.latest().RatedQPS, r.count(cloud.Rented)
 	r.speeds, r.parked = map[string]float64{"cheap": 1}, map[string]int{"cheap": 1}
@@ -63,6 +65,7 @@ func TestABriefFreezeCostsNoMachine(t *testing.T) {
 var fromControllers = cut.Rule{Roles: []node.Role{node.Controller}}
 
 func TestDispatcherFaultsCostNoMachineAndNoRating(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(r *rig, d *standIn){
 		"killed":               func(_ *rig, d *standIn) { d.node.Kill() },
 		"restarted":            func(_ *rig, d *standIn) { d.node.Kill(); d.boot() },
@@ -111,6 +114,7 @@ func TestACellThatDiesWithItsDispatcherLeavesTheRating(t *testing.T) {
 
 // A zone is a dispatcher and exactly its machines, so none shows up elsewhere to tell of the loss.
 func TestALostZoneLeavesTheRatingAndIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*virtual.Node){
 		"killed": (*virtual.Node).Kill, "frozen": (*virtual.Node).Pause, "cut off": func(n *virtual.Node) { n.Cut(cut.Rule{}) },
 	} {
@@ -225,6 +229,7 @@ func TestScalingDownKeepsCellsEven(t *testing.T) {
 
 func TestOwnMachinesCountAtNoPrice(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	before := r.latest()
 	r.startOwn("mine", r.initial.Catalog.Types[0], false)
@@ -237,6 +242,7 @@ func TestOwnMachinesCountAtNoPrice(t *testing.T) {
 }
 
 func TestAutoStaysAheadOfARampAndComesBackDown(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 1000)
 	s.Auto = true
 	r := ready(t, s)

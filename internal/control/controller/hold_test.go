@@ -90,6 +90,7 @@ func TestAnImmediateRollbackIsPaidForByTheVersionThatGoes(t *testing.T) {
 
 func TestAShortBudgetRentsAndReleasesNothingInTurn(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	s := quick(0, 60)
 	s.Budget, s.Catalog.Types = 100*cent, s.Catalog.Types[1:]
 	s.Catalog.Types[0].Price, s.Catalog.Types[0].Preemptible, s.Catalog.Types[0].Boot = 17*cent, false, 15*time.Second

@@ -12,6 +12,7 @@ import (
 
 func TestKnownIssueMachinesThatBootWhileEveryDispatcherMovesMeetTheDemandInTime(t *testing.T) {
 	known.Issue(t, "a machine knows only the addresses in its request, so it is replaced, and its boot begins again")
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	r.change(edits.Edit{DemandQPS: new(4000.0)})
 	due := r.Now() + 20*time.Second + r.initial.Catalog.Type("cheap").Boot

@@ -29,6 +29,7 @@ func TestAProvisionalRatingHoldsAFixedDemandInARollout(t *testing.T) {
 
 func TestNoMachineGoesForAShortageThatOnlyRefusalsShow(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := newRigOn(t, 1, quick(42, 3000), &cloud.Habits{})
 	r.await("the first pool", 10*time.Second, r.steady)
 	_, err := r.cloud.Reclaim(cloudShortage("dear"))
@@ -61,6 +62,7 @@ func TestAFloodTakesNoMachineFromAnotherAutomaticDemand(t *testing.T) {
 
 func TestKnownIssueParkedMachinesLeaveAFixedDemandMet(t *testing.T) {
 	known.Issue(t, "the rating falls for parked machines, and nothing is rented or moved to make up for them")
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	r.speeds, r.parked = map[string]float64{"cheap": 1}, map[string]int{"cheap": 1}
 	r.RunFor(2 * time.Minute)

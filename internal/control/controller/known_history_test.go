@@ -29,6 +29,7 @@ func TestAMadeUpVersionHaltsNothingInARollCall(t *testing.T) {
 
 func TestKnownIssueTheRatingFallsWhenEveryDispatcherFreezes(t *testing.T) {
 	known.Issue(t, "the rating stands, since a partition from the controllers looks the same")
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	for _, d := range r.dispatchers {
 		d.node.Pause()
@@ -37,6 +38,7 @@ func TestKnownIssueTheRatingFallsWhenEveryDispatcherFreezes(t *testing.T) {
 }
 
 func TestAClusterThatIsFoundedAnewShowsTheLostOnesBill(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	r.killControllers()
 	r.restartDispatchers(r.dispatchers)

@@ -11,6 +11,7 @@ import (
 
 func TestKnownIssueARestoreWithNoInformantKeepsTheTypeOfTheOperatorsWorkers(t *testing.T) {
 	known.Issue(t, "only an informant or the cloud tells of a type that the backup lacks")
+	t.Parallel()
 	r := ready(t, quick(100, 50))
 	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.change(r.edited(withoutCheap))
@@ -25,6 +26,7 @@ func TestKnownIssueARestoreWithNoInformantKeepsTheTypeOfTheOperatorsWorkers(t *t
 
 func TestKnownIssueAVersionCanBeKeptAfterARestoreFromBeforeTheFirstRollout(t *testing.T) {
 	known.Issue(t, "such a backup lists no versions, so the machines of a later one are only strays")
+	t.Parallel()
 	r := foundedFrom(t, plainFile.with("boot: 4s", "boot: 20s", "boot: 3s", "boot: 20s"))
 	backup := r.leader().Snapshot()
 	r.rollOut("ranker/8")

@@ -21,6 +21,7 @@ import (
 
 // Every answer of the cloud's is the same in both foundings.
 func TestAClusterThatIsFoundedAnewCountsUnlistedMachinesThatLeftNoToken(t *testing.T) {
+	t.Parallel()
 	const lag = time.Minute
 	s := settings(40, 0)
 	for i := range s.Catalog.Types {
@@ -121,6 +122,7 @@ func foundingOnEC2(t *testing.T, seed uint64, demand float64) *ec2Rig {
 }
 
 func TestAFirstRequestWithoutAReplyHoldsUpNoOtherType(t *testing.T) {
+	t.Parallel()
 	e := foundingOnEC2(t, 1, 7000) // which takes both types
 	e.failType("dear", provider.ErrNoReply)
 	e.await("the other type", ledger.GiveUpAfter+5*time.Second, func() bool { return len(e.rented("cheap")) > 0 })
@@ -129,6 +131,7 @@ func TestAFirstRequestWithoutAReplyHoldsUpNoOtherType(t *testing.T) {
 }
 
 func TestAFirstStartUnderANewTagDoesNotWaitForTheListingsThoughItsFirstRequestFails(t *testing.T) {
+	t.Parallel()
 	for _, refusal := range []error{errRejected, errServer, nil} {
 		e := foundingOnEC2(t, 1, 1000)
 		e.failType("cheap", refusal)
@@ -157,6 +160,7 @@ func (r *ec2Rig) outage(takeEffect bool) {
 }
 
 func TestAFirstStartInAnOutageTakesItsOwnRequestsForNoOtherClusters(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		e := foundingOnEC2(t, seed, 1000)
 		e.outage(seed%2 == 0)
@@ -213,6 +217,7 @@ func TestAnOpenRequestWhoseMachinesAreListedWaitsForNoOtherListing(t *testing.T)
 }
 
 func TestARestoreKeepsTheUnlistedMachinesOfItsBackupsOpenRequests(t *testing.T) {
+	t.Parallel()
 	e := foundingOnEC2(t, 1, 7000) // which takes both types
 	e.launch = func(provider.Request) error { return provider.ErrNoReply }
 	e.await("both requests", 5*time.Second, func() bool { return len(e.leader().Config().Requests) == 2 })
@@ -290,6 +295,7 @@ func TestOldDisksRentNothingAfterAPartitionThatRefusedConnections(t *testing.T) 
 }
 
 func TestOldDisksRentNothingAfterALongPartitionThatRefusedConnections(t *testing.T) {
+	t.Parallel()
 	loseVersionsInAPartition(t, 3, 0, 2*time.Minute)
 }
 

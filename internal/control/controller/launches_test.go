@@ -16,6 +16,7 @@ import (
 var errThrottledCall = fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrThrottled)
 
 func TestARequestTakesItsPriceMarketAndInstanceTypesFromOneCatalog(t *testing.T) {
+	t.Parallel()
 	for name, throttle := range map[string]error{"nothing is queued": nil, "machines are queued": errThrottledCall} {
 		t.Run(name, func(t *testing.T) {
 			r := onEC2(t, settings(100, 500))
@@ -40,6 +41,7 @@ func TestARequestTakesItsPriceMarketAndInstanceTypesFromOneCatalog(t *testing.T)
 }
 
 func TestARequestInDoubtIsNotRepeatedOnceItsUncappedPriceHasRisen(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 500)
 	s.Catalog.Type("cheap").Preemptible = false
 	r := onEC2(t, s)
@@ -58,6 +60,7 @@ func TestARequestInDoubtIsNotRepeatedOnceItsUncappedPriceHasRisen(t *testing.T) 
 }
 
 func TestALaunchThatWasOnlyEverRejectedHoldsNoMoney(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, settings(30, 200))
 	r.failType("cheap", errRejected)
 	r.change(edits.Edit{DemandQPS: new(1500.0)})
@@ -68,6 +71,7 @@ func TestALaunchThatWasOnlyEverRejectedHoldsNoMoney(t *testing.T) {
 
 // The rig fails if the money of the machines that did launch is spent again.
 func TestARejectedRepeatFreesNoMoneyUntilItsMachinesHaveEnded(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, settings(30, 200))
 	var launched string
 	r.outcome = func(sent provider.Request, _ provider.Outcome) (provider.Outcome, error) {
@@ -90,6 +94,7 @@ func TestARejectedRepeatFreesNoMoneyUntilItsMachinesHaveEnded(t *testing.T) {
 }
 
 func TestARequestInDoubtHoldsItsMoneyForABoundedTimeAndDelaysNoOther(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, settings(100, 200))
 	r.failType("cheap", errServer)
 	r.change(edits.Edit{DemandQPS: new(1500.0)})
@@ -145,6 +150,7 @@ func TestMachinesAreReplacedAndCutWhileEveryListingFails(t *testing.T) {
 }
 
 func TestAMachineThatNeverComesUpIsReplacedThoughTheCloudHasHiccups(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, settings(100, 500))
 	r.change(edits.Edit{DemandQPS: new(700.0)})
 	r.RunFor(time.Second)

@@ -40,6 +40,7 @@ func trialDisks(t *testing.T, versions int) [3]consensus.MemoryDisk {
 
 func TestADiskOfAnotherClusterNeverTakesPart(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, c := range []struct {
 		versions   int
 		allRestart bool
@@ -71,6 +72,7 @@ func TestADiskOfAnotherClusterNeverTakesPart(t *testing.T) {
 }
 
 func TestAMajorityOfAnotherClustersDisksOverwritesNothing(t *testing.T) {
+	t.Parallel()
 	trial := trialDisks(t, 0)
 	r := ready(t, settings(100, 3000))
 	before := r.latest()
@@ -85,6 +87,7 @@ func TestAMajorityOfAnotherClustersDisksOverwritesNothing(t *testing.T) {
 }
 
 func TestALossIsNoticedHoweverLateItsWitnessComes(t *testing.T) {
+	t.Parallel()
 	r := withOldDisks(t, 1)
 	r.dispatchers[0].node.Cut(cut.Rule{})
 	for _, d := range r.dispatchers[1:] {
@@ -101,6 +104,7 @@ func TestALossIsNoticedHoweverLateItsWitnessComes(t *testing.T) {
 }
 
 func TestADispatcherThatIsMerelyFarBehindCausesNoHalt(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	late := r.dispatchers[0]
 	late.node.Cut(cut.Rule{})

@@ -18,6 +18,7 @@ import (
 
 func TestACutAmongManyModelsWaitsForNoPlanner(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := founded(t, 200)
 	r.slowness = time.Minute
 	r.leader().Change(edits.Edit{DemandQPS: new(21000.0)}, false, func(edits.Outcome, error) {}) // which has every pool planned again
@@ -30,6 +31,7 @@ func TestACutAmongManyModelsWaitsForNoPlanner(t *testing.T) {
 
 func TestTheFirstPoolsOfManyModelsAreAskedForTogetherWithinTheQuota(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := founded(t, store.MaxModels) // which is steady in less than a boot
 	c := r.leader().Config()
 	for i := range c.Settings.Models {
@@ -46,6 +48,7 @@ func TestTheFirstPoolsOfManyModelsAreAskedForTogetherWithinTheQuota(t *testing.T
 
 func TestAVersionCarriesOnlyWhatItChanges(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r, canary := founded(t, 200), canaryOf("m7/2", 0, 0)
 	s := &r.leader().state
 	const most = 4000 // bytes, where one model's types take 2,000 and the whole configuration 500,000
@@ -89,6 +92,7 @@ func TestTheLeadersOwnVersionsPushNoEditOutOfTheHistory(t *testing.T) {
 
 func TestEditsOfACommonDemand(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := founded(t, 3) // with 6, 3 and 2 elevenths of it
 	expect := func(shared float64, auto bool, demands ...float64) {
 		t.Helper()
@@ -111,6 +115,7 @@ func TestEditsOfACommonDemand(t *testing.T) {
 
 func TestARestoreFindsEveryModelsMachines(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := founded(t, 200)
 	was := r.latest()
 	r.restoreAll(r.leader().Snapshot())

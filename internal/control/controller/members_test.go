@@ -11,6 +11,7 @@ import (
 )
 
 func TestRemovingTheLeaderLeavesOwnMachinesInTheRating(t *testing.T) {
+	t.Parallel()
 	s := settings(0, 3000)
 	r := newRig(t, 1, s)
 	for i := range 30 {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestNoSimulatedMachineIsUsedOnceARealOneHasJoined(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	dear := r.initial.Catalog.Types[0]
 	r.startOwn("simulated", dear, false)

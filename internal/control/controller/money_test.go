@@ -141,6 +141,7 @@ func TestADeposedLeadersRentExpiresThoughNoSuccessorReachesTheCloud(t *testing.T
 }
 
 func TestNothingIsRentedUntilTheLedgerIsUnderACut(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 0)
 	s.Pool = plan.Pool{"dear": 8}
 	r := ready(t, s)
@@ -183,6 +184,7 @@ func TestAPriceRiseAtTheCloudRentsNothingOverBudget(t *testing.T) {
 // TestRandomSchedules leaves the checking of the budget to the rig, and requires that everything settles afterwards.
 func TestRandomSchedules(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		habits := rapid.SampledFrom([]*cloud.Habits{nil, {
 			ListLag: time.Minute, LateShare: 0.2, LateBy: 2 * time.Minute, MinimumBill: time.Minute,

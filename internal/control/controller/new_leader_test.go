@@ -10,6 +10,7 @@ import (
 )
 
 func TestAChangeInANewLeadersFirstSecondKeepsTheOperatorsWorkersInTheRating(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 300))
 	for _, name := range []string{"mine", "yours", "theirs"} {
 		r.startOwn(name, r.initial.Catalog.Types[0], false)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestAModelsFileOfProfilesLeavesTheOffersAlone(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, quick(100, 500))
 	ads := rolloutOf("ads/1")
 	ads.DemandQPS = new(300.0)
@@ -31,6 +32,7 @@ func TestAModelsFileOfProfilesLeavesTheOffersAlone(t *testing.T) {
 }
 
 func TestMachinesThatWereGivenUpAreKeptIfTheyLaunchAfterAll(t *testing.T) {
+	t.Parallel()
 	s := settings(30, 500)
 	s.Catalog.Types = s.Catalog.Types[1:]
 	r := onEC2(t, s)
@@ -43,6 +45,7 @@ func TestMachinesThatWereGivenUpAreKeptIfTheyLaunchAfterAll(t *testing.T) {
 }
 
 func TestATypeIsRentedAtItsNewPriceWhileAnOlderRequestIsInDoubt(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 500)
 	s.Catalog.Types = s.Catalog.Types[1:]
 	s.Catalog.Types[0].Preemptible = false
@@ -75,6 +78,7 @@ func TestACutThatThePlannerIsLateForKeepsTheMix(t *testing.T) {
 }
 
 func TestAPoolThatACutLeftFarFromItsBestIsSwapped(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 9000)
 	s.Catalog.Type("cheap").MaxCount = 20
 	r := ready(t, withoutReserve(s))
@@ -87,6 +91,7 @@ func TestAPoolThatACutLeftFarFromItsBestIsSwapped(t *testing.T) {
 }
 
 func TestAFileOfProfilesKeepsItsOwnModelsInstanceTypes(t *testing.T) {
+	t.Parallel()
 	r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
 	ads.DemandQPS = new(300.0)
 	r.change(ads)
@@ -128,6 +133,7 @@ func withOwnOffer(t *testing.T, change func(*catalog.Type)) (r *ec2Rig, file fun
 }
 
 func TestASpotCapIsNoPriceForTheSameInstanceTypesOnDemand(t *testing.T) {
+	t.Parallel()
 	r, _ := withOwnOffer(t, func(t *catalog.Type) { t.Preemptible = true })
 	r.change(edits.Edit{Prices: map[string]catalog.Money{"ads/1:cheap": catalog.Dollar / 5}})
 	c := &r.saved().Catalog
@@ -135,6 +141,7 @@ func TestASpotCapIsNoPriceForTheSameInstanceTypesOnDemand(t *testing.T) {
 }
 
 func TestAModelKeepsItsOwnInstanceTypesUntilItIsGivenOthers(t *testing.T) {
+	t.Parallel()
 	r, file := withOwnOffer(t, func(t *catalog.Type) { t.InstanceTypes, t.Price = []string{"own.large"}, 2*catalog.Dollar })
 	expect := func(name, instanceType string, price catalog.Money) {
 		got := r.saved().Catalog.Type(name)
@@ -188,6 +195,7 @@ func onOtherInstanceTypes(t *testing.T, weight int) (r *ec2Rig, before uint64) {
 
 func TestAPriceMustNameItsVersionWhereTheyRentDifferentThings(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, weight := range []int{whole, whole * 6 / 10} {
 		r, _ := onOtherInstanceTypes(t, weight)
 		r.expectRefusal(edits.Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}}, "ranker/1:cheap or ranker/2:cheap")
@@ -231,6 +239,7 @@ func TestALatePriceOrCatalogIsNoneForTheInstanceTypesThatAreLeft(t *testing.T) {
 }
 
 func TestALatePriceIsNoneForWhatAnotherModelHasRolledOutSince(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, quick(100, 500))
 	rollOut := func(e edits.Edit, instanceType string) {
 		own := r.initial.Catalog.Types[1]
@@ -250,6 +259,7 @@ func TestALatePriceIsNoneForWhatAnotherModelHasRolledOutSince(t *testing.T) {
 }
 
 func TestALateRolloutUndoesNoCatalogOrPrice(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, quick(100, 500))
 	for _, since := range []edits.Edit{
 		{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}},
@@ -290,6 +300,7 @@ func TestALateRollbackBringsBackNoTypeThatItsModelHasDropped(t *testing.T) {
 }
 
 func TestAPriceForAModelThatLacksTheTypeIsNoneForAnothers(t *testing.T) {
+	t.Parallel()
 	r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
 	ads.DemandQPS, ads.Rollout.Catalog = new(300.0), &catalog.Catalog{Types: r.initial.Catalog.Types[1:]}
 	r.change(ads)

@@ -78,6 +78,7 @@ func restoreOldLogs(t *testing.T, times int, logs string) string {
 }
 
 func TestARestoreFromAnEarlierReleasesLogKeepsJustWhatWasSaved(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ name, logs, want string }{
 		{"a raise that the others lack", "3d8 3d 3d", "3o"},
 		{"one after a saved raise", "358 35 35", "5o"},
@@ -105,6 +106,7 @@ func TestARestoreFromAnEarlierReleasesLogKeepsJustWhatWasSaved(t *testing.T) {
 
 // That log is the same whether or not its last raise was saved, so the operator must look at the budget before it buys anything.
 func TestAnEarlierReleasesOnlyLogGivesNoUnsavedRaise(t *testing.T) {
+	t.Parallel()
 	c := startOldLogs(t, 1, "3d8 lost lost") // the lost ones ended before the raise
 	if !c.state.Unconfirmed() || c.state.Counted() || c.state.Restoration.Fallback == nil {
 		t.Errorf("the raise can be spent, or no late informant could take it back: %+v", c.state.Restoration)

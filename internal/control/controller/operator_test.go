@@ -66,6 +66,7 @@ func TestABudgetOfZeroReleasesEverything(t *testing.T) {
 }
 
 func TestANewPriceLeavesRunningMachinesAlone(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 2000))
 	before := r.billed
 	r.must(r.cloud.SetPrice("cheap", 5*catalog.Dollar))
@@ -78,6 +79,7 @@ func TestANewPriceLeavesRunningMachinesAlone(t *testing.T) {
 }
 
 func TestAFixedPoolIsKeptUp(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 0)
 	s.Pool = plan.Pool{"dear": 2, "cheap": 5}
 	r := ready(t, s)
@@ -173,6 +175,7 @@ func TestNoMixIsDeclaredThatOnlyARetiringTypeServes(t *testing.T) {
 }
 
 func TestNoCatalogIsSavedWhoseLastingTypesCannotMeetTheDeclaredDelay(t *testing.T) {
+	t.Parallel()
 	s := quick(100, 0)
 	s.Pool = map[string]int{"cheap": 2, "dear": 1}
 	r := ready(t, s)

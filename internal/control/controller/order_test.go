@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnEditNeverUndoesALaterOne(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 2000)
 	price := func(machineType string) edits.Edit {
 		return edits.Edit{Prices: map[string]catalog.Money{machineType: 2 * catalog.Dollar}}

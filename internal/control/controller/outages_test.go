@@ -47,6 +47,7 @@ func inZoneA(machineType string) bool { return strings.HasSuffix(machineType, "/
 
 func TestADarkZonesMachinesAreReplacedElsewhereAndOneProbes(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := ready(t, inZones(settings(100, 2000)))
 	r.expect(r.swallow(50*time.Second, inZoneA) > 1, "the zone had no share of the pool")
 	r.expect(r.latest().RatedQPS >= 2000, "the replacements don't serve")
@@ -61,6 +62,7 @@ func TestADarkZonesMachinesAreReplacedElsewhereAndOneProbes(t *testing.T) {
 
 func TestLaunchesThatNeverComeUpAreMadeElsewhere(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		settings store.Settings
 		broken   func(string) bool
@@ -86,6 +88,7 @@ func TestLaunchesThatNeverComeUpAreMadeElsewhere(t *testing.T) {
 
 func TestADrySpotPoolReleasesNoSpotMachineInAnotherZone(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, budget := range []catalog.Money{40, 50, 60, 100} {
 		for _, notice := range []time.Duration{0, 20 * time.Second, 2 * time.Minute} {
 			r := ready(t, inZones(settings(budget, 3000)))

@@ -28,6 +28,7 @@ func TestASlowPlannerDoesNotJudgeALargePoolByATinyOne(t *testing.T) {
 // Large queries are refused most, so retries raise the mean size.
 func TestKnownIssueTheRatingIsBackAsSoonAsAStormOfRetriesEnds(t *testing.T) {
 	known.Issue(t, "it takes as long to see that a mix has passed as that it has come")
+	t.Parallel()
 	r := loaded(t, withoutReserve(settings(100, 3000)), 2900)
 	usual := r.size
 	r.size = usual * 5 / 4

@@ -34,6 +34,7 @@ func (r *rig) launchFor(qps float64, within time.Duration) {
 
 // The rig fails at any rent that takes the whole bill over the budget.
 func TestAClusterThatIsFoundedAnewRentsOnlyWhatTheLostOneLeaves(t *testing.T) {
+	t.Parallel()
 	for _, habits := range []*cloud.Habits{nil, {ListLag: 40 * time.Second, MinimumBill: time.Minute}} {
 		r := newRigOn(t, 1, settings(50, 2000), habits)
 		r.await("the first pool", 10*time.Second, r.steady)
@@ -64,6 +65,7 @@ func TestACutLeavesRoomForTheLostClustersMachines(t *testing.T) {
 }
 
 func TestARestoredClusterCountsTheMachinesOfOneThatWasFoundedMeanwhile(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(60, 2000))
 	backup, first := r.leader().Snapshot(), r.foundAnew()
 	r.RunFor(2 * time.Minute)
@@ -109,6 +111,7 @@ func (p ageless) List(page string, done func(provider.Page, error)) {
 }
 
 func TestMachinesThatHaveEndedCostALaterClusterOrLeaderNothing(t *testing.T) {
+	t.Parallel()
 	s := quick(150, 0)
 	s.Catalog.Types = s.Catalog.Types[1:]
 	s.Catalog.Types[0].MaxCount = 0
@@ -174,6 +177,7 @@ func TestARestoreKeepsItsPoolBesideAClusterThatTheBackupKnew(t *testing.T) {
 }
 
 func TestARestoreKeepsItsPoolBesideALiveClusterThatCameAfterTheBackup(t *testing.T) {
+	t.Parallel()
 	restoreBesideALaterCluster(t, false, func(*rig) {})
 	restoreBesideALaterCluster(t, false, func(r *rig) { r.restartDispatchers(r.dispatchers) })
 	restoreBesideALaterCluster(t, false, func(r *rig) { r.disks = [3]consensus.MemoryDisk{} })

@@ -30,6 +30,7 @@ func withAds(t *testing.T, budget catalog.Money, demand float64) *rig {
 
 func TestAnEditConflictsByWhatItChangesHoweverItIsSpelt(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := withAds(t, 100, 500)
 	r.startOwn("own", r.initial.Catalog.Types[1], false)
 	r.addDispatcher()
@@ -118,6 +119,7 @@ func TestAnEditThatIsNotSavedLeavesACanarysBakeAlone(t *testing.T) {
 }
 
 func TestTheLeaderDoesItsOwnWorkUnderAStreamOfRequests(t *testing.T) {
+	t.Parallel()
 	for _, dryRun := range []bool{true, false} {
 		r := ready(t, settings(100, 2000))
 		r.slowness = 100 * time.Millisecond
@@ -160,6 +162,7 @@ func TestAReadCanWaitForTheEditsThatHaveArrived(t *testing.T) {
 }
 
 func TestAHugeBudgetPlansABoundedPool(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 500))
 	out, err := r.try(edits.Edit{Budget: new(10_000_000 * catalog.Dollar), DemandQPS: new(0.0)}, true)
 	r.must(err)

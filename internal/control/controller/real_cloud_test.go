@@ -40,6 +40,7 @@ func TestALaggingListingFreesNoMoneyForANewLeader(t *testing.T) {
 
 func TestTheCapIsReservedWhileTheSpotPriceIsLow(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := readyOn(t, settings(30, 100), cloud.Habits{})
 	setSpotPrice := func(cents catalog.Money) []string {
 		warned, err := r.cloud.SetSpotPrice("cheap", cents*catalog.Dollar/100)
@@ -69,6 +70,7 @@ func TestASlowLaunchHoldsUpNeitherTheLeaderNorACut(t *testing.T) {
 }
 
 func TestADeposedLeadersLaunchMayLandAnHourLate(t *testing.T) {
+	t.Parallel()
 	r := readyOn(t, settings(100, 2000), cloud.Habits{})
 	var held rentCall
 	r.around = func(leader int, rent rentCall, _ rentDone) {
@@ -158,6 +160,7 @@ func TestTheSavedStateRefusesARequestThatDoesNotFit(t *testing.T) {
 }
 
 func TestARefusedTypeDoesNotWaitInTheQueue(t *testing.T) {
+	t.Parallel()
 	r := readyOn(t, settings(100, 500), cloud.Habits{Rents: cloud.Limit{Burst: 1, PerSecond: 0.01}})
 	r.change(edits.Edit{DemandQPS: new(0.0)})
 	r.RunFor(10 * time.Second)
@@ -170,6 +173,7 @@ func TestARefusedTypeDoesNotWaitInTheQueue(t *testing.T) {
 
 // Only a refusal tells that a type can't be had, and a full budget must give up a machine to ask.
 func TestAFullBudgetSeldomGivesUpAMachineToTryARefusedType(t *testing.T) {
+	t.Parallel()
 	r := readyOn(t, settings(24, 0), cloud.Habits{})
 	_, err := r.cloud.SetSpotPrice("cheap", 2*catalog.Dollar)
 	r.must(err)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestARealModelsCatalogRentsNoSimulatedMachine(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 3000)
 	s.Catalog.Real = true
 	r := newRig(t, 1, s)
@@ -31,6 +32,7 @@ func TestARealModelsCatalogEndsASimulation(t *testing.T) {
 }
 
 func TestTheRatingFollowsWhetherTheWorkersTakeQueriesWhole(t *testing.T) {
+	t.Parallel()
 	s := settings(0, 3000)
 	s.Catalog.Real, s.Workload.Classes[0].Sizes[0].Products = true, 10
 	r, whole := newRig(t, 1, s), false

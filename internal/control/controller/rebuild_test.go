@@ -148,6 +148,7 @@ func TestTheSavedStateRefusesARequestInAnEpochThatHasNotCountedTheCloud(t *testi
 
 func TestARestoreKeepsMachinesWhoseModelVersionAndTypeItsBackupBothLacks(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	restoreBesideANewVersionAndType(t, "ranker/1")
 	restoreBesideANewVersionAndType(t, "ranker/2")
 }
@@ -180,6 +181,7 @@ func restoreBesideANewVersionAndType(t *testing.T, backedUp string) {
 
 // The rig fails at a rent beside the orphans.
 func TestALeaderThatCannotListRentsNothingWhileOrphansMayBeBilled(t *testing.T) {
+	t.Parallel()
 	for name, orphan := range map[string]func(*ec2Rig){
 		"after a restore": func(r *ec2Rig) {
 			r.wrap = func(env node.Env, p provider.Provider) provider.Provider {

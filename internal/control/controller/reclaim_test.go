@@ -12,6 +12,7 @@ import (
 )
 
 func TestReclaimWithRoomKeepsTheDemandMet(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		demand             float64
 		notice, soldOutFor time.Duration
@@ -62,6 +63,7 @@ func TestTightBudgetSwapsInWaves(t *testing.T) {
 }
 
 func TestTightBudgetReturnsToCheapMachines(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(60, 0))
 	before := r.latest()
 	r.reclaim(0.5, 0, time.Minute)
@@ -100,6 +102,7 @@ func TestASlowPlannerDelaysNeitherReplacementsNorALowerRating(t *testing.T) {
 
 func TestANoticeThatNoTypeIsSureToMeetRentsTheQuickest(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, notice := range []time.Duration{45 * time.Second, 25 * time.Second, 5 * time.Second} {
 		s := settings(150, 3000)
 		tardy := s.Catalog.Types[0]
@@ -114,6 +117,7 @@ func TestANoticeThatNoTypeIsSureToMeetRentsTheQuickest(t *testing.T) {
 }
 
 func TestAFixedDemandThatIsShortLosesNoMachineBeforeItsReplacement(t *testing.T) {
+	t.Parallel()
 	for _, share := range []float64{0.1, 0.6, 1} {
 		r := ready(t, settings(40, 5000))
 		before := r.latest()

@@ -110,6 +110,7 @@ func TestARestoreKeepsTheMachinesThatALaterRequestLaunchedForTheBackups(t *testi
 }
 
 func TestARestoreKeepsAThrottledRequestsMachinesWhereListingsDoNotLag(t *testing.T) {
+	t.Parallel()
 	for _, budget := range []catalog.Money{16, 100} { // with the larger, the request is sent again
 		r := newRigOn(t, 1, quick(budget, 500), &cloud.Habits{Rents: cloud.Limit{Burst: 4, PerSecond: 1}})
 		r.await("the first pool", 10*time.Second, r.steady)
@@ -176,6 +177,7 @@ func (p nameless) List(page string, done func(provider.Page, error)) {
 
 // A listing may show an instance before its name.
 func TestARestoreCountsInstancesWithoutNamesAndEndsOnlyThoseThatNeverGetOne(t *testing.T) {
+	t.Parallel()
 	for _, named := range []bool{true, false} {
 		r := onEC2(t, quick(24, 500))
 		backup, ran := r.backUpALaunch(2000), sets.Sorted(r.live)

@@ -30,6 +30,7 @@ func holds(got, want any) bool {
 }
 
 func TestLogsAndBackupsOfFormats3And4OpenWhole(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"format3", "format4"} {
 		s := newStored(t, name)
 		parse := func(snapshot []byte) (fields map[string]any) {
@@ -114,6 +115,7 @@ func TestALogAndBackupsOfFormat5OpenWhole(t *testing.T) {
 // backup. It then revoked a tenant, replaced another's token, applied version 3 and rolled that back, rolled the other model's next
 // version out to 40%, set a price, and cut to $2.50.
 func TestLogsAndBackupsOfFormats6And7OpenWhole(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"format6", "format6-shared", "format7"} {
 		s := newStored(t, name)
 		final, early := backupIn(s, name+".backup"), backupIn(s, name+"-early.backup")
@@ -154,6 +156,7 @@ func TestLogsAndBackupsOfFormats6And7OpenWhole(t *testing.T) {
 
 // That release remembered no version as proven, and its last file has no canary.
 func TestRolloutsOfFormat7GoOnUnderTheNewRules(t *testing.T) {
+	t.Parallel()
 	s := newStored(t, "format7")
 	final, err := store.Open(backupIn(s, "format7.backup"))
 	s.must(err)

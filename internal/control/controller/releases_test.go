@@ -46,6 +46,7 @@ func TestInstancesThatWillNotEndHoldUpNoOther(t *testing.T) {
 }
 
 func TestADearMachineThatWaitsForMoneyHoldsUpNoCheapOne(t *testing.T) {
+	t.Parallel()
 	s := settings(13, 0)
 	s.Pool = plan.Pool{"dear": 1, "cheap": 5}
 	r := onEC2(t, s)
@@ -57,6 +58,7 @@ func TestADearMachineThatWaitsForMoneyHoldsUpNoCheapOne(t *testing.T) {
 }
 
 func TestALargeCutKeepsUpWithLimitsOnBothCallsAndInstances(t *testing.T) {
+	t.Parallel()
 	const machines = 1500
 	s := settings(machines, 0)
 	s.Catalog.Type("cheap").MaxCount, s.Pool = 0, plan.Pool{"cheap": machines}

@@ -42,6 +42,7 @@ func under(needed int) func(int) float64 {
 func (r *rig) reserve() reserve.State { return r.saved().ReserveState() }
 
 func TestTheReserveIsRentedKeptByTheNextLeaderAndGivenBack(t *testing.T) {
+	t.Parallel()
 	r := withReserve(t, 100)
 	first := r.latest()
 	hosts := under(first.Machines + 3)
@@ -59,6 +60,7 @@ func TestTheReserveIsRentedKeptByTheNextLeaderAndGivenBack(t *testing.T) {
 }
 
 func TestAReserveThatDoesNotHelpIsGivenBack(t *testing.T) {
+	t.Parallel()
 	r := withReserve(t, 100)
 	first := r.latest()
 	r.offer(100*time.Second, reserveDemand, always(0.03))
@@ -69,6 +71,7 @@ func TestAReserveThatDoesNotHelpIsGivenBack(t *testing.T) {
 }
 
 func TestTheBudgetLimitsTheReserve(t *testing.T) {
+	t.Parallel()
 	r := withReserve(t, 44)
 	r.offer(2*time.Minute, reserveDemand, under(50))
 	rating := r.leader().state.Rating

@@ -225,6 +225,7 @@ func TestABranchFromBeforeARaiseOrATokenUndoesNeither(t *testing.T) {
 }
 
 func TestARestoreTakesOverTheMachinesOfAClusterThatItEnds(t *testing.T) {
+	t.Parallel()
 	for folders, want := range map[int]bool{1: false, 2: true, 3: true} {
 		trial := trialDisks(t, 0)
 		log, err := trial[0].Load()

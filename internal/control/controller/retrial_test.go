@@ -18,6 +18,7 @@ func (r *rig) slowCheap(speed float64, span time.Duration) {
 }
 
 func TestATypeThatWasGivenUpAsSlowIsTriedAgain(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(150, 3000))
 	before := r.latest()
 	r.slowCheap(0.01, time.Minute)
@@ -33,6 +34,7 @@ func TestATypeThatWasGivenUpAsSlowIsTriedAgain(t *testing.T) {
 }
 
 func TestANewProfileReleasesNothingUntilItHasBeenMeasured(t *testing.T) {
+	t.Parallel()
 	for _, speed := range []float64{0.5, 1} { // the profile claims too much, or is right
 		r := ready(t, settings(100, 3000))
 		before := r.billed

@@ -53,6 +53,7 @@ func (r *rig) halted() bool {
 }
 
 func TestControllersThatLostUsedVersionsHaltUntilRestored(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		r := withOldDisks(t, seed)
 		if seed%2 == 1 { // and --new-cluster was left on

@@ -215,6 +215,7 @@ func TestARestoreUnloadsNoVersionBeforeTheBackupsHasLoaded(t *testing.T) {
 }
 
 func TestARestoreWithNoInformantKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.T) {
+	t.Parallel()
 	r := onEC2(t, quick(100, 500))
 	r.change(r.edited(withoutCheap))
 	r.RunFor(30 * time.Second)

@@ -35,6 +35,7 @@ func sealing(t *testing.T) (r *rig, certify func(), dispatchers *auth.Credential
 }
 
 func TestADispatchersKeyHaltsAndCutsNothingAfterARestartOrARestore(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"a later version", "another cluster", "a restore"} {
 		r, certify, key := sealing(t)
 		used, backup := uplink.UsedOf(r.dispatchers[0].snapshot), r.leader().Snapshot()

@@ -65,6 +65,7 @@ func (r *rig) ratedForAll() bool {
 }
 
 func TestASharedPoolRenewsAModelWithoutRenting(t *testing.T) {
+	t.Parallel()
 	r := sharing(t, 10, 1000)
 	r.expect(r.ratedForAll(), "the first pool doesn't hold its models")
 	r.change(edits.Edit{Budget: new(r.latest().Spend)})
@@ -85,6 +86,7 @@ func TestASharedPoolRenewsAModelWithoutRenting(t *testing.T) {
 }
 
 func TestASharedPoolFollowsItsModelsDemandsAndSizes(t *testing.T) {
+	t.Parallel()
 	r := sharing(t, 20, 2000)
 	r.change(edits.Edit{DemandQPS: new(20.0)})
 	r.await("the smaller pool", time.Minute, func() bool {
@@ -103,6 +105,7 @@ func TestASharedPoolFollowsItsModelsDemandsAndSizes(t *testing.T) {
 }
 
 func TestASharedPoolOutlastsANewCatalogAndARestore(t *testing.T) {
+	t.Parallel()
 	r := sharing(t, 10, 1000)
 	next := r.initial.Catalog
 	next.Types = slices.Clone(next.Types[:1])
@@ -116,6 +119,7 @@ func TestASharedPoolOutlastsANewCatalogAndARestore(t *testing.T) {
 }
 
 func TestBadChangesOfASharedPoolSayWhy(t *testing.T) {
+	t.Parallel()
 	r := sharing(t, 3, 500)
 	sized := func(id string, f store.Footprint) edits.Edit {
 		e := rolloutOf(id)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestALeaderThatWasNotAskedToSimulateEndsASimulation(t *testing.T) {
+	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	for _, c := range r.controllers {
 		c.opts.RealOnly = true
@@ -22,6 +23,7 @@ func TestALeaderThatWasNotAskedToSimulateEndsASimulation(t *testing.T) {
 }
 
 func TestTheExportOfARealClusterFoundsARealOne(t *testing.T) {
+	t.Parallel()
 	const ownCatalog = "{name: ads, catalog: {name: x, types: [{name: cheap, usd_per_hour: 1, curve: [[1, 2], [1000, 150]]}]}}"
 	file := modelsFile.with("{name: ads}", ownCatalog)
 	r := foundedFrom(t, file)
@@ -42,6 +44,7 @@ func TestTheExportOfARealClusterFoundsARealOne(t *testing.T) {
 }
 
 func TestOneModelsRealCatalogEndsASimulation(t *testing.T) {
+	t.Parallel()
 	r := foundedFrom(t, modelsFile)
 	r.apply(modelsFile.with("{name: ads}", "{name: ads, catalog: {name: x, real: true, types: [{name: cheap, usd_per_hour: 1, curve: [[1, 2], [1000, 150]]}]}}"))
 	r.expect(r.saved().RealModel, "the cluster still simulates")

@@ -22,6 +22,7 @@ func (r *rig) allShared() bool {
 }
 
 func TestARunningClusterBeginsToShareWithNoModelLeftShort(t *testing.T) {
+	t.Parallel()
 	for name, files := range map[string][2]settingsFile{
 		"two models":    {modelsFile, sharedFile},
 		"an open model": {plainFile, plainFile + "models: [{name: ranker, memory_gb: 2}, {name: new, share: 0.01, memory_gb: 1}]\n"},
@@ -43,6 +44,7 @@ func TestARunningClusterBeginsToShareWithNoModelLeftShort(t *testing.T) {
 }
 
 func TestADrainedSharedMachineGoesOnlyOnceItsCopiesAreElsewhere(t *testing.T) {
+	t.Parallel()
 	r := sharing(t, 20, 300)
 	name := sets.Sorted(r.running)[0]
 	r.change(edits.Edit{Drain: name})
@@ -72,6 +74,7 @@ func TestABudgetCutLeavesEveryModelACopy(t *testing.T) {
 }
 
 func TestLargeQueriesAreAFloodUnlessMostModelsGetThem(t *testing.T) {
+	t.Parallel()
 	c := sharing(t, 3, 300).leader().Config()
 	flooded := func(times ...float64) map[string]bool {
 		var samples []observe.Sample

@@ -119,6 +119,7 @@ func (s *stored) setAside(i int) []string {
 }
 
 func TestLogsOfFormat1OpenWholeAndAreMigrated(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"entries", "snapshot"} {
 		s := newStored(t, name)
 		old := s.read(s.path(0))
@@ -143,6 +144,7 @@ func TestLogsOfFormat1OpenWholeAndAreMigrated(t *testing.T) {
 }
 
 func TestLogsOfFormat2OpenWhole(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"format2-entries", "format2-snapshot"} {
 		s := newStored(t, name)
 		for range 2 { // the second run reads what the first has rewritten
@@ -158,6 +160,7 @@ func TestLogsOfFormat2OpenWhole(t *testing.T) {
 }
 
 func TestALogThatCannotBeReadIsNotSetAside(t *testing.T) {
+	t.Parallel()
 	s := &stored{t: t, dirs: []string{t.TempDir()}}
 	s.must(os.Symlink("/proc/self/mem", s.path(0))) // nothing is mapped at address 0, so a read gives EIO
 	disk, err := consensus.OpenDisk(s.dirs[0])

@@ -47,6 +47,7 @@ func TestACutIsMetBesideMachinesThatWillNotEnd(t *testing.T) {
 }
 
 func TestACloudThatEndsNothingDoesNotCostTheWholePool(t *testing.T) {
+	t.Parallel()
 	r, lost := withLostNodes(t)
 	*lost = r.rented("cheap")
 	r.change(edits.Edit{Budget: new(6 * catalog.Dollar)})
@@ -73,6 +74,7 @@ func (p protecting) Release(ids []string, done func([]string, error)) {
 }
 
 func TestACutIsMetBesideAnyProtectedMachinesThatFitItsBudget(t *testing.T) {
+	t.Parallel()
 	for protected := 1; protected <= 7; protected++ {
 		names := new([]string)
 		r := newRigOn(t, 1, settings(7, 0), nil, func(r *rig) {

@@ -29,6 +29,7 @@ func TestAnOldFileBringsBackNoVersionThatWasTakenBack(t *testing.T) {
 }
 
 func TestAnOldFileWithOtherWeightsBringsBackNoVersion(t *testing.T) {
+	t.Parallel()
 	for name, canary := range map[string]string{"in its canary": "canary: 0.05, bake: 1h", "once it has its share": "canary: 0"} {
 		t.Run(name, func(t *testing.T) {
 			first := modelsFile.with("canary: 0", canary)

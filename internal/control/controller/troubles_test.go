@@ -103,6 +103,7 @@ func TestAnUnwellMachineGoesFirstOnlyForWantOfMoney(t *testing.T) {
 }
 
 func TestATroubleThatMostShareChangesNoMachine(t *testing.T) {
+	t.Parallel()
 	for name, ailment := range ailments {
 		for _, s := range []store.Settings{fixed(10, 10), fixed(100, 10), settings(10, 0)} {
 			t.Run(name, func(t *testing.T) {

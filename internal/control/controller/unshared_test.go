@@ -9,6 +9,7 @@ import (
 )
 
 func TestTheRatingFollowsTheShareOfQueriesThatTakeACallEach(t *testing.T) {
+	t.Parallel()
 	s := settings(0, 3000)
 	s.Catalog.Real, s.Workload.Classes[0].Sizes[0].Products = true, 10
 	r, share, kind := newRig(t, 1, s), 0.0, s.Catalog.Types[0]

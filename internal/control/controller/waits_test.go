@@ -25,6 +25,7 @@ func (r *rig) restartLeaders(span time.Duration) {
 }
 
 func TestTheWaitAfterARestoreOutlastsItsLeaders(t *testing.T) {
+	t.Parallel()
 	const lag = 100 * time.Second
 	r := newRigOn(t, 1, settings(100, 2000), &cloud.Habits{ListLag: lag})
 	r.await("the first pool", 10*time.Second, r.steady)

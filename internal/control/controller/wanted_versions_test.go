@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnExportKeepsTheCanaryAndTheBake(t *testing.T) {
+	t.Parallel()
 	file := modelsFile.with("canary: 0", "canary: 0.01, bake: 30m")
 	r := foundedFrom(t, modelsFile)
 	r.expect(fieldNames(r.apply(file).Changed) == "models.search.bake models.search.canary", "the new pace was no change")
@@ -20,6 +21,7 @@ func TestAnExportKeepsTheCanaryAndTheBake(t *testing.T) {
 }
 
 func TestAReportNamesTheFilesVersionsThatLackTheirShoppers(t *testing.T) {
+	t.Parallel()
 	r, next := foundedFrom(t, modelsFile), modelsFile.with("v1", "v2")
 	expect := func(when string, want ...string) {
 		r.t.Helper()
@@ -36,6 +38,7 @@ func TestAReportNamesTheFilesVersionsThatLackTheirShoppers(t *testing.T) {
 }
 
 func TestAFileAddsVersionsWithADemandAndNoWeight(t *testing.T) {
+	t.Parallel()
 	for _, first := range []settingsFile{modelsFile, sharedFile} {
 		r := foundedFrom(t, first)
 		dark := first.with("canary: 0", "canary: 0, versions: [{name: v2, demand_qps: 20}, {name: v3, demand_qps: 30}]")

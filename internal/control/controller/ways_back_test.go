@@ -194,6 +194,7 @@ func TestAControllerThatCopiesALogKnowsHowOldItsEditsAre(t *testing.T) {
 
 func TestARestoreFromBeforeARolloutKeepsServingUntilItCanRent(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, budget := range []catalog.Money{100, 34} {
 		r := newRigOn(t, 1, quick(100, 3000), &cloud.Habits{ListLag: 30 * time.Second})
 		r.await("the first pool", 10*time.Second, r.steady)
@@ -213,6 +214,7 @@ func TestARestoreFromBeforeARolloutKeepsServingUntilItCanRent(t *testing.T) {
 }
 
 func TestABackupsOpenRequestIsNeverLaunchedAfterACut(t *testing.T) {
+	t.Parallel()
 	onHabits := newRigOn(t, 1, settings(100, 500), &cloud.Habits{ListLag: 5 * time.Second})
 	for _, r := range []*rig{onHabits, onEC2(t, settings(100, 500)).rig} {
 		r.await("the first pool", 10*time.Second, r.steady)
@@ -275,6 +277,7 @@ func TestMachinesThatABackupsRequestWasRefusedCountThoughALaterOneLaunchedThem(t
 }
 
 func TestARestoreFromBeforeALaterRolloutRollsItBack(t *testing.T) {
+	t.Parallel()
 	for _, later := range []edits.Edit{canaryOf("ranker/3", 0, 0), {Rollback: &edits.RollbackEdit{}}} {
 		r := newRigOn(t, 1, quick(40, 1500), &cloud.Habits{ListLag: 40 * time.Second})
 		r.await("the first pool", 10*time.Second, r.steady)

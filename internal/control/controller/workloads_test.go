@@ -46,6 +46,7 @@ func everywhere(path, jitter time.Duration) func(string) catalog.Delay {
 }
 
 func TestDriftChangesTheRatingAndThePlan(t *testing.T) {
+	t.Parallel()
 	for name, drift := range map[string]func(r *rig){
 		"slower machines": func(r *rig) { r.speeds = map[string]float64{"cheap": 0.7} },
 		"larger queries":  func(r *rig) { r.size = 150 },
@@ -74,6 +75,7 @@ func TestAFloodOfSmallQueriesReleasesNoMachine(t *testing.T) {
 
 func TestLighterTrafficRaisesTheRatingAndKeepsTheDeclaredPool(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for name, lighten := range map[string]func(r *rig){
 		"smaller queries":  func(r *rig) { r.size /= 2 },
 		"longer deadlines": func(r *rig) { r.size, r.deadline = 90, 2*time.Second },
@@ -93,6 +95,7 @@ func TestLighterTrafficRaisesTheRatingAndKeepsTheDeclaredPool(t *testing.T) {
 }
 
 func TestThePoolHoldsTheDeclaredWorkloadBesideAnUnlikeOne(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 3000)
 	s.Catalog.Types[1].Curve[0].Time = 10 * time.Millisecond
 	r := loaded(t, s, 3000)
@@ -104,6 +107,7 @@ func TestThePoolHoldsTheDeclaredWorkloadBesideAnUnlikeOne(t *testing.T) {
 }
 
 func TestABurstRentsAndReleasesNothing(t *testing.T) {
+	t.Parallel()
 	for name, burst := range map[string][]config.Offered{
 		"huge":   extra(600, 10_000, 100*time.Millisecond),
 		"tiny":   extra(60_000, 1, 100*time.Millisecond),
@@ -150,6 +154,7 @@ func TestAFewHugeQueriesCostOnlyTheirOwnWork(t *testing.T) {
 }
 
 func TestAGeneralChangeIsRentedForAtTheWholeDemand(t *testing.T) {
+	t.Parallel()
 	r := loaded(t, settings(200, 3000), 900)
 	r.size = 200
 	r.RunFor(time.Minute)
@@ -166,6 +171,7 @@ func TestAGeneralChangeIsRentedForAtTheWholeDemand(t *testing.T) {
 
 func TestQueriesThatNoPoolHoldsAreLeftOutOfTheRating(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	hopeless := config.Offered{Deadline: 5100 * time.Microsecond, Queries: 30, Products: 30}
 	r := ready(t, withoutReserve(settings(100, 3000)))
 	before := r.latest()
@@ -182,6 +188,7 @@ func TestQueriesThatNoPoolHoldsAreLeftOutOfTheRating(t *testing.T) {
 
 func TestAClassThatOnlyOtherMachinesHoldGetsThem(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	s := settings(100, 3000)
 	s.Catalog.Types[1].Curve[0].Time = 10 * time.Millisecond
 	r := ready(t, s)
@@ -192,6 +199,7 @@ func TestAClassThatOnlyOtherMachinesHoldGetsThem(t *testing.T) {
 }
 
 func TestLastingDelayChangesTheRatingAndThePlanUntilItGoes(t *testing.T) {
+	t.Parallel()
 	r := loaded(t, settings(100, 3000), 3000)
 	before, start := r.latest(), r.Now()
 	r.delay = everywhere(80*time.Millisecond, 0)
@@ -221,6 +229,7 @@ func TestPassingOrLocalDelayChangesNothing(t *testing.T) {
 }
 
 func TestAMeasuredDelayExpiresToTheExpectedOne(t *testing.T) {
+	t.Parallel()
 	s := withoutReserve(settings(100, 3000))
 	s.Workload.Delay.Path = 60 * time.Millisecond
 	r := loaded(t, s, 3000)
@@ -234,6 +243,7 @@ func TestAMeasuredDelayExpiresToTheExpectedOne(t *testing.T) {
 }
 
 func TestAClassThatTheDelayRulesOutLeavesTheOthersTheirRating(t *testing.T) {
+	t.Parallel()
 	s := settings(100, 3000)
 	s.Workload.Classes = append(s.Workload.Classes, catalog.Class{Share: 0.01, Deadline: 30 * time.Millisecond, Sizes: []catalog.Size{{Products: 100, Weight: 1}}})
 	s.Workload.Classes[0].Share = 0.99
@@ -257,6 +267,7 @@ func TestAClassThatTheDelayRulesOutLeavesTheOthersTheirRating(t *testing.T) {
 
 func TestAnOperatorDeclaresAnotherWorkload(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	r := loaded(t, settings(100, 3000), 3000)
 	first := r.billed
 	r.size = 50
