@@ -76,3 +76,18 @@ func TestKnownIssueACallerWhoseXDSServerStaysFrozenFindsAnother(t *testing.T) {
 		calm.Within(t, 10*time.Second, "it asks the other", d[1].Gateway.Steers)
 	})
 }
+
+// A dispatcher that stood by is not ready between the freeze of the only cell and the arrival of its machines.
+func TestKnownIssueAServerThatIsNotReadySendsNoCallerToAFrozenGateway(t *testing.T) {
+	known.Issue(t, "it prefers a silent gateway to itself, and a library waits for a new connection to that")
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{RealModel: true}).Dispatchers // so it has no machines
+		call := steeredBy(t, d[0].GRPC)
+		defer d[1].Freeze(t)()
+		for frozen := time.Now(); time.Since(frozen) < 2*time.Second; time.Sleep(10 * time.Millisecond) {
+			if sent := time.Since(frozen); call(120*time.Millisecond) != nil && sent > time.Second {
+				t.Fatalf("a call failed that was sent %v after the freeze", sent)
+			}
+		}
+	})
+}
