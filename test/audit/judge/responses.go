@@ -130,7 +130,9 @@ func (e *Evidence) oneAttempt(r *Report, c *Attempt) {
 func (e *Evidence) modelsWord(r *Report, c *Attempt) {
 	want, bad := map[Purpose]Outcome{Rejected: Invalid, Failing: ModelError}[c.Purpose]
 	judged := c.Outcome == Invalid || c.Outcome == ModelError
-	explained := c.Outcome == want && strings.Contains(c.Text, e.Reason)
+	// A rejection that can't be confirmed is a model error that says so. A run with no fault has the machines to confirm every one.
+	unconfirmed := c.Purpose == Rejected && c.Outcome == ModelError && len(e.Faults) > 0 && strings.Contains(c.Text, "may be at fault")
+	explained := (c.Outcome == want || unconfirmed) && strings.Contains(c.Text, e.Reason)
 	switch {
 	case c.Purpose == Fatal && c.Outcome == ModelError:
 	case !bad && judged:
