@@ -57,7 +57,7 @@ func (w *worker) scatter(now time.Duration, b *batch) {
 	}
 }
 
-// endsAtHangUp takes a hang-up on a batch that held only the query, and reports whether the query has ended for it. It is condemned if the
+// endsAtHangUp takes a hang-up on a batch that held only the query, and reports whether that is the query's last. It is condemned if the
 // server ran nothing else, unless a single server has hung up twice and there may be another.
 func (w *worker) endsAtHangUp(now time.Duration, b *batch, q *query) bool {
 	s := q.setback
@@ -69,8 +69,6 @@ func (w *worker) endsAtHangUp(now time.Duration, b *batch, q *query) bool {
 		q.end(now, lostTwice)
 	case s.inherited == wire.StrikeErred || s.hangUp.on.config.Name != w.config.Name || w.knownAlone(now, q.version.model):
 		q.condemn(now, w)
-	default:
-		return false
 	}
 	return true
 }

@@ -83,3 +83,15 @@ func TestAFatalQueryInAMergedBatchCrashesSupervisedServersTwiceAtMost(t *testing
 		}
 	}
 }
+
+func TestAFatalQueryCrashesASupervisedServerTwiceAtMostThoughThereMayBeAnother(t *testing.T) {
+	t.Parallel()
+	r, crashes := newSupervised(t, 2, 0)
+	r.nodes["cpu-1"].Kill()
+	r.world.RunFor(58 * time.Second) // so the other is forgotten while the query is open
+	r.send(0, "fatal", 20, 5*time.Second, "")
+	r.world.RunFor(6 * time.Second)
+	if got := r.sent[0].result.Outcome; got != wire.ModelError || *crashes > 2 {
+		t.Errorf("it ended as %v, after %d crashes", got, *crashes)
+	}
+}
