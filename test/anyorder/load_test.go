@@ -23,8 +23,9 @@ type load struct {
 }
 
 type query struct {
-	number   uint64
-	products int
+	number          uint64
+	products, least int
+	target          uint64
 	// ownTensors says that it has a model's own input, and isn't a ranking query. Its outputs aren't checked.
 	ownTensors bool
 }
@@ -80,8 +81,11 @@ func (c *cluster) keepSending(env node.Env, send func(*route.Query)) {
 
 func (c *cluster) nextQuery(env node.Env) *route.Query {
 	handle := uint64(len(c.sent))
-	q := query{number: handle, products: pick(c.draw, 5, 100, 100, 100, 600), ownTensors: oneIn(c.draw, 6)}
-	if handle > 100 && oneIn(c.draw, 10) {
+	q := query{
+		number: handle, products: pick(c.draw, 5, 100, 100, 100, 600), least: pick(c.draw, 0, 0, 3), ownTensors: oneIn(c.draw, 6),
+		target: wire.Target(pick(c.draw, "", "", "", "ads"), pick(c.draw, "", "", "", "", "", "1", "2")),
+	}
+	if handle > 100 && oneIn(c.draw, 10) { // an exact copy, since a stream's caller can tell answers apart only by their IDs
 		q = c.sent[handle-1-c.draw.Uint64N(100)]
 	}
 	deadline := 100 * time.Millisecond
@@ -95,8 +99,7 @@ func (c *cluster) nextQuery(env node.Env) *route.Query {
 		rows = (&tensor.Part{Rows: q.products, ByRow: []bool{oneIn(c.draw, 2)}, Inputs: []tensor.Tensor{x}}).Pack()
 	}
 	return &route.Query{
-		Handle: handle, Key: sample.Scramble(q.number), Due: env.Now(), Deadline: deadline, Rows: rows, Least: pick(c.draw, 0, 0, 3),
-		ModelVersion: wire.Target(pick(c.draw, "", "", "", "ads"), pick(c.draw, "", "", "", "", "", "1", "2")),
+		Handle: handle, Key: sample.Scramble(q.number), Due: env.Now(), Deadline: deadline, Rows: rows, Least: q.least, ModelVersion: q.target,
 	}
 }
 
