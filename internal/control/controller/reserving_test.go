@@ -42,7 +42,6 @@ func under(needed int) func(int) float64 {
 func (r *rig) reserve() reserve.State { return r.saved().ReserveState() }
 
 func TestTheReserveIsRentedKeptByTheNextLeaderAndGivenBack(t *testing.T) {
-	t.Parallel()
 	r := withReserve(t, 100)
 	first := r.latest()
 	hosts := under(first.Machines + 3)
@@ -60,7 +59,6 @@ func TestTheReserveIsRentedKeptByTheNextLeaderAndGivenBack(t *testing.T) {
 }
 
 func TestAReserveThatDoesNotHelpIsGivenBack(t *testing.T) {
-	t.Parallel()
 	r := withReserve(t, 100)
 	first := r.latest()
 	r.offer(100*time.Second, reserveDemand, always(0.03))
@@ -71,7 +69,6 @@ func TestAReserveThatDoesNotHelpIsGivenBack(t *testing.T) {
 }
 
 func TestTheBudgetLimitsTheReserve(t *testing.T) {
-	t.Parallel()
 	r := withReserve(t, 44)
 	r.offer(2*time.Minute, reserveDemand, under(50))
 	rating := r.leader().state.Rating

@@ -25,7 +25,6 @@ func automatic(t *testing.T) *rig {
 func (r *rig) runUntil(at time.Duration) { r.RunFor(at - r.Now()) }
 
 func TestANewLeaderMeetsABurstThatTheOldOneLearnt(t *testing.T) {
-	t.Parallel()
 	const period, first, length = 200 * time.Second, 60 * time.Second, 30 * time.Second
 	r := automatic(t)
 	r.qps = func(now time.Duration) float64 {
@@ -48,7 +47,6 @@ func TestANewLeaderMeetsABurstThatTheOldOneLearnt(t *testing.T) {
 }
 
 func TestAFloorIsServedFromItsStartUnderANewLeader(t *testing.T) {
-	t.Parallel()
 	r := automatic(t)
 	floor := schedule.Floor{Name: "sale", QPS: 4000, From: time.Unix(300, 0), Until: time.Unix(330, 0)}
 	r.change(edits.Edit{Floor: &floor})
