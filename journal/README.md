@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 so check its status below before you rely on it. The [manual](../README.md#the-manual) describes the product as it is today.
 
 A status of *stands* means that the code still follows the decision, though its names and constants may have changed. [bugs/](bugs) has a short report on each bug that was found.
-Entries name the releases by their commits: `ea6c255` is 0.1.0, `ae0c69b` is 0.2.0, `c2b517d` is 0.3.0, `970dbd39` is 0.4.0 and `6f59a2f6` is 0.5.0.
+Entries name the releases by their commits: `ea6c255` is 0.1.0, `ae0c69b` is 0.2.0, `c2b517d` is 0.3.0, `970dbd39` is 0.4.0, `6f59a2f6` is 0.5.0 and `ad381864` is 0.6.0.
 
 To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md), [two-policies](two-policies.md), [half-an-hour-of-ids](half-an-hour-of-ids.md) and [ledger](ledger.md), in that order.
 
@@ -85,6 +85,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [keys-on-disk](keys-on-disk.md) | A registrar keeps its IDs and its identity in a folder | stands |
 | [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands, as [resends](resends.md) amends it |
 | [resends](resends.md) | No design covers every resend, so gateways reset less, and registrars keep expired IDs while they have room | stands |
+| [registrar-identities](registrar-identities.md) | A replaced registrar votes only on a proof that the old one can't, or on the operator's word | stands |
+| [silent-gateways](silent-gateways.md) | A silent gateway's last IDs are kept until it is heard | stands |
 
 ## Transport and stock protocols
 
@@ -129,13 +131,20 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [fatal-queries](fatal-queries.md) | A query that crashes servers may cost two, and never the last | stands |
 | [rollouts](rollouts.md) | Several models and versions share one budget | stands, as [a-thousand-models](a-thousand-models.md) and [sharing-machines](sharing-machines.md) extend it |
 | [a-thousand-models](a-thousand-models.md) | Each pool has a reconciler, the budget is divided once a round, and a version carries only what changed | stands |
-| [real-shared-machines](real-shared-machines.md) | Real servers share machines: a backend for each version, blame for crashes, and measured costs | stands |
+| [real-shared-machines](real-shared-machines.md) | Real servers share machines: a backend for each version, blame for crashes, and measured costs | partly replaced by [a-versions-configuration](a-versions-configuration.md) and [loads-that-block-or-fail](loads-that-block-or-fail.md) |
 | [debuts](debuts.md) | A new version runs on one shared server at a time until it has scored 10 queries | stands |
 | [small-pools-of-real-models](small-pools-of-real-models.md) | What two or three real servers hold, and why their rating is far under their limit | stands |
 | [placing](placing.md) | A model's copies gather in a few home cells, and memory goes where the strain is | stands |
 | [rating-shared-pools](rating-shared-pools.md) | A shared pool is rated from its curves, rented for its memory too, and not counted on while it loads | stands |
 | [catching-up](catching-up.md) | A shared pool grows at a pace, and its rating passes the load only once it carries that | stands |
 | [own-shoppers](own-shoppers.md) | Each experiment draws its own shoppers | stands |
+| [undeclared-inputs](undeclared-inputs.md) | A model that declares no inputs gets what was sent, or what the operator declared | stands |
+| [names-of-versions](names-of-versions.md) | An answer names a version only on the word of its server, a load by name or the operator | stands |
+| [a-versions-configuration](a-versions-configuration.md) | The controllers save a digest of each version's configuration, and only machines with that one answer as the version | stands |
+| [loads-that-block-or-fail](loads-that-block-or-fail.md) | Silence during a load is no crash, a load gets three tries, and steps go with their last ensemble | stands |
+| [confirmed-rejections](confirmed-rejections.md) | When a model's rejection makes a query `invalid`, and a control that no cache can have | stands |
+| [simulation-on-request](simulation-on-request.md) | Scores are simulated only on request, and a real cluster stays real | stands |
+| [non-finite-outputs](non-finite-outputs.md) | A canary that gives NaN or infinity fails, and going back needs no canary | stands |
 
 ## Planning and rating
 
@@ -177,8 +186,10 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [old-members](old-members.md) | Registrars, dispatchers and the cloud record a change of controllers, and a restarted majority or a restore asks them | stands |
 | [rival-clusters](rival-clusters.md) | A controller asks before it acts, and yields to any later list | stands |
 | [restore-facts](restore-facts.md) | A restore takes intent from the backup and facts from every informant, and rolls out from what runs | stands |
-| [bounds-of-money](bounds-of-money.md) | The lost changes and overspends that are left, and why | stands |
+| [bounds-of-money](bounds-of-money.md) | The lost changes and overspends that are left, and why | partly replaced by [a-first-cluster](a-first-cluster.md) and [confirming-a-restore](confirming-a-restore.md) |
 | [mixed-schedule](mixed-schedule.md) | One seeded schedule mixes every edit with every fault of the controllers | stands |
+| [confirming-a-restore](confirming-a-restore.md) | A restore rents nothing and withholds its tokens until most registrars or the operator confirm it | stands |
+| [a-first-cluster](a-first-cluster.md) | A founding waits one lag, unless the operator says that it is the first | stands |
 
 ## Running it
 
