@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +46,30 @@ func TestAnOldFileWithOtherWeightsBringsBackNoVersion(t *testing.T) {
 				r.refuses(old, edits.ErrConflict, "it has been rolled back")
 			}
 			r.apply(arm + "revision: 1")
+		})
+	}
+}
+
+func TestARetiredModelKeepsItsRollbacks(t *testing.T) {
+	t.Parallel()
+	for name, file := range map[string]settingsFile{"pools": modelsFile, "shared machines": sharedFile} {
+		t.Run(name, func(t *testing.T) {
+			first := file.with("{name: ads", "{name: ads, version: good, canary: 0")
+			bad, without := first.with("good", "bad"), first[:strings.Index(string(first), "  - {name: ads")]
+			r := foundedFrom(t, without)
+			backup := r.leader().Snapshot()
+			for _, f := range []settingsFile{first, bad, first, without} {
+				r.apply(f)
+				r.RunFor(time.Minute)
+			}
+			r.expect(r.leader().state.Settings.Model("ads") == nil, "ads is still listed")
+			r.refuses(bad, edits.ErrConflict, "it has been rolled back")
+
+			r.restoreAll(backup)
+			r.refuses(bad, edits.ErrConflict, "it has been rolled back")
+			r.apply(first)
+			r.refuses(bad, edits.ErrConflict, "it has been rolled back")
+			r.apply(bad + "revision: 1")
 		})
 	}
 }

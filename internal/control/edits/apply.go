@@ -186,4 +186,9 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 			r.RolledBack = append(r.RolledBack, m.Name+"/"+m.Rollout.Version)
 		}
 	}
+	for _, id := range s.Settings.UnlistedRollbacks {
+		if asked := inFile[id.Model]; asked != nil && asked.Weights[id.Version] > 0 {
+			refuse(versionField(id.Model), "it has been rolled back", 0)
+		}
+	}
 }

@@ -177,6 +177,7 @@ func (ed Editor) addModel(d *store.Draft, edit *Edit) error {
 		w.Classes = []catalog.Class{class}
 	}
 	m.Rollout = rollout.Rollout{Version: e.Version, Weight: config.WholeWeight, Phase: rollout.Done}
+	s.ReturnRollbacks(&m, e.Version)
 	s.Models = append(slices.Clone(s.Models), m)
 	if err := ed.AddVersion(d, m.Name, e); err != nil {
 		return err

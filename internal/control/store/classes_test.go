@@ -42,7 +42,7 @@ var facts = map[string]string{
 	"Predecessors.Later": "Later", "restoration.Inherits": "Inherits", "Settings.RealModel": "RealModel", "Model.Name": "DefaultModel",
 	"Settings.Registrars": "Registrars", "State.Handover": "Registrars", "State.PastRegistrars": "Registrars", "State.Dismissed": "Registrars",
 	"restoration.Lineup": "Registrars", "restoration.Voters": "Registrars", "State.Succession": "Generation", "Model.TakenBack": "TakenBack",
-	"Settings.DroppedPrices": "Prices", "restoration.Unconfirmed": "Unconfirmed",
+	"Settings.DroppedPrices": "Prices", "Settings.UnlistedRollbacks": "TakenBack", "restoration.Unconfirmed": "Unconfirmed",
 }
 
 func TestEverySavedFieldHasAClass(t *testing.T) {

@@ -40,7 +40,8 @@ func (s *State) keepRealModel(d *Draft, left *legacy) {
 // maxTakenBack bounds those in a legacy, which goes out with every version.
 const maxTakenBack = 256
 
-// takenBack returns the versions that were rolled back: each model's latest, then each one's last but one, and so on.
+// takenBack returns the versions that were rolled back: each model's latest, then each one's last but one, and so on. Those of
+// unlisted models come last.
 func (s *Settings) takenBack() (ids []catalog.ModelID) {
 	for age, more := 1, true; more; age++ {
 		more = false
@@ -50,7 +51,10 @@ func (s *Settings) takenBack() (ids []catalog.ModelID) {
 			}
 		}
 	}
-	return ids
+	for _, id := range slices.Backward(s.UnlistedRollbacks) {
+		ids = append(ids, id)
+	}
+	return ids[:min(len(ids), maxTakenBack)]
 }
 
 // keepTakenBack keeps an informant's rollbacks, so that an old file starts none of those rollouts again. A version that the backup
@@ -58,6 +62,10 @@ func (s *Settings) takenBack() (ids []catalog.ModelID) {
 func (d *Draft) keepTakenBack(ids []catalog.ModelID) {
 	for _, id := range slices.Backward(ids) {
 		m := cmp.Or(d.Settings().Model(id.Model), d.Settings().Keeps(id.Model))
+		if m == nil && !slices.Contains(d.Settings().UnlistedRollbacks, id) {
+			d.EditSettings().rememberRollback(id)
+			d.Note("%v was rolled back, so no old file brings it back", id)
+		}
 		if m == nil || slices.Contains(m.AllTakenBack(), id.Version) {
 			continue
 		}

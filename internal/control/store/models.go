@@ -275,6 +275,11 @@ func (d *Draft) Unlist(model, version string) {
 		delete(d.EditMembership().Layouts, name+"/"+version)
 	}
 	m.Versions = slices.DeleteFunc(m.Versions, func(v ModelVersion) bool { return v.Version == version })
+	if len(m.Versions) == 0 {
+		for _, takenBack := range m.TakenBack {
+			s.rememberRollback(catalog.ModelID{Model: m.Name, Version: takenBack})
+		}
+	}
 	s.Models = slices.DeleteFunc(slices.Clone(s.Models), func(m Model) bool { return len(m.Versions) == 0 })
 }
 

@@ -48,6 +48,8 @@ type Settings struct {
 	Retiring []string `json:"retiring,omitempty"`
 	// DroppedPrices has the last price of each uncapped offer that has left the catalog, in case a restore brings it back.
 	DroppedPrices map[string]catalog.Money `json:"dropped_prices,omitempty"`
+	// UnlistedRollbacks has the versions that were taken back, of models that Models no longer lists. The oldest is first.
+	UnlistedRollbacks []catalog.ModelID `json:"unlisted_rollbacks,omitempty"`
 	// RealModel says that a real model has joined or been described, or that nobody asked for a simulation. So no
 	// simulated machine is rented, rated or given batches.
 	RealModel bool           `json:"real_model,omitempty"`
