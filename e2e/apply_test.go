@@ -74,4 +74,8 @@ models:
 		t.Errorf("the export founded\n%s", got)
 	}
 	u.expectExit(0, "budget set to $6.00", "apply", raised, "--overwrite", "budget_usd_per_hour")
+
+	baking := u.writeFile("baking.yaml", strings.NewReplacer("hour: 5", "hour: 6", "v2", "v3", "canary: 0", "bake: 1h").Replace(next))
+	u.expectExit(0, "search/v3 to be rolled out", "apply", baking)
+	u.expectExit(0, "", "diff", baking) // a rollout that is under way is no difference
 }

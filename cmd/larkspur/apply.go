@@ -25,7 +25,7 @@ import (
 func init() {
 	register("apply", groupOperate, "Make the changes that a settings file has since the last one, as one version.", &applyCommand{})
 	register("diff", groupOperate, "Compare a settings file with the cluster. Exits with 0 if they agree, 2 if apply would change something, "+
-		"3 if apply would be refused, 4 if only commands have made them differ, and 5 if a version of the file lacks its shoppers.", &diffCommand{})
+		"3 if apply would be refused, 4 if only commands have made them differ, and 5 if the leader has rolled back a version of the file.", &diffCommand{})
 	register("export", groupOperate, "Print the cluster as a settings file, with no tokens.", &exportCommand{})
 }
 
@@ -166,7 +166,7 @@ func showFields(t table, r *manifest.Report) {
 }
 
 // The exit codes of diff, beside 0 for no difference and 1 for a failure to compare. A refused apply exits like its diff.
-const exitChanges, exitRefused, exitDrift, exitNotServing = 2, 3, 4, 5
+const exitChanges, exitRefused, exitDrift, exitRolledBack = 2, 3, 4, 5
 
 // refusalOf returns the controllers' answer if they have refused a file, and otherwise nil.
 func refusalOf(err error) *admin.Error {
@@ -204,10 +204,6 @@ func (c *diffCommand) Run(ctx context.Context, cli *kong.Context) error {
 		showFields(t, r.Fields)
 		if len(r.Fields.Changed) > 0 {
 			showResult(t, r)
-			return
-		}
-		for _, id := range r.Fields.NotServing {
-			t.row("%s lacks shoppers that the file gives it. See 'larkspur models'.", id)
 		}
 	})
 	switch refusal := refusalOf(err); {
@@ -218,14 +214,23 @@ func (c *diffCommand) Run(ctx context.Context, cli *kong.Context) error {
 		return exitError{err, exitRefused}
 	case err != nil:
 		return err
-	case len(fields.Changed) > 0:
-		cli.Exit(exitChanges)
-	case len(fields.Kept) > 0:
-		cli.Exit(exitDrift)
-	case len(fields.NotServing) > 0:
-		cli.Exit(exitNotServing)
+	case diffExit(fields) != 0:
+		cli.Exit(diffExit(fields))
 	}
 	return nil
+}
+
+// diffExit returns diff's exit code for a file that apply would accept.
+func diffExit(r *manifest.Report) int {
+	switch {
+	case len(r.Changed) > 0:
+		return exitChanges
+	case len(r.Kept) > 0:
+		return exitDrift
+	case len(r.RolledBack) > 0:
+		return exitRolledBack
+	}
+	return 0
 }
 
 type exportCommand struct{ operatorFlags }

@@ -6,6 +6,6 @@
 
 **Cause.** The leader's own steps are never a difference, which is right for `apply`, and left `diff` nothing to report. Only a rollout listed a version, and a version with no weight has none.
 
-**Fix.** The report names each version that lacks the shoppers that the file gives it, and `diff` then exits with 5. An apply lists a version with a demand and no weight without a rollout.
+**Fix.** `diff` names each version of the file that the leader has rolled back, and exits with 5. At first it did so during a sound rollout too, which would have failed every pipeline that compares just after it applies. An apply lists a version with a demand and no weight without a rollout.
 
-**Tests.** `TestAReportNamesTheFilesVersionsThatLackTheirShoppers` and `TestAFileAddsVersionsWithADemandAndNoWeight`.
+**Tests.** `TestDiffHasAnExitCodeForTheLeadersRollback`, `TestAClusterIsRunFromAFile` and `TestAFileAddsVersionsWithADemandAndNoWeight`.

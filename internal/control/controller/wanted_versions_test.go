@@ -1,11 +1,8 @@
 package controller
 
 import (
-	"slices"
 	"testing"
 	"time"
-
-	"larkspur/internal/control/edits"
 )
 
 func TestAnExportKeepsTheCanaryAndTheBake(t *testing.T) {
@@ -18,23 +15,6 @@ func TestAnExportKeepsTheCanaryAndTheBake(t *testing.T) {
 	r.apply(r.export().with("v1", "v2"))
 	m := r.model("search")
 	r.expect(m.Rollout.Bake == 30*time.Minute && m.Version("v2").Goal == whole/100, "the edited export began %+v", m)
-}
-
-func TestAReportNamesTheFilesVersionsThatLackTheirShoppers(t *testing.T) {
-	t.Parallel()
-	r, next := foundedFrom(t, modelsFile), modelsFile.with("v1", "v2")
-	expect := func(when string, want ...string) {
-		r.t.Helper()
-		got := r.apply(next).NotServing
-		r.expect(slices.Equal(got, want), "%s, it names %v", when, got)
-	}
-	r.apply(next)
-	expect("as the machines boot", "search/v2")
-	r.await("the rollout", time.Minute, func() bool { return !r.model("search").Rollout.Active() })
-	expect("after the rollout")
-	r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
-	got := r.apply(next, "models.search.version").NotServing
-	r.expect(slices.Equal(got, []string{"search/v2"}), "in a rollback, it names %v", got)
 }
 
 func TestAFileAddsVersionsWithADemandAndNoWeight(t *testing.T) {

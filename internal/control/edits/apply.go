@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"larkspur/internal/base/sets"
 	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/store"
 )
@@ -56,7 +55,6 @@ func (ed Editor) apply(d *store.Draft, e *ApplyEdit, base *uint64) error {
 	if last.Version == 0 {
 		refuseUnknownPast(&report, conflicts, e.Overwrite)
 	}
-	report.NotServing = notServing(s, file)
 	d.Report = &report
 	if len(report.Refused) > 0 {
 		return &Refusal{report}
@@ -87,24 +85,6 @@ func (ed Editor) apply(d *store.Draft, e *ApplyEdit, base *uint64) error {
 		return fmt.Errorf("%s can't be changed from %s to %s in a running cluster", stuck.Field, stuck.Live, stuck.File)
 	}
 	return nil
-}
-
-// notServing returns the listed models' versions that have, or are to have, less weight than a file gives them.
-func notServing(s *store.Settings, file *manifest.Cluster) (ids []string) {
-	inFile := file.ModelsByName()
-	for i := range s.Models {
-		m := &s.Models[i]
-		if inFile[m.Name] == nil || m.Open() {
-			continue
-		}
-		asked := inFile[m.Name].Weights
-		for _, name := range sets.Sorted(asked) {
-			if v := m.Version(name); v == nil || min(v.Weight, v.Goal) < asked[name] {
-				ids = append(ids, m.Name+"/"+name)
-			}
-		}
-	}
-	return ids
 }
 
 // checkDefaultModel refuses a file that would send the queries which name no model to another one.

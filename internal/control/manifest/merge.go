@@ -31,8 +31,6 @@ type Report struct {
 	Refused []Difference `json:"refused,omitempty"`
 	// RolledBack has each NAME/VERSION that the file asks for, and whose rollout has been rolled back.
 	RolledBack []string `json:"rolled_back,omitempty"`
-	// NotServing has each NAME/VERSION that lacks some of the shoppers that the file gives it, or is losing them.
-	NotServing []string `json:"not_serving,omitempty"`
 }
 
 // Merge returns what a cluster becomes if it takes what a file changes from the last one. A field that overwrite names, or that is
