@@ -90,8 +90,10 @@ type VersionUsage struct {
 	// doesn't take their tensors. They are not among its Queries. A few are counted as the weights move.
 	Diverted uint64    `json:"diverted,omitempty"`
 	Latency  Latencies `json:"latency,omitzero"`
-	// Flawed counts the queries whose outputs weren't all finite, by tensor.Flaw. It stays zero while the model has one version.
-	Flawed [tensor.NumFlaws]uint64 `json:"flawed,omitzero"`
+	// Scanned counts the queries whose outputs were looked at, which none are while the model has one version. Flawed counts those
+	// of them that weren't all finite, by tensor.Flaw.
+	Scanned uint64                  `json:"scanned,omitempty"`
+	Flawed  [tensor.NumFlaws]uint64 `json:"flawed,omitzero"`
 }
 
 // Add adds the counts of another.
@@ -101,6 +103,7 @@ func (u *VersionUsage) Add(other *VersionUsage) {
 	u.Refused, u.Rejected, u.Lent = u.Refused+other.Refused, u.Rejected+other.Rejected, u.Lent+other.Lent
 	u.Diverted += other.Diverted
 	u.Latency.Add(other.Latency)
+	u.Scanned += other.Scanned
 	for flaw, n := range other.Flawed {
 		u.Flawed[flaw] += n
 	}

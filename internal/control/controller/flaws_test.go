@@ -28,14 +28,51 @@ func TestACanaryMayGiveNaNOrInfinityOnlyWhereTheOthersDo(t *testing.T) {
 		r := ready(t, quick(40, 3000))
 		r.edit = func(s *config.Summary) {
 			s.Versions = []config.VersionUsage{
-				{ModelID: catalog.FirstModel, Queries: 19000, InTime: 19000, Flawed: c.old},
-				{ModelID: catalog.ParseModelID("ranker/2"), Queries: 1000, InTime: 1000, Flawed: c.canary},
+				{ModelID: catalog.FirstModel, Queries: 19000, InTime: 19000, Scanned: 19000, Flawed: c.old},
+				{ModelID: catalog.ParseModelID("ranker/2"), Queries: 1000, InTime: 1000, Scanned: 1000, Flawed: c.canary},
 			}
 		}
 		r.change(rolloutOf("ranker/2"))
 		r.await("the verdict", time.Minute, func() bool { return r.model("").Rollout.Phase != rollout.Canary })
 		got := r.model("").Rollout
 		r.expect((got.Phase == rollout.Shifting) == (c.says == "") && strings.Contains(got.Cause, c.says), "%s: %+v", name, got)
+	}
+}
+
+func TestACanaryIsComparedWithTheAnswersThatTheOthersGave(t *testing.T) {
+	t.Parallel()
+	type flawed = [tensor.NumFlaws]uint64
+	masks := config.VersionUsage{Queries: 100, InTime: 100, Scanned: 100, Flawed: flawed{tensor.HasMinusInfinity: 100}}
+	broken := config.VersionUsage{Queries: 100, InTime: 100, Scanned: 100, Flawed: flawed{tensor.HasNaN: 100}}
+	for name, c := range map[string]struct {
+		weight      int
+		old, canary config.VersionUsage
+		passes      bool
+	}{
+		"it has all the shoppers, and masks too": {whole, masks, masks, true},
+		"it has all the shoppers, and gives NaN": {whole, masks, broken, false},
+		"the old version fails most queries": {
+			whole / 20, config.VersionUsage{Queries: 100, InTime: 10, Scanned: 10, Flawed: flawed{tensor.HasMinusInfinity: 10}}, masks, true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := ready(t, quick(40, 3000))
+			c.old.ModelID, c.canary.ModelID = catalog.FirstModel, catalog.ParseModelID("ranker/2")
+			r.change(canaryOf("ranker/2", c.weight, 10*time.Second))
+			r.edit = func(s *config.Summary) {
+				switch weight := r.weight("2"); {
+				case weight == 0:
+					s.Versions = []config.VersionUsage{c.old}
+				case c.weight == whole:
+					s.Versions = []config.VersionUsage{c.canary}
+				default:
+					s.Versions = []config.VersionUsage{c.old, c.canary}
+				}
+			}
+			r.await("the verdict", 2*time.Minute, func() bool { return r.model("").Rollout.Phase != rollout.Canary })
+			got := r.model("").Rollout
+			r.expect((got.Cause == "") == c.passes, "the rollout is %+v", got)
+		})
 	}
 }
 

@@ -76,8 +76,14 @@ func unansweredQueries(u *config.VersionUsage) (bad, of uint64) {
 // Hear adds one version's counts from a summary to those of the canary that is being judged.
 func (r *Driver) Hear(m *Model, u config.VersionUsage, now time.Duration) {
 	b := r.baking
-	if b == nil || !b.counting {
+	if b == nil {
 		return
+	}
+	if !b.counting { // only the others' outputs count yet. A canary that takes all the shoppers has no other standard
+		if u.Version == m.Rollout.Version {
+			return
+		}
+		u = config.VersionUsage{ModelID: u.ModelID, Scanned: u.Scanned, Flawed: u.Flawed}
 	}
 	if now < b.weighed+routesSettle {
 		u.Diverted = 0
@@ -152,6 +158,8 @@ func (s *step) judgeCanary(b *baking) {
 		}
 	case unanswered > 0:
 		b.retry(bake, fmt.Sprintf("it left %.1f%% of its shoppers' queries unanswered, against %.1f%% of the others", 100*share, 100*usual))
+	case isNew && b.all.others.Scanned == 0:
+		b.retry(bake, fmt.Sprintf("it gave %v, and no other version has answered. If that is meant, roll it out with --canary 0", flaw))
 	case isNew:
 		b.retry(bake, fmt.Sprintf("it gave %v, and the others haven't", flaw))
 	case b.trial.canary.InTime < minCanaryQueries:

@@ -20,7 +20,7 @@ const minFlawed = 3
 // deviations more. u counts one more flawed answer than they gave, so few answers prove little. For example, if they gave none
 // in 950, then 3 of the canary's 50 are too many. If they gave one in ten, it may give one in five.
 func (c *comparison) flawFailure() string {
-	answers, others := float64(c.canary.Queries-c.canary.Refused), float64(c.others.Queries-c.others.Refused)
+	answers, others := float64(c.canary.Scanned), float64(c.others.Scanned)
 	for flaw := range tensor.NumFlaws {
 		bad, othersBad := float64(c.canary.Flawed[flaw]), float64(c.others.Flawed[flaw])
 		usual := (othersBad + 1) / (others + 1)

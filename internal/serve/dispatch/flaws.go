@@ -21,10 +21,13 @@ func (q *query) noteFlaws(v *version, model *wire.Model, rows int, body []byte) 
 		precision := tensor.Scoring(model, q.format).Scores
 		found = tensor.FlawsOfScores(precision, body[:rows*q.format.ScoreBytes(precision)])
 	}
+	if !q.scanned {
+		v.track.usage.Scanned++
+	}
 	for flaw := range tensor.NumFlaws {
 		if found.Has(flaw) && !q.flaws.Has(flaw) {
 			v.track.usage.Flawed[flaw]++
 		}
 	}
-	q.flaws |= found
+	q.scanned, q.flaws = true, q.flaws|found
 }

@@ -30,6 +30,9 @@ func TestASplitQueryCountsOnceForEachFlawOfItsOutputs(t *testing.T) {
 	output := tensor.Tensor{Name: "y", Datatype: tensor.Float32, Shape: []int64{2}, Raw: scores(math.NaN(), math.Inf(-1))}
 	typed.noteFlaws(v, model, 2, wire.NewTable(nil).Add(output.Column(true)))
 
+	if got := v.track.usage.Scanned; got != 2 {
+		t.Errorf("the version counts %d scanned queries, and not 2", got)
+	}
 	if want := [tensor.NumFlaws]uint64{tensor.HasNaN: 2, tensor.HasMinusInfinity: 1, tensor.NoneFinite: 1}; v.track.usage.Flawed != want {
 		t.Errorf("the version counts %v, and not %v", v.track.usage.Flawed, want)
 	}

@@ -65,7 +65,8 @@ type query struct {
 	unplaced  bool // it waits for a machine. See place.go.
 	passedOn  bool // it was sent on to another cell, which counts it in its summary
 
-	flaws tensor.Flaws // of its outputs so far
+	scanned bool         // some of its outputs have been looked at
+	flaws   tensor.Flaws // of those
 }
 
 // queryPool reuses queries and their buffers, so that steady load allocates nothing.
@@ -100,7 +101,7 @@ func (p *queryPool) put(q *query) {
 	q.leaveVersion()
 	q.client, q.model, q.hasScore, q.hedged = nil, nil, nil, false
 	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
-	q.flaws = 0
+	q.scanned, q.flaws = false, 0
 	p.free = append(p.free, q)
 }
 
