@@ -31,4 +31,5 @@ What it costs: a caller who sends bad inputs only for one of the canary's shoppe
 ## Going back
 
 A model remembers the versions that have had all its queries and weren't taken back, and a rollout of one of those skips its canary. The list of versions can't say that, since a version leaves it two rollouts later.
-The canary is skipped even if the command or the file gives one. A file's `canary` is written once, for new versions, and is still there on the day that someone goes back.
+The canary is skipped even if the file gives one. A file's `canary` is written once, for new versions, and is still there on the day that someone goes back.
+At first a command's `--canary` was ignored too, with no word. It is typed for that one rollout, as when an old version may no longer suit today's queries, so it now counts.

@@ -102,7 +102,7 @@ type rolloutCommand struct {
 	waitFlags
 	ID       string        `arg:"" name:"name/version" help:"The model and its version, such as ranker/2."`
 	Catalog  string        `placeholder:"FILE" help:"The version's own profiles. Default: those of the version that serves now."`
-	Canary   float64       `default:"5" placeholder:"PERCENT" help:"Its share of the shoppers while it is compared with the others; 0 skips that. Default: 5."`
+	Canary   *float64      `placeholder:"PERCENT" help:"Its share of the shoppers while it is compared with the others; 0 skips that. Default: 5, or 0 for going back to a version that had them all."`
 	Bake     time.Duration `default:"1m" placeholder:"D" help:"How long to compare it. Default: 1m."`
 	To       float64       `default:"100" placeholder:"PERCENT" help:"Its share of the shoppers at the end. Default: 100."`
 	Demand   float64       `placeholder:"RATE" help:"The model's demand, in queries a second. A new model needs one."`
@@ -115,8 +115,11 @@ type rolloutCommand struct {
 func (c *rolloutCommand) Run(ctx context.Context) error {
 	id := catalog.ParseModelID(c.ID)
 	r := &admin.Rollout{
-		Model: id.Model, Version: id.Version, Canary: new(c.Canary / 100), To: new(c.To / 100), BakeSeconds: new(c.Bake.Seconds()),
+		Model: id.Model, Version: id.Version, To: new(c.To / 100), BakeSeconds: new(c.Bake.Seconds()),
 		DeadlineMS: float64(c.Deadline) / float64(time.Millisecond), Products: c.Products, MemoryGB: c.MemoryGB, MinZones: c.MinZones,
+	}
+	if c.Canary != nil {
+		r.Canary = new(*c.Canary / 100)
 	}
 	change, err := admin.Change{Rollout: r}, id.Check()
 	if c.Demand != 0 {

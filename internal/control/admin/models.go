@@ -58,7 +58,7 @@ func (r *Rollout) edit(e *edits.Edit) (err error) {
 	e.Rollout = &edits.RolloutEdit{
 		ModelID: catalog.ModelID{Model: r.Model, Version: r.Version}, Canary: rollout.WeightOf(canary), Weight: rollout.WeightOf(to),
 		Bake: time.Duration(bake * float64(time.Second)), Deadline: time.Duration(r.DeadlineMS * float64(time.Millisecond)), Products: r.Products,
-		Footprint: store.Footprint{MemoryGB: r.MemoryGB, MinZones: r.MinZones},
+		Footprint: store.Footprint{MemoryGB: r.MemoryGB, MinZones: r.MinZones}, EvenIfProven: r.Canary != nil,
 	}
 	if r.Catalog != "" {
 		e.Rollout.Catalog, err = catalog.Parse("the catalog", []byte(r.Catalog))

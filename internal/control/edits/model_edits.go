@@ -28,6 +28,8 @@ type RolloutEdit struct {
 	Canary int           `json:"canary,omitempty"`
 	Bake   time.Duration `json:"bake,omitempty"`
 	Weight int           `json:"weight"`
+	// EvenIfProven is as in rollout.Command.
+	EvenIfProven bool `json:"even_if_proven,omitempty"`
 	// What the Footprint leaves at 0 stays as the model has it.
 	store.Footprint
 }
@@ -102,7 +104,7 @@ func (ed Editor) rollOut(d *store.Draft, edit *Edit) error {
 	}
 	m = d.EditModel(e.Model)
 	m.MinZones = cmp.Or(e.MinZones, m.MinZones)
-	m.Start(rollout.Command{Version: e.Version, Canary: e.Canary, Weight: e.Weight, Bake: e.Bake})
+	m.Start(rollout.Command{Version: e.Version, Canary: e.Canary, Weight: e.Weight, Bake: e.Bake, EvenIfProven: e.EvenIfProven})
 	ed.ForgetCanary(m)
 	d.Note("%s to be rolled out to %s of the shoppers", m.ID(m.Version(e.Version)), rollout.Percent(e.Weight))
 	return nil

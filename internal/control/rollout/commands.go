@@ -17,6 +17,8 @@ type Command struct {
 	Version        string
 	Canary, Weight int
 	Bake           time.Duration
+	// EvenIfProven keeps the canary on the way back too. It says that the operator asked for one in this very command.
+	EvenIfProven bool
 }
 
 // Prepare notes what a rollback of a version's rollout will return to, or says why it can't be rolled out now. A second command
@@ -52,7 +54,7 @@ func (m *Model) Hold(ratedQPS, demandQPS float64) {
 // Start sets the goals for a rollout that has been prepared, and whose version is listed.
 func (m *Model) Start(c Command) {
 	was, aims, v := m.Rollout, m.Aims(), m.Version(c.Version)
-	if m.isProven(c.Version) {
+	if m.isProven(c.Version) && !c.EvenIfProven {
 		c.Canary = 0
 	}
 	m.Rollout = Rollout{Version: c.Version, Weight: c.Weight, Bake: c.Bake, Phase: Shifting}
