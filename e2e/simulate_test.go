@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -53,4 +54,23 @@ func TestRolesThatAreStartedByHandSimulateOnlyOnRequest(t *testing.T) {
 	u.env = nil
 	u.start(worker...).awaitText("no dispatcher has taken this machine")
 	u.expectExit(1, "ftp", append(worker, "--model=ftp://127.0.0.1:1/v2/models/m")...)
+}
+
+func TestABuiltInCatalogStillAsksOnceTheSettingsFileHasGone(t *testing.T) {
+	u := newUser(t)
+	u.env = []string{"LARKSPUR_SIMULATE=false"}
+	u.start("certs").succeed()
+	file := u.write("s.yaml", "{name: s, catalog: larkspur, budget_usd_per_hour: 1, demand_qps: 5, classes: [{name: c, share: 1, deadline: 3s, sizes: [[2, 1]]}]}")
+	admin := freeAddr(t)
+	args := []string{"controller", "--controllers", freeAddr(t), "--index=0", "--dir", u.path("log"), "--admin", admin, "--registrars=127.0.0.1:1", "--cloud=127.0.0.1:1"}
+	founder := u.start(append(args, "--settings", file, "--new-cluster")...)
+	founder.awaitText(`"saved"`)
+	founder.signal(syscall.SIGKILL)
+	founder.exit()
+
+	u.start(append(args, "--settings", u.path("gone.yaml"))...).awaitText(`"leader":true`)
+	u.start("budget", "0.9", "--admin", admin).succeed()
+	if export := u.start("export", "--admin", admin).succeed(); strings.Contains(export, "real: true") {
+		t.Errorf("the export is\n%s", export)
+	}
 }

@@ -20,6 +20,7 @@ The cost is that a simulated cluster becomes real for good if one controller is 
 ## Details that took a second try
 
 - A built-in catalog was first recognised by where its file came from. `larkspur up scenarios/peak.yaml` in a clone reads the same catalog from disk, and would have rented nothing. It is now recognised by its content.
+- A controller first looked for built-in catalogs only in its `--settings` file, which is only for founding. A restart after that file was moved, or had a typo, made the cluster real for good. The saved catalog now counts too.
 - The saved settings had two marks, one in the catalog and one beside it, and a new catalog overwrote the first. Ending the simulation now sets both, and nothing else writes either. The planner reads the catalog's, so a real pool with an unmarked catalog is now rated as one with a marked catalog always was.
 - With the mark in the cluster and not in the file, `diff` showed a difference that no apply could remove. The merge now reads every catalog of a real cluster as marked, in the last file too.
 - A model's own catalog could say `real: true`, and the founding dropped that. Any real catalog in a file now makes the cluster real.

@@ -84,8 +84,9 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 	if err != nil && founding {
 		return err
 	}
-	readable, _ := c.readSettings() // nil if it isn't
-	opts.RealOnly = c.realOnly(readable)
+	if readable, _ := c.readSettings(); c.realOnly(readable) { // the file may be gone, so the saved catalog may still ask
+		opts.MaySimulate = settings.HasBuiltInCatalog
+	}
 	opts.NoInitial, opts.Secret, opts.Initial.Registrars = err, rand.Text(), c.Registrars
 	opts.FirstCluster = c.FirstCluster
 	disk, err := consensus.OpenDisk(c.Dir)

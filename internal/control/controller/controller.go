@@ -32,9 +32,9 @@ type Options struct {
 	FirstCluster bool
 	// Initial becomes version 1. It is ignored once there is one.
 	Initial store.Settings
-	// RealOnly says that the provider could start simulated machines, and nobody has asked for them. This controller then ends
-	// their use if it leads.
-	RealOnly bool
+	// MaySimulate reports whether a cluster with those settings may go on using simulated machines. If not, this controller ends
+	// their use when it leads. Nil allows them.
+	MaySimulate func(*store.Settings) bool
 	// Dispatchers is how many to wait for, a few seconds at most, before the first pool is planned.
 	Dispatchers int
 	// NoInitial says why there is no Initial. It stops the controller if it turns out to need them.

@@ -165,7 +165,7 @@ func (l *leader) round() {
 		l.rebuildPool(d)
 		l.fleet.Advance(d, now)
 		l.fleet.TakeBackProtected(d, l.state.SetIn)
-		realmodel.Follow(d, l.presence, l.holdings, l.env.Now(), l.opts.RealOnly)
+		realmodel.Follow(d, l.presence, l.holdings, l.env.Now(), l.opts.MaySimulate)
 		l.fleet.DrainRolledBack(d, &l.state)
 		l.fleet.DropRetired(d)
 		l.readGauges(d, now)

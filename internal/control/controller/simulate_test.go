@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/control/edits"
+	"larkspur/internal/control/store"
 	"larkspur/lab/cloud"
 )
 
@@ -13,7 +14,7 @@ func TestALeaderThatWasNotAskedToSimulateEndsASimulation(t *testing.T) {
 	t.Parallel()
 	r := ready(t, settings(100, 3000))
 	for _, c := range r.controllers {
-		c.opts.RealOnly = true
+		c.opts.MaySimulate = func(*store.Settings) bool { return false }
 	}
 	r.nodes[r.leading()].Kill()
 	r.await("the release of the simulated machines", 15*time.Second, func() bool { return r.billed == 0 })

@@ -28,10 +28,10 @@ type follower struct {
 	now      time.Duration
 }
 
-// Follow writes into a draft whatever the machines' reports of their models call for. realOnly says that nobody has asked
-// this controller for simulated machines.
-func Follow(d *store.Draft, serving *presence.Tracker, held *holdings.Tracker, now time.Duration, realOnly bool) {
-	if realOnly {
+// Follow writes into a draft whatever the machines' reports of their models call for. maySimulate, unless it is nil,
+// reports whether anyone has asked this controller for simulated machines.
+func Follow(d *store.Draft, serving *presence.Tracker, held *holdings.Tracker, now time.Duration, maySimulate func(*store.Settings) bool) {
+	if s := d.Settings(); maySimulate != nil && !s.RealModel && !maySimulate(s) {
 		d.EndSimulation("the leader wasn't started with --simulate")
 	}
 	f := follower{serving, held, now}

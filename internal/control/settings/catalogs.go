@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/input"
 	"larkspur/internal/control/manifest"
+	"larkspur/internal/control/store"
 )
 
 // ReadCatalog reads the catalog that v holds, or names.
@@ -34,6 +35,14 @@ func (s *Cluster) readOwnCatalog(v input.Value) catalog.Catalog {
 // isBuiltIn reports whether a catalog says exactly what a built-in one says. So catalogs/larkspur.yaml in a clone is built in too.
 func isBuiltIn(c catalog.Catalog) bool {
 	return slices.ContainsFunc(builtInCatalogs(), func(b catalog.Catalog) bool { return b.Name == c.Name && manifest.Same(b, c) })
+}
+
+// HasBuiltInCatalog reports whether a running cluster's catalog is a built-in one, unchanged, and no model or version has another.
+func HasBuiltInCatalog(s *store.Settings) bool {
+	c := s.Describe()
+	isOwn := func(v manifest.Version) bool { return v.Catalog != &c.Catalog }
+	hasOwn := func(m manifest.Model) bool { return slices.ContainsFunc(c.VersionsOf(&m), isOwn) }
+	return isBuiltIn(c.Catalog) && !slices.ContainsFunc(c.Models, hasOwn)
 }
 
 var builtInCatalogs = sync.OnceValue(func() (all []catalog.Catalog) {

@@ -21,5 +21,8 @@ func TestOnlyUnchangedBuiltInCatalogsAskForSimulatedMachines(t *testing.T) {
 		if err := input.ReadYAML(input.Bytes("shop.yaml", []byte(rest+text)), s.ReadValue); err != nil || s.BuiltInCatalogs != want {
 			t.Errorf("%s: built in is %v, %v", text, s.BuiltInCatalogs, err)
 		}
+		if got := HasBuiltInCatalog(new(s.FirstVersion("", nil))); got != (want && len(s.OwnModels) == 0) {
+			t.Errorf("%s: once saved, built in is %v", text, got)
+		}
 	}
 }
