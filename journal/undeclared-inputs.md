@@ -29,7 +29,7 @@ No number of calls can show how a program reads its arguments, so a fourth fix w
 | `shopper` first | Chosen. It is the order of every example in the API's page. A model that reads its first input gets one value for N products, so its answer has the wrong length, and the worker refuses ranking queries with the flag's name |
 | no default: refuse ranking queries without the flag | Safest, but it stops every model that reads by name, which is most of them |
 | carry the request's order and datatypes inside the ranking query | Each version could then rebuild its own form. It needs a second description of tensors on the wire, and still can't hold IDs of the shape `[1, N]` |
-| give callers of `ranker` the model's own outputs | Callers who follow the manual read `scores`, and MLServer's output is `predict`. This was tried in an earlier fix, and undone. The gateway renames the output where `ranker` is only an alias |
+| give callers of `ranker` the model's own outputs | Callers who follow the manual read `scores`, and MLServer's output is `predict`. This was tried in an earlier fix, and undone. The worker renames the output where `ranker` is only an alias. At first the gateway did, and [chose wrongly during a canary](bugs/stock-ranking-queries-read-as-plain-tensors.md) |
 | keep a worker out if its model refuses the default trial | A model with one input, whose callers send just that, would never serve without a flag that no caller needs. So its trials fall back to the features alone. No caller's query changes, and `profile` refuses to time that guess |
 
 **A wrong guess on the way.** Sending every such request as the model's own tensors looked complete. But beside a version that declares its inputs, only the undeclared one fits them, so a 5% canary would have got every query. The gateway now reads a request by the signature of its shopper's version.

@@ -206,7 +206,9 @@ func (s *Signature) HasRows(input string) bool {
 }
 
 // Divides reports whether any query with the model's own tensors may be merged and split.
-func (s *Signature) Divides() bool { return len(s.RowInputs) > 0 }
+func (s *Signature) Divides() bool {
+	return len(s.RowInputs) > 0 || (s.ranksAsSent() && !s.Ranking.Whole)
+}
 
 // Divisible reports whether a query with these inputs, which asks for these outputs, may be merged and split. The use of
 // each tensor must be declared. An output for the whole query may depend on all of its rows, as a mean does, so it forbids both.
@@ -289,7 +291,7 @@ func (s *Signature) TakesAsSent(inputs []Tensor, outputs []string) bool {
 // isOwnSingleRow reports whether a request with one product, and so a shopper in each row, is meant as the model's own. It isn't if it
 // has exactly a ranking query's shapes, unless it would lose an output as one, and the model's answer has its scores by that name too.
 func (s *Signature) isOwnSingleRow(inputs []Tensor) bool {
-	products := Find(inputs, "products")
+	products := Find(inputs, productsInput)
 	if len(s.Inputs) == 0 || products == nil || products.Len() != 1 {
 		return false
 	}
@@ -301,7 +303,11 @@ func (s *Signature) isOwnSingleRow(inputs []Tensor) bool {
 // the model as it was sent. There none is marked, and Rows is only a measure of its work.
 func (s *Signature) Query(inputs []Tensor, outputs []string) (Part, error) {
 	p := Part{Rows: 1, Inputs: inputs, ByRow: make([]bool, len(inputs)), Outputs: outputs}
-	if err := s.Check(inputs, outputs); err != nil {
+	s, outputs, err := s.Resolve(inputs, outputs)
+	if err == nil {
+		err = s.Check(inputs, outputs)
+	}
+	if err != nil {
 		return p, err
 	}
 	var free, declared []int // the inputs' first dimensions, but for the single rows that are declared
@@ -331,6 +337,7 @@ func (s *Signature) Query(inputs []Tensor, outputs []string) (Part, error) {
 	for i := range inputs {
 		p.ByRow[i] = p.ByRow[i] && divisible && inputs[i].Rows() == p.Rows
 	}
+	s.keepRankingInputs(&p)
 	return p, nil
 }
 

@@ -79,7 +79,7 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	m := &j.request.meter
 	ids := payload.New(firstBufferBytes)
 	defer ids.Release()
-	j.Query, j.request.form, f = s.readQuery(ids.Bytes(), r, deadline)
+	j.Query, j.request.unchangedFor, f = s.readQuery(ids.Bytes(), r, deadline)
 	if f != nil {
 		return f
 	}

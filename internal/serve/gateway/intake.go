@@ -33,12 +33,13 @@ type request struct {
 	open      bool          // it counts among its connection's open queries
 	model     string        // as it named it
 	guessed   bool          // it was read with no signature to go by
-	form      scoresForm    // of its answer
 	admitted  bool          // on its start, so the fronts no longer shed it
 	shed      bool          // its front has no CPU for it, so decoding need only find its ID
 	text      int64         // the bytes of its body that are not raw tensors
 	inflation time.Duration // that its body took on its front
 	failure   *failure      // if set, the job never goes to the loop
+
+	unchangedFor string // the version that must get this ranking query as it was sent, if one must
 }
 
 // spareJobs are empty. A flood's garbage would have the collector slow every loop several times a second.

@@ -55,8 +55,8 @@ func isOtherInput(t oip.Tensor) bool {
 }
 
 // readQuery returns a query that points at the request's tensors, and at ids. A request that could be of either kind is a ranking query if it names
-// "ranker", unless that is the model's own name.
-func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q route.Query, form scoresForm, f *failure) {
+// "ranker", unless that is the model's own name. unchanged is as unchangedFor returns it.
+func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q route.Query, unchanged string, f *failure) {
 	served := s.candidates(r.Version)
 	scorers := s.scorers(r, served)
 	ranks := len(served) == 0 || slices.ContainsFunc(served, takesRanking)
@@ -65,7 +65,8 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	var err error
 	meantAsOwn := func() bool { return r.Model != Model || !isRanking(r) || s.goesAsSent(r, scorers) }
 	if !simulated && (!ranks || meantAsOwn()) {
-		form = askForScores(r, scorers)
+		unchanged = unchangedFor(r, scorers)
+		askForScores(r, scorers)
 		q, err = choice.Pack(&route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline})
 		ranks = ranks && err != nil && resemblesRanking(r) && !slices.ContainsFunc(scorers, takesAnyInputs)
 	}
@@ -79,11 +80,11 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	}
 	switch {
 	case errors.Is(err, route.ErrNotServing):
-		return q, form, unavailable.because(err.Error())
+		return q, unchanged, unavailable.because(err.Error())
 	case err != nil:
-		return q, form, &failure{kind: invalid, cause: err.Error(), id: r.ID}
+		return q, unchanged, &failure{kind: invalid, cause: err.Error(), id: r.ID}
 	}
-	return q, form, nil
+	return q, unchanged, nil
 }
 
 // resemblesRanking reports whether a request is a ranking query, or is for "ranker" and has one of such a query's inputs.
@@ -98,11 +99,12 @@ var causeUnknownModel = []byte("no machine had said what the model takes when th
 
 // misread reports whether a real model's result may be for other tensors than the caller meant. A request that is read before
 // any signature is known goes as a ranking query, so that it counts as demand, and a machine may have joined by then.
-// A ranking query may likewise reach a version that the gateway didn't expect, and that must get the request unchanged.
+// A ranking query may likewise reach a version that the gateway didn't expect, and that must get the request unchanged, or the reverse.
 func (j *Job) misread(r *route.Result) bool {
 	guessedForReal := j.request.guessed && r.Model.Real
 	remade := !j.Query.Rows.Format.IsColumnar() && takesAnyInputs(r.Model)
-	return (guessedForReal || remade) && (r.Outcome == wire.Predicted || r.Outcome == wire.Invalid)
+	unconverted := j.request.unchangedFor != "" && j.request.unchangedFor != r.Model.Version && convertsByFlags(r.Model)
+	return (guessedForReal || remade || unconverted) && (r.Outcome == wire.Predicted || r.Outcome == wire.Invalid)
 }
 
 // goesAsSent reports whether a request for "ranker" that has a ranking query's tensors is meant as the model's own: if the model
@@ -126,9 +128,6 @@ func (j *Job) modelsAnswer() (answer tensor.Answer, f *failure) {
 	var err error
 	if j.Query.Rows.Format.IsColumnar() {
 		answer, err = tensor.Join(r.Body, rows)
-		if err == nil {
-			answer.Outputs, err = j.request.form.apply(answer.Outputs, rows, j.Query.Rows.Count)
-		}
 	} else {
 		var ranked tensor.RankingAnswer
 		ranked, err = tensor.JoinRanking(r.Body, rows, &r.Model)

@@ -42,3 +42,20 @@ func TestARankingQueryIsNotAnsweredByAVersionThatMustGetTheRequestUnchanged(t *t
 		}
 	}
 }
+
+func TestARequestThatWentUnchangedIsNotAnsweredByAVersionWhoseFlagsConvertIt(t *testing.T) {
+	own := wire.Model{Name: Model, Version: "2", Real: true, Signature: undeclared.Signature}
+	flagged := wire.Model{Name: Model, Version: "1", Real: true, Signature: (&tensor.Signature{Ranker: true}).Encode()}
+	id := func(name string) oip.Tensor {
+		return oip.Tensor{Name: name, Datatype: oip.Uint64, Shape: []int64{1}, Raw: make([]byte, 8)}
+	}
+	s, j := &State{known: []wire.Model{own}, listed: &config.Model{Name: Model, Versions: []config.ModelVersion{{}}}}, new(Job)
+	j.Query, j.request.unchangedFor, _ = s.readQuery(nil, &oip.Request{ID: "q", Model: Model, Inputs: []oip.Tensor{id(Shopper), id(Products)}}, time.Second)
+	for m, want := range map[wire.Model]bool{own: false, flagged: true} {
+		var r route.Result
+		r.Outcome, r.Model = wire.Predicted, m
+		if got := j.misread(&r); got != want {
+			t.Errorf("version %s: misread is %v", m.Version, got)
+		}
+	}
+}

@@ -23,6 +23,7 @@ type member struct {
 	divisible bool // its outputs are cut by row
 	alone     bool // it shares no request
 	unusual   bool // it names an output that the model may give only if it is named
+	ranks     bool // it asks for tensor.WorkersScores
 }
 
 // group sorts the parts that hold the model's own tensors into those that can share a request.
@@ -57,17 +58,23 @@ func (b *batch) group(parts []wire.Rows) (groups [][]member, err error) {
 
 // prepare checks a part, whose sender may have known another version's signature, and repeats the inputs that may be.
 func (c *Codec) prepare(m *member) error {
-	s := &c.signature
-	if err := s.Check(m.Inputs, m.Outputs); err != nil {
+	s, outputs, err := c.signature.Resolve(m.Inputs, m.Outputs)
+	if err == nil {
+		err = s.Check(m.Inputs, outputs)
+	}
+	if err != nil {
 		return err
 	}
-	m.divisible = slices.Contains(m.ByRow, true)
-	if !m.divisible {
-		if c.options.MaxRows > 0 { // one that is over it can only be refused
-			if cut := c.cuttable(&m.Part); cut != nil && cut.Rows > c.options.MaxRows {
-				m.Part = *cut
-			}
+	m.divisible, m.ranks = slices.Contains(m.ByRow, true), tensor.AsksForScores(m.Outputs)
+	if !m.divisible && c.options.MaxRows > 0 { // one that is over it can only be refused
+		if cut := c.cuttable(&m.Part); cut != nil && cut.Rows > c.options.MaxRows {
+			m.Part = *cut
 		}
+	}
+	if m.ranks {
+		m.askForScores(outputs)
+	}
+	if !m.divisible {
 		return nil
 	}
 	divisible := s.Divisible(m.Inputs, m.Outputs)
@@ -123,7 +130,7 @@ func (m *member) mayJoin(group []member) bool {
 // order of the inputs counts too: with content_type=pd it is the order of a table's columns, and some servers read only the first.
 func (m *member) mergesWith(other *member) bool {
 	eitherAlone := m.alone || other.alone
-	if eitherAlone || !slices.Equal(m.ByRow, other.ByRow) || !sameOptions(&m.Options, &other.Options) {
+	if eitherAlone || m.ranks != other.ranks || !slices.Equal(m.ByRow, other.ByRow) || !sameOptions(&m.Options, &other.Options) {
 		return false
 	}
 	for i := range m.Inputs {
@@ -174,7 +181,9 @@ func (b *batch) run(group []member) error {
 	merged, divisible := b.merge(group), group[0].divisible
 	oneWholeQuery := !divisible || (b.unsplit && len(group) == 1)
 	answer, err := b.call(&merged, 0, oneWholeQuery, func(r *oip.Response, rows int) ([]oip.Tensor, error) {
-		if divisible && len(merged.Outputs) == 0 { // or one query's input could cost the others an output
+		if group[0].ranks {
+			return b.codec.ranker.takeAsScores(r, &merged, rows)
+		} else if divisible && len(merged.Outputs) == 0 { // or one query's input could cost the others an output
 			for _, name := range b.codec.defaults {
 				if tensor.Find(r.Outputs, name) == nil {
 					return nil, errNoOutput(name)
@@ -200,6 +209,9 @@ func (b *batch) run(group []member) error {
 		add := func(i int) {
 			table = table.Add(columns[i].Slice(merged.Rows, from, m.Rows))
 			table = tensor.AddOutputParameters(table, outputs[i].Name, outputs[i].Parameters)
+		}
+		if m.ranks {
+			m.Outputs = nil // there is only the one, under another name than was asked for
 		}
 		for i := 0; i < len(outputs) && len(m.Outputs) == 0; i++ {
 			add(i)

@@ -117,3 +117,27 @@ func (c *Codec) findTrial(one tensor.Part, rows int, failure error, infer Infer)
 	c.options.Sample, c.unsure = &oip.Request{Inputs: alone.Inputs}, true
 	return alone, true
 }
+
+// askForScores makes a part that asks for tensor.WorkersScores ask for the outputs that this stands for.
+func (m *member) askForScores(outputs []string) {
+	parameters := m.OutputParameters[tensor.WorkersScores]
+	if len(outputs) == 0 && !parameters.IsZero() { // they need an output to go with
+		outputs = []string{tensor.Scores}
+	}
+	m.Outputs, m.OutputParameters = outputs, nil
+	for _, name := range outputs {
+		m.SetOutputParameters(name, parameters)
+	}
+}
+
+// takeAsScores returns the scores in the answer to a call that holds so many rows of such a part, as the output tensor.Scores.
+func (r *ranker) takeAsScores(response *oip.Response, p *tensor.Part, rows int) ([]oip.Tensor, error) {
+	if !slices.Contains(p.ByRow, true) { // its rows are then only a measure of its work
+		rows = tensor.Products(p.Inputs)
+	}
+	outputs, err := r.takeScores(response, rows)
+	if err == nil {
+		outputs[0].Name = tensor.Scores
+	}
+	return outputs, err
+}

@@ -1,0 +1,103 @@
+package oipbackend_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"larkspur/client"
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/serve/oip"
+	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/tiny"
+)
+
+// personal is a model that declares nothing. A score is the sum of the row's first feature, its product, the call's first shopper and
+// the number of request bytes. Shoppers below known count as 0, like those with no embedding.
+func personal(name string, known uint64) script {
+	return script{name: name, version: "1", model: func(in []oip.Tensor) []oip.Tensor {
+		shoppers, _ := client.Values[uint64](in, "shopper")
+		products, _ := client.Values[uint64](in, "products")
+		values := firsts(in)
+		for i := range values {
+			values[i] += float32(products[i] % 1000)
+			if shoppers[0] >= known {
+				values[i] += float32(shoppers[0] % 1000)
+			}
+			if entry := tensor.Find(in, "request_bytes"); entry != nil {
+				values[i] += float32(len(entry.Raw))
+			}
+		}
+		return scoresOf(values)
+	}}
+}
+
+// stockRanking returns a ranking query's tensors, with products of that shape.
+func stockRanking(shopper uint64, shape ...int) []oip.Tensor {
+	products := make([]uint64, slices.Max(shape))
+	for i := range products {
+		products[i] = uint64(i)
+	}
+	return []oip.Tensor{client.NewTensor("shopper", []uint64{shopper}, 1), client.NewTensor("products", products, shape...), features(1, len(products))}
+}
+
+func TestPerRowCutsAndMergesOnlyTheProductsOfAStockRankingQuery(t *testing.T) {
+	const known = 1 << 62 // so that no probe sees that the shopper matters
+	for _, name := range []string{"ranker", "shop"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := personal(name, known)
+			f := newFront(t, serve(t, s).url+"?per_row=*&max_batch_size=8")
+			f.awaitGateway()
+			check := func(what string, request []oip.Tensor) {
+				got, err := f.post("ranker", request...)
+				f.expect(what, s.model(request), got, err)
+			}
+			together(40, func(i int) { check("one product", stockRanking(known+uint64(i), 1)) })
+			check("products in one row", stockRanking(known, 1, 20))
+			check("a request byte for each product", append(stockRanking(known, 20), client.NewTensor("request_bytes", bytes.Repeat([]byte{1}, 20), 20)))
+		})
+	}
+}
+
+func TestAStockRankingQueryIsDividedWhereverTheGoClientsIs(t *testing.T) {
+	const most = 8
+	for _, settings := range []string{"per_row=*", "per_row=features,scores"} {
+		t.Run(settings, func(t *testing.T) {
+			t.Parallel()
+			s := personal("shop", 0).refusing(func(in []oip.Tensor) bool { return len(firsts(in)) > most })
+			f, request := newFront(t), stockRanking(42, 3*most)
+			f.cluster.AddServerWith(serve(t, s).url+fmt.Sprintf("?%s&max_batch_size=%d", settings, most), oipbackend.Names{Scores: "scores"})
+			f.awaitGateway()
+			got, err := f.post("ranker", request...)
+			f.expect("the answer", s.model(request), got, err)
+		})
+	}
+}
+
+func TestEachVersionThatDeclaresNoInputsScoresByItsOwnOutput(t *testing.T) {
+	t.Parallel()
+	f := newFront(t)
+	var asked [2]atomic.Int64
+	for i, output := range []string{"clicks", "sales"} {
+		s := script{name: "shop", version: fmt.Sprint(i + 1), model: func(in []oip.Tensor) []oip.Tensor {
+			values := firsts(in)
+			if values[0] == 77 {
+				asked[i].Add(1)
+			}
+			other := map[string]string{"clicks": "sales", "sales": "clicks"}[output]
+			return []oip.Tensor{client.NewTensor(output, values, len(values)), client.NewTensor(other, make([]float32, len(values)), len(values))}
+		}}
+		f.cluster.AddServerWith(serve(t, s).url, oipbackend.Names{Scores: output})
+	}
+	f.awaitGateway()
+	tiny.Eventually(t, "both versions score", func() bool {
+		together(10, func(int) {
+			got, err := f.post("ranker", append(stockRanking(42, 1)[:2], features(77, 1))...)
+			f.expect("the answer", scoresOf([]float32{77}), got, err)
+		})
+		return t.Failed() || min(asked[0].Load(), asked[1].Load()) > 10
+	})
+}
