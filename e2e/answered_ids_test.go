@@ -74,6 +74,16 @@ func TestTheIDsOfAProxyThatRunsOrHasLeftComeFree(t *testing.T) {
 		r.signal(syscall.SIGKILL)
 	}
 	startAll(1)
+	operate := func(args ...string) string {
+		return c.start(append(args, "--admin", strings.Join(c.Controllers, ","), "--credentials", c.Credentials)...).succeed()
+	}
+	// The word holds only for those that the leader has heard.
+	c.await("all three to wait for the word", func() bool {
+		_, waiting, _ := strings.Cut(operate("members"), "all earlier registrars at ")
+		addrs, _, _ := strings.Cut(waiting, " have stopped")
+		return len(strings.Fields(addrs)) == len(pids)
+	})
+	operate("members", "forget")
 	for _, id := range ids {
 		c.await(id+" to come free", func() bool { return ask(id) == http.StatusOK })
 	}
