@@ -59,6 +59,9 @@ func newCall(q *route.Query, model string, giveUp time.Time) *call {
 	rows := &q.Rows
 	c := spareCalls.Get().(*call)
 	*c = call{handle: q.Handle, giveUp: giveUp, own: rows.Format.IsColumnar(), hollow: rows.Format == wire.Format{}, ids: c.ids[:0], kept: c.kept[:0]}
+	if c.hollow {
+		c.kept = nil // or every pooled call would come to hold the room of the largest query
+	}
 	c.shapes = [4]int64{1, int64(rows.Count)}
 	c.request = oip.Request{Model: model, ID: hex.EncodeToString(binary.BigEndian.AppendUint64(nil, q.Key)), Timeout: q.Deadline}
 	c.request.LeastScored = float64(q.Least) / float64(rows.Count)

@@ -8,9 +8,9 @@ import (
 	"larkspur/lab/cost"
 )
 
-// maxSpare bounds how many spare buffers a lane keeps, as one that receives more than it sends would collect them for
-// ever.
-const maxSpare = 4096
+// maxSpareBytes bounds the spare buffers that a lane keeps. One that receives more than it sends would collect them for ever, and
+// each grows to the largest packet that it has carried.
+const maxSpareBytes = 16 << 20
 
 // Lane is a group of nodes that take their turns one at a time. Lanes run side by side, a Hop at a time, which is safe
 // because nothing that a node sends can arrive sooner.
@@ -31,14 +31,15 @@ type Lane struct {
 
 	windows uint64 // the number of the current one, from 1
 
-	wire    wire     // packets within the lane
-	inbound wire     // those from other lanes that arrive in this window
-	delayed wire     // those that have made their Hop, and take longer
-	merging []packet // scratch space for filling inbound
-	spare   [][]byte // buffers, the latest used on top
-	stalled []*conn  // those with packets held back by a cut
-	reports []func()
-	_       [cacheLine]byte // from the next lane
+	wire       wire     // packets within the lane
+	inbound    wire     // those from other lanes that arrive in this window
+	delayed    wire     // those that have made their Hop, and take longer
+	merging    []packet // scratch space for filling inbound
+	spare      [][]byte // buffers, the latest used on top
+	spareBytes int      // their capacity
+	stalled    []*conn  // those with packets held back by a cut
+	reports    []func()
+	_          [cacheLine]byte // from the next lane
 }
 
 // NewLane adds a lane. It must be called before the world first runs.
@@ -120,12 +121,13 @@ func (l *Lane) buffer() []byte {
 		return nil
 	}
 	b := l.spare[last]
-	l.spare = l.spare[:last]
+	l.spare[last] = nil
+	l.spare, l.spareBytes = l.spare[:last], l.spareBytes-cap(b)
 	return b
 }
 
 func (l *Lane) recycle(b []byte) {
-	if cap(b) > 0 && len(l.spare) < maxSpare {
-		l.spare = append(l.spare, b[:0])
+	if cap(b) > 0 && l.spareBytes+cap(b) <= maxSpareBytes {
+		l.spare, l.spareBytes = append(l.spare, b[:0]), l.spareBytes+cap(b)
 	}
 }

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -78,6 +79,9 @@ func (l *Lane) arrive(p packet) {
 		if c.held == nil {
 			l.stalled = append(l.stalled, c)
 		}
+		buffer := p.data // it may have room for megabytes, and a long cut holds thousands of pings
+		p.data = slices.Clone(buffer)
+		l.recycle(buffer)
 		c.held = append(c.held, p)
 	case c.node.dead && p.kind == packetDial:
 		c.send(packetClose, nil)

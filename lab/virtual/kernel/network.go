@@ -52,6 +52,7 @@ func (n *Network) Close() {
 	for _, p := range n.processes {
 		p.main.Kill()
 	}
+	n.ports, n.processes = nil, nil // a test's cleanups stay reachable until all its parallel siblings have ended
 }
 
 // Linux's range of local ports.
