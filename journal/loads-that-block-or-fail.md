@@ -15,6 +15,8 @@ Three servers held two copies each of four models, and a renewal's load held a s
 
 Two rules go with that. A timeout that overlaps a load counts against no version or query. And a machine doesn't start a load while it has the only copy of some version that isn't on a loading machine. That rule applies to every shared server, since nothing tells us beforehand whether one blocks.
 
+The pause first ended with the load's call. If that had only run out of time, the server was still silent, so the machine took batches and looked lost. The leader then ordered the same load on a second server, which hung too. The pause now ends when the server answers.
+
 **Cost.** In a small pool, loads go one machine at a time. A server that really hangs during a load is restarted after `load_timeout`, and not after about 10 s.
 
 ## A load that fails

@@ -40,9 +40,12 @@ func (l *loader) beginCall() (end func()) {
 	l.askIfBlocked()
 	return func() {
 		b.open--
-		if b.open == 0 {
-			b.until = l.env.Now() + blockedSlack
-			l.setBlocked(false)
+		if b.open > 0 {
+			return
+		}
+		b.until = l.env.Now() + blockedSlack
+		if b.blocked { // a call that has run out of time may hold the server still
+			l.ifAlive(func() { l.setBlocked(false) })
 		}
 	}
 }
@@ -61,7 +64,9 @@ func (l *loader) askIfBlocked() {
 		err = l.source.alive(ctx)
 	}, func() {
 		b.asking = false
-		l.setBlocked(b.open > 0 && errors.Is(err, context.DeadlineExceeded))
+		if b.open > 0 {
+			l.setBlocked(errors.Is(err, context.DeadlineExceeded))
+		}
 		l.askIfBlocked()
 	})
 }

@@ -37,6 +37,31 @@ func TestALoadThatBlocksItsServerIsNoCrash(t *testing.T) {
 	}
 }
 
+// A version that came back would be sent batches that get no answer. The leader would then take the machine for lost, and order the
+// same load on the next one before it heard of the failure.
+func TestVersionsStayPausedOnAServerThatIsStillSilentWhenItsLoadRunsOutOfTime(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	b := startSharedBoxWithin(t, 3*time.Second, "http", apart, mocktriton.Options{Blocks: true}, 1)
+	b.put("b", 1, mocktriton.Weights{Fault: mocktriton.HangsInLoad})
+	tiny.Eventually(t, "a/1 is held", func() bool {
+		if len(b.report.Load().Failed) > 0 { // the host has stalled
+			b.order()
+		}
+		b.order("a/1")
+		return len(b.report.Load().Held) == 1
+	})
+	b.order("a/1", "b/1")
+	tiny.Eventually(t, "a/1 is paused", func() bool { return len(b.report.Load().Held) == 0 })
+	tiny.Eventually(t, "b/1 fails", func() bool {
+		h := b.report.Load()
+		if len(h.Held) > 0 {
+			t.Fatal("a/1 is back, on a server that answers nothing")
+		}
+		return len(h.Failed) > 0
+	})
+}
+
 func TestALoadWaitsForTheMemoryOfASlowUnload(t *testing.T) {
 	long.Test(t)
 	b := newSharedBox(t, "grpc", apart, mocktriton.Options{UnloadTakes: 6 * time.Second})

@@ -44,6 +44,10 @@ func newSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options) *sh
 }
 
 func startSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options, slots int, start ...string) *sharedBox {
+	return startSharedBoxWithin(t, time.Minute, scheme, layout, o, slots, start...)
+}
+
+func startSharedBoxWithin(t *testing.T, loadTimeout time.Duration, scheme, layout string, o mocktriton.Options, slots int, start ...string) *sharedBox {
 	b := &sharedBox{T: t}
 	b.report.Store(new(wire.Holdings))
 	o.Repository = mocktriton.Repository(t.TempDir())
@@ -62,7 +66,7 @@ func startSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options, s
 		b.confirm(b.report.Load())
 	}})
 	address := map[string]string{"http": b.HTTP, "grpc": b.GRPC}[scheme]
-	b.name = b.cluster.AddShared(scheme+"://"+address+"/v2/models/"+layout+"?per_row=*", time.Minute, start...)
+	b.name = b.cluster.AddShared(scheme+"://"+address+"/v2/models/"+layout+"?per_row=*", loadTimeout, start...)
 	b.client = dial(t, b.cluster.Dispatchers[0].Addr, tiny.Deadline)
 	return b
 }
