@@ -23,11 +23,11 @@ The third point sank the first design, which made a plain load and then compared
 | each worker remembers what it loaded | not enough: a new machine remembers nothing. It is kept for a server's restart, where it lets the worker restore the old configuration |
 | the leader compares the machines' reports, and saves nothing | not built. After a rollback or a full restart there is no report to compare with |
 | the leader saves the whole configuration, and machines load by override | not built. New machines could then load the old version after the file has changed, but gRPC can't send it, `instance_group` differs by host, and every order would carry kilobytes for each version |
-| **the leader saves a digest of 16 characters, and a copy serves only once its order names it** | built |
+| **the leader saves a short digest, and a copy serves only once its order names it** | built |
 
 A first copy could have served at once and been checked later. But a founding loads on all machines together, and two that differ would share queries until the next order. Waiting costs one save for each version.
 
-The digest leaves out the fields that only schedule calls, so that tuning isn't refused, and the fields that are zero, so that a release of Triton with a new field changes nothing. It keeps every field that it doesn't know. A GPU and a CPU often need different files, so each type has its own digest. Under `{model}/versions/{version}` the pool has only one: there the file is edited as a matter of course, and a type's first machine would otherwise settle an old version with the new file.
+The digest leaves out the fields that only schedule calls, so that tuning isn't refused, and the fields that are zero, so that a release of Triton with a new field changes nothing. It keeps every field that it doesn't know. A GPU and a CPU often need different files, so a type can have its own digest. Under `{model}/versions/{version}` the pool has only one: there the file is edited as a matter of course, and a type's first machine would otherwise settle an old version with the new file.
 
 ## Reading the file beside a serving version
 
@@ -49,12 +49,62 @@ Such a machine starts its server by itself, so a replacement reads the changed f
 | no two digests ever share a query, with nothing saved | not built. A GPU and a CPU could no longer split a query, and one name would still have two sets of scores |
 | **it serves as a model of its own, and its answers name the version `(unknown)`** | built. That is what already happens when a named version's weights change |
 
-These machines serve before their digest is saved, since a pool must be able to start while no leader is heard.
+## Four ways round the first design
+
+An independent check played these on real processes, with a stand-in whose scores are multiplied by a parameter. Each row is one run, and "wrong" counts the answers that named version 1 and held the changed scores.
+
+| trigger | wrong at first | wrong now |
+| --- | --- | --- |
+| someone reloads a serving model with a changed file | 2 on a shared machine, 3 on another | 0 |
+| an ensemble's step has changed when a new machine starts | 119 of 270 | 0 |
+| a machine of another type starts after the file has changed | 300 of 751 | 0 |
+| unshared machines differ from the start | 87 of 290, of which 70 mixed both | 0 |
+
+### A change behind the worker
+
+The worker first read the configuration twice a second, on the guess that a read after each batch would cost too much.
+
+| option | outcome |
+| --- | --- |
+| read it more often | not built. Any gap lets some batches through |
+| read it only where the server can reload | not built. No call says that without trying a load, and a supervisor can restart any server with a new file |
+| **read it after each batch, before the scores count** | built. A batch of 100 rows on a mock that takes no time to score went from 0.18 to 0.27 ms by REST, and from 0.15 to 0.29 ms by gRPC (means of three runs, on a busy host) |
+
+`profile` makes the same read, so a new profile includes it. A server that states no configuration pays nothing. The read can't see a change that is made and undone within one batch, which takes two loads.
+
+### Steps
+
+The digest of an ensemble now covers each step's digest, and the version that answers for a step with `model_version: -1`. The second matters as much: a new version of a step gave 135 wrong answers of 307. The cost is up to two more reads for each step, after each batch.
+
+### Another type's first machine
+
+| option | outcome |
+| --- | --- |
+| each type settles its own digest | built first. It gave the third row above |
+| one digest for all types, unless the operator says otherwise | not built. Every pool of TensorRT and ONNX would need the setting, and would then be no safer than with the next option |
+| **types with the same `backend`, `platform` and `optimization` must agree, unless one's URL has `own_config=true`** | built. The digest begins with a hash of those fields, and the leader gives a new type the saved digest that begins alike |
+
+Thread counts would have been the usual false refusal, since they follow a type's cores. So the digest leaves out those of the four common backends.
+
+### Before the first save
+
+An unshared machine first served at once, so that a pool could start while no leader is heard. It now waits for the save. With no leader it serves after 5 s, as a model of its own whose answers name `(unknown)`. A type and version that have a saved digest never wait. Waiting for good would have let a polling Triton's next version stop a cluster whose controllers are away.
+
+### Found by reading
+
+- A cluster with no list of models forgot a version's digest as soon as no machine ran it, and again at its first rollout. Servers that went back to an old version gave it the new one's file, under its old name. It now keeps 64 digests, and the rollout carries them over.
+- The digest depended on the order of the inputs and outputs. Triton's own tests of a completed configuration accept several orders (`qa/L0_model_config`), so two servers with equal files could have been told apart. The order now counts only for PyTorch, which can bind tensors by place.
 
 ## What is left
 
-- A configuration that someone else changes on a serving server is found by the next check, within 0.5 s on a machine with up to five versions. Answers until then have it. Checking after each batch would double the calls.
-- Two unshared machines that differ from the start may share queries until the leader has saved a digest, which takes about a second.
-- Except on shared machines under `{model}/versions/{version}`, the first machine of another type settles that type's digest, whenever it comes.
-- KServe and MLServer state no configuration.
-- An ensemble's steps have no digests.
+**KServe and MLServer show no settings.** Their calls give a model's name, versions, platform and tensors, and none gives the arguments or the settings file that it was loaded with. That is from their source: neither was run. The worker can't read the file itself, since the URL doesn't say where it is, and it may be in another container. What remains is to judge the settings by the answers. A prototype took the hash of the answer to a fixed request as the digest, on unshared machines:
+
+| the later machine has | outcome |
+| --- | --- |
+| another scale | caught: no wrong answer in 661 |
+| a cap that only large values reach | missed: 548 wrong answers in 836 |
+| the same files, and a model that reads data which changes every 10 s | taken for another configuration: all 309 of its answers lost their version's name. A shared machine would have refused the copy |
+
+So it misses thresholds, which are what such settings often hold, and refuses sound machines for good. It was dropped. To the worker this is the same as other weights under one name, and the manual's rule is the same: roll a change out as a new version. `TestKnownIssueAVersionKeepsItsSettingsOnAServerThatStatesNone` shows it.
+
+**A type with a digest of its own takes the file that its first machine reads.** That is a type with another backend, platform, optimization or protocol, or with `own_config=true`. No machine has read its file before, so there is nothing to compare it with: an edit looks the same as a file that was written that way. Comparing only `parameters` across backends would refuse sound pools, since each backend has its own. Only starting a machine of every type for each version would close it, at the price of renting types that the plan doesn't want. `TestKnownIssueATypeWithAnotherBackendTakesNoChangedFile` shows it.

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/process"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/colocate"
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/gateway"
@@ -295,13 +297,33 @@ func (l *leader) Frame(c node.Conn, kind byte, body []byte) {
 		l.summarized(s)
 	}
 	for _, m := range s.Machines {
-		if m.Model.Real && l.snapshot.Catalog.Model == "" {
-			l.snapshot.Version, l.snapshot.Catalog.Model = l.snapshot.Version+1, m.Model.Name
+		first := m.Model.Real && l.snapshot.Catalog.Model == ""
+		if first {
+			l.snapshot.Catalog.Model = m.Model.Name
+		}
+		if l.saveConfig(m.Config) || first {
+			l.snapshot.Version++
 			for _, link := range l.links {
 				uplink.SendSnapshot(link, l.snapshot)
 			}
 		}
 	}
+}
+
+// saveConfig keeps the first digest of each scope for the first model, and reports whether this is one.
+func (l *leader) saveConfig(c wire.SoleConfig) bool {
+	if c.Digest == "" {
+		return false
+	}
+	l.snapshot.Models = uplink.ModelsOf(l.snapshot)
+	v := &l.snapshot.Models[0].Versions[0]
+	if v.Configs[c.Scope] != "" {
+		return false
+	}
+	configs := map[string]string{c.Scope: c.Digest}
+	maps.Copy(configs, v.Configs)
+	v.Configs = configs
+	return true
 }
 
 // Eventually waits until a condition holds, and fails the test if that takes a minute. That is patience with a busy host,

@@ -1,5 +1,7 @@
 package wire
 
+import "strings"
+
 // A shared machine holds several model versions. These frames pass between it and its dispatcher.
 const (
 	KindOrder    byte = iota + 30 // dispatcher: Order as JSON
@@ -57,6 +59,18 @@ type SoleConfig struct {
 	Scope  string `json:"scope"`
 	Digest string `json:"digest"`
 }
+
+// ConfigDigest joins the hash of what runs a model, such as its backend, and the hash of its whole configuration.
+func ConfigDigest(runtime, whole string) string { return runtime + "-" + whole }
+
+// RuntimeOf returns the first part of a ConfigDigest.
+func RuntimeOf(digest string) string {
+	runtime, _, _ := strings.Cut(digest, "-")
+	return runtime
+}
+
+// OwnScope ends the scope of a type whose operator has said that its configurations differ from the other types'.
+const OwnScope = " own"
 
 // ModelScope is the Holdings.ConfigScope of a server on which all of a model's versions have one configuration.
 const ModelScope = "model"

@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 
 	"larkspur/internal/control/holdings"
 	"larkspur/internal/control/store"
@@ -19,8 +21,12 @@ func (l *leader) followConfigs(d *store.Draft) {
 	l.holdings.SetConfigs(saved)
 	unsaved := l.holdings.UnsavedConfigs()
 	d.Settings().EachVersion(func(m *store.Model, v *store.ModelVersion) {
-		if all := unsaved[v.Tag]; all != nil && !v.Retired {
+		if reported := unsaved[v.Tag]; reported != nil && !v.Retired {
+			all := holdings.Configs{}
 			maps.Copy(all, v.Configs)
+			for _, scope := range slices.Sorted(maps.Keys(reported)) {
+				all[scope] = cmp.Or(all[scope], holdings.Settle(all, scope, reported[scope]))
+			}
 			d.EditModel(m.Name).Version(v.Version).Configs = all
 			d.Note("%s keeps the configuration that it was first loaded with", v.Tag)
 		}

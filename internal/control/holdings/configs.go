@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
@@ -53,6 +54,19 @@ func (t *Tracker) UnsavedConfigs() map[string]Configs {
 		}
 	}
 	return unsaved
+}
+
+// Settle returns the digest to save for a scope that has none, given the version's saved ones and the digest of the scope's first
+// copy. That copy may have read a file which has changed since another type's first copy did. So it must have the same digest as a type
+// that runs the model in the same way, unless the operator has said that one of them has its own.
+func Settle(saved Configs, scope, digest string) string {
+	for _, other := range slices.Sorted(maps.Keys(saved)) {
+		apart := strings.HasSuffix(scope, wire.OwnScope) || strings.HasSuffix(other, wire.OwnScope)
+		if !apart && wire.RuntimeOf(saved[other]) == wire.RuntimeOf(digest) {
+			return saved[other]
+		}
+	}
+	return digest
 }
 
 // configOn returns the wire.Wanted.Config and ConfigSaved of a machine's copy. Where a model's versions share a configuration, a

@@ -1,6 +1,7 @@
 package realmodel
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,10 @@ import (
 	"larkspur/internal/control/holdings"
 	"larkspur/internal/control/store"
 )
+
+// maxConfigs bounds the digests that an open model keeps, so that its servers can go back to an earlier version. Each takes about
+// 50 bytes of a snapshot.
+const maxConfigs = 64
 
 // followSoleConfigs saves the configuration of each version whose machines aren't shared, as most of its first ones have it.
 func (f *follower) followSoleConfigs(d *store.Draft) {
@@ -24,14 +29,23 @@ func (f *follower) followSoleConfigs(d *store.Draft) {
 		if v == nil || v.Retired || v.Configs[s.Scope] != "" {
 			continue
 		}
-		configs := holdings.Configs{s.Scope: s.Digest}
+		configs := holdings.Configs{s.Scope: holdings.Settle(store.SoleConfigs(v, s.Version), s.Scope, s.Digest)}
 		maps.Copy(configs, v.Configs)
-		if m.Open() { // it stands for every version that its servers go through, so it keeps only those that run
-			maps.DeleteFunc(configs, func(scope, _ string) bool {
-				return !slices.ContainsFunc(soles, func(s holdings.Sole) bool { return strings.HasPrefix(scope, s.Version+" ") })
-			})
-		}
+		forgetOldest(configs, soles)
 		d.EditModel(m.Name).Version(v.Version).Configs = configs
 		d.Note("%s keeps the configuration that it was first loaded with", s.ModelID)
+	}
+}
+
+// forgetOldest keeps an open model's digests to maxConfigs, apart from those that machines have now. It takes the lowest version for
+// the oldest, and 9 for lower than 10.
+func forgetOldest(configs holdings.Configs, running []holdings.Sole) {
+	versionOf := func(scope string) string { version, _, _ := strings.Cut(scope, " "); return version }
+	byAge := func(a, b string) int { return cmp.Or(len(versionOf(a))-len(versionOf(b)), cmp.Compare(a, b)) }
+	for _, scope := range slices.SortedFunc(maps.Keys(configs), byAge) {
+		runs := slices.ContainsFunc(running, func(s holdings.Sole) bool { return s.Version == versionOf(scope) })
+		if len(configs) > maxConfigs && !runs {
+			delete(configs, scope)
+		}
 	}
 }

@@ -38,7 +38,7 @@ type health struct {
 	// healthyBatches counts the times that it was sent batches while it wasn't slow, up to minHealthyBatches. The last was at healthyAt.
 	healthyBatches int
 	healthyAt      time.Duration
-	misfiled       bool // see checkConfig
+	filing         filing
 }
 
 // state returns the machine's state as the controllers are told it. One that returns scores is serving, however slowly.
@@ -162,10 +162,6 @@ func (w *worker) ring(now time.Duration) {
 	longSilent := now-dropAfter > silentAt && !w.runs(awaited)
 	if longSilent || (w.unanswered && now-dropAfter > w.heartbeatAt) {
 		w.drop(errors.New("it has stopped answering"))
-		return
-	}
-	if w.misfiled && len(w.batches) == 0 {
-		w.drop(errMisfiled)
 		return
 	}
 	w.reconsider() // first, so that no hedge goes to the same machine

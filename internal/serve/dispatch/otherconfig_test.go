@@ -33,7 +33,8 @@ func (c configured) Start(j *worker.Job) {
 
 func TestAMachineWithAnotherConfigurationSharesNoQueryAndNamesNoVersion(t *testing.T) {
 	t.Parallel()
-	for _, joinsFirst := range []bool{false, true} {
+	// The controllers save the digest before the machines join, within their wait, after it, or never.
+	for _, saveAt := range []time.Duration{0, 2 * time.Second, 7 * time.Second, node.Never} {
 		const scope = "1 cpu rest"
 		r := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)})
 		scoredBy, kind := map[uint64]map[string]bool{}, r.snapshot.Catalog.Types[0]
@@ -51,28 +52,43 @@ func TestAMachineWithAnotherConfigurationSharesNoQueryAndNamesNoVersion(t *testi
 			r.snapshot.Models = []config.Model{{Name: twotower.Model.Name, Workload: &r.snapshot.Workload, Versions: versions}}
 			r.publish()
 		}
-		steps := []func(){save, join}
-		if joinsFirst {
-			steps = []func(){join, save}
-		}
-		for _, step := range steps {
-			step()
-			r.world.RunFor(3 * time.Second)
-		}
-		r.offer(20, 3*time.Second, 1500)
-
-		answers, want := map[string]int{}, map[string]int{}
-		for _, s := range r.sent {
-			answers[s.result.Model.Version]++
-		}
-		for shopper, digests := range scoredBy {
-			if len(digests) > 1 {
-				t.Fatalf("both configurations scored shopper %d", shopper)
+		// ask checks some seconds of queries. first is the name that the answers of the first configuration must have.
+		ask := func(span time.Duration, first string) {
+			clear(scoredBy)
+			earlier := len(r.sent)
+			r.offer(20, span, 1500)
+			answers, want := map[string]int{}, map[string]int{}
+			for _, s := range r.sent[earlier:] {
+				answers[s.result.Model.Version]++
 			}
-			want[map[bool]string{true: "1", false: wire.UnknownVersion}[digests["first"]]]++
+			for shopper, digests := range scoredBy {
+				if len(digests) > 1 {
+					t.Fatalf("with a save after %v, both configurations scored shopper %d", saveAt, shopper)
+				}
+				want[map[bool]string{true: first, false: wire.UnknownVersion}[digests["first"]]]++
+			}
+			if want[first] == 0 || want[wire.UnknownVersion] == 0 || answers["1"] != want["1"] || answers[wire.UnknownVersion] != want[wire.UnknownVersion] {
+				t.Errorf("with a save after %v, the answers name %v, and should name %v", saveAt, answers, want)
+			}
 		}
-		if len(want) != 2 || answers["1"] != want["1"] || answers[wire.UnknownVersion] != want[wire.UnknownVersion] {
-			t.Errorf("the answers name %v, and should name %v", answers, want)
+		if saveAt == 0 {
+			save()
+		}
+		join()
+		if saveAt > 0 {
+			r.offer(20, time.Second, 1500)
+			if len(scoredBy) > 0 {
+				t.Fatal("a machine served before its version had a configuration")
+			}
+		}
+		if saveAt > 5*time.Second {
+			r.world.RunFor(6 * time.Second)
+			ask(time.Second, wire.UnknownVersion)
+		}
+		if saveAt != node.Never {
+			save()
+			r.world.RunFor(time.Second)
+			ask(3*time.Second, "1")
 		}
 	}
 }

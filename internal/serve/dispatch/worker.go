@@ -142,9 +142,10 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		return nil
 	}
 	w.largestBatch, w.config.Shared, w.held = h.LargestBatch, h.Shared, nil
-	w.config.Config = h.Config
+	w.config.Config, w.filing = h.Config, filing{waitsUntil: now + configWait}
 	if !h.Shared {
-		w.holdOnly(w.withConfig(h.Model))
+		h.Model.OtherConfig = ""
+		w.holdOnly(h.Model)
 	}
 	w.config.Type, w.config.Own, w.config.Model, w.usage = machineType, h.Own, h.Model, d.tally.usageOf(machineType)
 	d.readiness.lastWelcomed = now
@@ -231,7 +232,6 @@ func (w *worker) reconsider() {
 	if w.snapshot != d.snapshot {
 		w.snapshot = d.snapshot
 		w.sortHoldings()
-		w.checkConfig()
 		if w.machine.Type != w.profile() {
 			w.serve(false)
 			w.newMachine(now)
@@ -245,8 +245,9 @@ func (w *worker) reconsider() {
 		w.unpark()
 	}
 	state, served := w.state(now, retired), w.serving
+	filed := w.fileByConfig(now)
 	sidelined := retired || w.isSidelined()
-	able := state == config.Serving && len(w.held) > 0 && !w.misfiled
+	able := state == config.Serving && len(w.held) > 0 && filed
 	w.serve(able && !sidelined && !w.tooSlow())
 	if served && d.readiness.serving == 0 {
 		d.readiness.lastRetired = retired

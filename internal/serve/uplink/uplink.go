@@ -97,13 +97,19 @@ func (d *Describer) UsedOf(v *config.Snapshot) Used {
 // SendSnapshot writes a whole config snapshot to a dispatcher, for a leader that keeps no log. One that lists no model gets an
 // open one, with the catalog's name for it.
 func SendSnapshot(c node.Conn, v *config.Snapshot) {
-	if len(v.Models) == 0 {
-		open := config.OpenModel(v.Catalog.Model, &v.Catalog)
-		open.Deadline, open.Workload, open.Versions[0].RatedPart = v.Defaults().Deadline, &v.Workload, v.RatedPart
-		v = new(*v)
-		v.Models = []config.Model{open}
-	}
+	v = new(*v)
+	v.Models = ModelsOf(v)
 	checked.SendJSON(c, KindSnapshot, v.Since(nil))
+}
+
+// ModelsOf returns the models that SendSnapshot lists.
+func ModelsOf(v *config.Snapshot) []config.Model {
+	if len(v.Models) > 0 {
+		return v.Models
+	}
+	open := config.OpenModel(v.Catalog.Model, &v.Catalog)
+	open.Deadline, open.Workload, open.Versions[0].RatedPart = v.Defaults().Deadline, &v.Workload, v.RatedPart
+	return []config.Model{open}
 }
 
 // ReadSummary decodes the body of a KindSummary frame.

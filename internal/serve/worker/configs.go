@@ -12,7 +12,10 @@ import (
 // first copy, and name it from then on.
 
 // errOutvoted is the failure of a copy that was loaded before the version had a saved configuration.
-var errOutvoted = errors.New("another machine has loaded it with another configuration: give every server the same files")
+var errOutvoted = errors.New("another machine has loaded it with another configuration: give every server the same files. " + OwnConfigAdvice)
+
+// OwnConfigAdvice is for a copy that is refused for its configuration.
+const OwnConfigAdvice = "If this type's files differ on purpose, add own_config=true to its URL"
 
 // ConfigReader is a Loader whose server may state its models' configurations.
 type ConfigReader interface {

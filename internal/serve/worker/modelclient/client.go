@@ -53,6 +53,8 @@ type Client struct {
 	SampleFile               string
 	// KeepParameters is the URL's setting that names the response parameters which don't depend on the rows.
 	KeepParameters []string
+	// OwnConfig is the URL's setting which says that this type of machine has other configurations than the other types, on purpose.
+	OwnConfig bool
 
 	target   *target
 	protocol protocol
@@ -86,7 +88,7 @@ func (c *Client) Reopen() (*Client, error) {
 
 func newClient(t *target) (c *Client, err error) {
 	c = &Client{Name: t.model, Version: t.version, PerQuery: t.perQuery, PerRow: t.perRow, Repeat: t.repeat, SampleFile: t.sampleFile, target: t}
-	c.KeepParameters = t.keepParameters
+	c.KeepParameters, c.OwnConfig = t.keepParameters, t.ownConfig
 	c.idPrefix = "larkspur-" + rand.Text()[:8] + "-"
 	if t.grpc {
 		c.protocol, err = newGRPC(t)

@@ -45,6 +45,8 @@ type repository interface {
 	index(ctx context.Context) ([]indexEntry, error)
 	// setup reads the configuration of a version, or of the model's newest if version is empty.
 	setup(ctx context.Context, model, version string) (Setup, error)
+	// versions lists a model's versions that are ready.
+	versions(ctx context.Context, model string) ([]string, error)
 	// load loads the client's model as its files say.
 	load(ctx context.Context) error
 	// pin loads just these versions of the client's model, with a configuration that can be sent back.

@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	pb "larkspur/internal/serve/oip/inference"
 )
 
 // These are the numbers of the fields in Triton's messages.
@@ -20,12 +22,13 @@ const (
 
 	entryNameField, entryVersionField, entryStateField = 1, 2, 3
 
-	configNameField, configVersionField = 1, 2  // of ModelConfigRequest
-	configField                         = 1     // of ModelConfigResponse
-	versionPolicyField, ensembleField   = 3, 15 // of ModelConfig
-	stepField                           = 1     // of ModelEnsembling
-	stepModelField                      = 1     // of its Step
-	policyAllField                      = 2     // of ModelVersionPolicy
+	configNameField, configVersionField = 1, 2   // of ModelConfigRequest
+	configField                         = 1      // of ModelConfigResponse
+	versionPolicyField, ensembleField   = 3, 15  // of ModelConfig
+	parametersField, backendField       = 14, 17 // of the same
+	stepField                           = 1      // of ModelEnsembling
+	stepModelField, stepVersionField    = 1, 2   // of its Step
+	policyAllField                      = 2      // of ModelVersionPolicy
 )
 
 func (ch *channel) index(ctx context.Context) (index []indexEntry, err error) {
@@ -39,6 +42,11 @@ func (ch *channel) index(ctx context.Context) (index []indexEntry, err error) {
 func (ch *channel) setup(ctx context.Context, model, version string) (Setup, error) {
 	answer, err := ch.invoke(ctx, "ModelConfig", append(textField(configNameField, model), textField(configVersionField, version)...))
 	return setupFromProto(answer.get(configField)), err
+}
+
+func (ch *channel) versions(ctx context.Context, model string) ([]string, error) {
+	answer, err := ch.service.ModelMetadata(ctx, &pb.ModelMetadataRequest{Name: model})
+	return answer.GetVersions(), err
 }
 
 func (ch *channel) load(ctx context.Context) error {
@@ -110,6 +118,22 @@ func (m encoded) get(field protowire.Number) encoded {
 		return values[len(values)-1]
 	}
 	return nil
+}
+
+// number returns the first value of an integer field, or 0.
+func (m encoded) number(field protowire.Number) int64 {
+	for len(m) > 0 {
+		number, kind, size := protowire.ConsumeField(m)
+		if size < 0 {
+			break
+		}
+		if number == field && kind == protowire.VarintType {
+			value, _ := protowire.ConsumeVarint(m[protowire.SizeTag(field):])
+			return int64(value)
+		}
+		m = m[size:]
+	}
+	return 0
 }
 
 // without returns a copy of the message that lacks a field, as far as the message is well formed.

@@ -26,7 +26,25 @@ func (r *rest) setup(ctx context.Context, model, version string) (Setup, error) 
 		path += "/versions/" + url.PathEscape(version)
 	}
 	body, err := r.get(ctx, path+"/config")
-	return setupFromJSON(body), err
+	stored, _ := r.setups.Load(path)
+	last, _ := stored.(parsedSetup)
+	if last.body != string(body) {
+		last = parsedSetup{string(body), setupFromJSON(body)}
+		r.setups.Store(path, last)
+	}
+	return last.Setup, err
+}
+
+// parsedSetup spares the check after each batch from parsing the same configuration again.
+type parsedSetup struct {
+	body string
+	Setup
+}
+
+func (r *rest) versions(ctx context.Context, model string) ([]string, error) {
+	var said struct{ Versions []string }
+	err := r.getJSON(ctx, r.root+"/models/"+url.PathEscape(model), &said)
+	return said.Versions, err
 }
 
 func (r *rest) load(ctx context.Context) error { return r.control(ctx, r.model, "load", object{}) }

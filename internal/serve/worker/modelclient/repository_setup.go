@@ -8,9 +8,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"larkspur/internal/base/wire"
 )
 
 // ErrOtherConfig is the error of a version that the server runs, or would run, with another configuration than its own.
@@ -19,10 +22,11 @@ var ErrOtherConfig = errors.New("its configuration on the server has changed")
 // Setup is a loaded model's configuration, as far as loading needs it. It is zero if the server states none.
 type Setup struct {
 	// Digest is equal for two configurations that differ only in how calls are scheduled, and were read by the same protocol.
+	// It has the form that wire.RuntimeOf describes.
 	Digest string
 
-	steps    []string // the models that it calls, if it is an ensemble
-	keepsAll bool     // its version_policy is "all"
+	steps    []step // the models that it calls, if it is an ensemble
+	keepsAll bool   // its version_policy is "all"
 	// pinned says that its version_policy lists versions, as it does after a pin. It is known only by REST.
 	pinned bool
 	// whole is the configuration as a pin must send it back. It is nil by gRPC.
@@ -47,11 +51,28 @@ var schedulingFields = map[string]protowire.Number{
 	"model_warmup": 16, "response_cache": 24, "model_metrics": 26,
 }
 
+// threadParameters are the parameters that set the number of threads in the backends for ONNX, PyTorch, TensorFlow and OpenVINO.
+// They follow a machine's cores, so they count for no digest either.
+var threadParameters = []string{
+	"intra_op_thread_count", "inter_op_thread_count", "INTRA_OP_THREAD_COUNT", "INTER_OP_THREAD_COUNT",
+	"TF_NUM_INTRA_THREADS", "TF_NUM_INTER_THREADS", "INFERENCE_NUM_THREADS", "NUM_STREAMS",
+}
+
+// runtimeFields say what runs the model. Two types of machine that differ in them have different files on purpose.
+var runtimeFields = map[string]protowire.Number{"platform": 2, "optimization": 12, "backend": backendField}
+
+// tensorFields list the inputs and the outputs. A backend that completes them may do so in another order at each start, so their
+// order counts only for orderedBackend, which can bind tensors by their places.
+var tensorFields = map[string]protowire.Number{"input": 5, "output": 6}
+
+const orderedBackend = "pytorch"
+
 // Setup reads the configuration of the client's version.
 func (c *Client) Setup(ctx context.Context) (Setup, error) { return c.setupOf(ctx, c.Name, c.Version) }
 
-// setupOf returns zero for a model that isn't loaded, and for a server that has no such call.
-func (c *Client) setupOf(ctx context.Context, model, version string) (Setup, error) {
+// ownSetupOf reads a configuration whose digest leaves out an ensemble's steps. It returns zero for a model that isn't loaded, and
+// for a server that has no such call.
+func (c *Client) ownSetupOf(ctx context.Context, model, version string) (Setup, error) {
 	s, err := c.protocol.setup(ctx, model, version)
 	_, answered := errors.AsType[*AnswerError](err)
 	if err == nil || isRefusal(err) || (answered && !c.hasExtension(ctx, configExtension)) {
@@ -65,9 +86,9 @@ func (c *Client) hasExtension(ctx context.Context, name string) bool {
 	return slices.Contains(server.Extensions, name)
 }
 
-func digestOf(canonical []byte) string {
-	sum := sha256.Sum256(canonical)
-	return hex.EncodeToString(sum[:8])
+func digestOf(runtime, whole []byte) string {
+	first, second := sha256.Sum256(runtime), sha256.Sum256(whole)
+	return wire.ConfigDigest(hex.EncodeToString(first[:4]), hex.EncodeToString(second[:8]))
 }
 
 // setupFromJSON returns zero unless the body is an object with some field.
@@ -79,14 +100,16 @@ func setupFromJSON(body []byte) (s Setup) {
 		Policy   struct{ All, Specific *struct{} } `json:"version_policy"`
 		Ensemble struct {
 			Step []struct {
-				Model string `json:"model_name"`
+				Model   string      `json:"model_name"`
+				Version json.Number `json:"model_version"`
 			}
 		} `json:"ensemble_scheduling"`
 	}
 	_ = json.Unmarshal(body, &said) // a field of another shape says nothing
 	s.keepsAll, s.pinned = said.Policy.All != nil, said.Policy.Specific != nil
-	for _, step := range said.Ensemble.Step {
-		s.steps = append(s.steps, step.Model)
+	for _, called := range said.Ensemble.Step {
+		version, _ := called.Version.Int64() // without one, it calls the newest
+		s.steps = append(s.steps, step{called.Model, version})
 	}
 	var fields object
 	decoder := json.NewDecoder(bytes.NewReader(body))
@@ -95,8 +118,20 @@ func setupFromJSON(body []byte) (s Setup) {
 	for name := range schedulingFields {
 		delete(fields, name)
 	}
+	if parameters, has := fields["parameters"].(object); has {
+		maps.DeleteFunc(parameters, func(name string, _ any) bool { return slices.Contains(threadParameters, name) })
+	}
 	dropDefaults(fields)
-	s.Digest = digestOf(mustJSON(fields))
+	for name := range tensorFields {
+		if tensors, _ := fields[name].([]any); fields["backend"] != orderedBackend {
+			slices.SortFunc(tensors, func(a, b any) int { return bytes.Compare(mustJSON(a), mustJSON(b)) })
+		}
+	}
+	runtime := object{}
+	for name := range runtimeFields {
+		runtime[name] = fields[name]
+	}
+	s.Digest = digestOf(mustJSON(runtime), mustJSON(fields))
 	return s
 }
 
@@ -126,7 +161,7 @@ func dropDefaults(value any) (isDefault bool) {
 // mapPaths says where Triton's ModelConfig has maps, by the numbers of the fields that lead to each. A server may encode a map's
 // entries in any order.
 var mapPaths = [][]protowire.Number{
-	{9}, {14}, // cc_model_filenames, parameters
+	{9}, {parametersField}, // cc_model_filenames, parameters
 	{12, 3, 3, 2}, {12, 3, 3, 3, 2}, // the inputs of optimization's CUDA graphs
 	{12, 4, 1, 2}, {12, 4, 2, 2}, // the parameters of optimization's accelerators
 	{15, 1, 3}, {15, 1, 4}, // the input_map and output_map of an ensemble's steps
@@ -139,16 +174,32 @@ func setupFromProto(config encoded) (s Setup) {
 		return s
 	}
 	s.keepsAll = len(config.get(versionPolicyField).all(policyAllField)) > 0
-	for _, step := range config.get(ensembleField).all(stepField) {
-		s.steps = append(s.steps, string(step.get(stepModelField)))
+	for _, called := range config.get(ensembleField).all(stepField) {
+		s.steps = append(s.steps, step{string(called.get(stepModelField)), called.number(stepVersionField)})
 	}
 	for _, number := range schedulingFields {
 		config = config.without(number)
 	}
+	parameters := config.all(parametersField)
+	config = config.without(parametersField)
+	for _, entry := range parameters {
+		if !slices.Contains(threadParameters, string(entry.get(mapKeyField))) {
+			config = append(config, textField(parametersField, string(entry))...)
+		}
+	}
 	for _, path := range mapPaths {
 		config = config.sorted(path)
 	}
-	s.Digest = digestOf(config)
+	if string(config.get(backendField)) != orderedBackend {
+		for _, number := range slices.Sorted(maps.Values(tensorFields)) {
+			config = config.sorted([]protowire.Number{number})
+		}
+	}
+	var runtime encoded
+	for _, number := range slices.Sorted(maps.Values(runtimeFields)) {
+		runtime = append(runtime, textField(number, string(config.get(number)))...)
+	}
+	s.Digest = digestOf(runtime, config)
 	return s
 }
 

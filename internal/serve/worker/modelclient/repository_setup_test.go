@@ -1,9 +1,14 @@
 package modelclient
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"larkspur/internal/base/wire"
 )
 
 func TestADigestCountsWhatMayChangeAnAnswerAndNothingElse(t *testing.T) {
@@ -22,6 +27,33 @@ func TestADigestCountsWhatMayChangeAnAnswerAndNothingElse(t *testing.T) {
 	} {
 		if got := digest(fields) == digest(base); got != same {
 			t.Errorf("the digest of {%s} is the same: %v", fields, got)
+		}
+	}
+}
+
+// Triton's own tests accept a completed configuration with its tensors in any order.
+func TestADigestLeavesOutThreadCountsAndTheOrderOfTensorsThatAreBoundByName(t *testing.T) {
+	digests := func(backend, first, second, threads string) [2]string {
+		const form = `{"backend":%q,"input":[{"name":%q},{"name":%q}],"output":[{"name":%[2]q},{"name":%[3]q}],` +
+			`"parameters":{"intra_op_thread_count":{"string_value":%q}}}`
+		message := textField(backendField, backend)
+		for _, field := range []protowire.Number{5, 6} {
+			message = slices.Concat(message, textField(field, string(textField(1, first))), textField(field, string(textField(1, second))))
+		}
+		entry := append(textField(mapKeyField, "intra_op_thread_count"), textField(mapValueField, threads)...)
+		message = append(message, textField(parametersField, string(entry))...)
+		return [2]string{setupFromJSON(fmt.Appendf(nil, form, backend, first, second, threads)).Digest, setupFromProto(message).Digest}
+	}
+	for i, protocol := range []string{REST, GRPC} {
+		onnx, torch := digests("onnxruntime", "a", "b", "4")[i], digests("pytorch", "a", "b", "4")[i]
+		if digests("onnxruntime", "b", "a", "16")[i] != onnx {
+			t.Errorf("by %s, the order of ONNX's tensors or its threads count", protocol)
+		}
+		if digests("pytorch", "b", "a", "4")[i] == torch {
+			t.Errorf("by %s, the order of PyTorch's tensors doesn't count", protocol)
+		}
+		if other := digests("onnxruntime", "a", "c", "4")[i]; wire.RuntimeOf(other) != wire.RuntimeOf(onnx) || wire.RuntimeOf(torch) == wire.RuntimeOf(onnx) {
+			t.Errorf("by %s, the first parts of %s, %s and %s don't follow the backend", protocol, onnx, other, torch)
 		}
 	}
 }

@@ -1,10 +1,15 @@
 package modelclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+
+	"larkspur/internal/base/wire"
 )
 
 // A Triton ensemble is a model that calls others, its steps. Triton loads the steps with the ensemble. It unloads an ensemble as
@@ -15,6 +20,49 @@ const unloadSteps = "unload_dependents"
 
 // ErrIsStep is the error of an unload that would stop an ensemble.
 var ErrIsStep = errors.New("it is a step of the ensemble")
+
+// step is a model that an ensemble calls. A version under 1 stands for the newest that is loaded.
+type step struct {
+	model   string
+	version int64
+}
+
+// setupOf is ownSetupOf, with a digest that also covers the configuration of each step, and which version of it answers. callers
+// are the ensembles that have led to the model.
+func (c *Client) setupOf(ctx context.Context, model, version string, callers ...string) (Setup, error) {
+	s, err := c.ownSetupOf(ctx, model, version)
+	if err != nil || len(s.steps) == 0 || slices.Contains(callers, model) {
+		return s, err
+	}
+	runtimes, digests := []string{wire.RuntimeOf(s.Digest)}, []string{s.Digest}
+	for _, step := range s.steps {
+		number, err := c.versionOf(ctx, step)
+		if err != nil {
+			return Setup{}, err
+		}
+		inner, err := c.setupOf(ctx, step.model, number, append(callers, model)...)
+		if err != nil {
+			return Setup{}, err
+		}
+		runtimes, digests = append(runtimes, wire.RuntimeOf(inner.Digest)), append(digests, number, inner.Digest)
+	}
+	s.Digest = digestOf(mustJSON(runtimes), mustJSON(digests))
+	return s, nil
+}
+
+// versionOf returns the version that answers for a step, or "" if the server names none.
+func (c *Client) versionOf(ctx context.Context, s step) (string, error) {
+	if s.version > 0 {
+		return strconv.FormatInt(s.version, 10), nil
+	}
+	ready, err := c.protocol.versions(ctx, s.model)
+	if err != nil && !isRefusal(err) {
+		return "", fmt.Errorf("reading the versions of the step %s: %w", s.model, err)
+	} else if len(ready) == 0 {
+		return "", nil
+	}
+	return slices.MaxFunc(ready, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }), nil
+}
 
 // ensembles has the steps of each ensemble that a server has loaded.
 type ensembles map[string][]string
@@ -33,11 +81,14 @@ func (c *Client) readEnsembles(ctx context.Context) (ensembles, error) {
 		if _, read := all[entry.Name]; read || entry.State != "READY" {
 			continue
 		}
-		s, err := c.setupOf(ctx, entry.Name, "")
+		s, err := c.ownSetupOf(ctx, entry.Name, "")
 		if err != nil {
 			return nil, err
 		}
-		all[entry.Name] = s.steps
+		all[entry.Name] = nil
+		for _, step := range s.steps {
+			all[entry.Name] = append(all[entry.Name], step.model)
+		}
 	}
 	return all, nil
 }

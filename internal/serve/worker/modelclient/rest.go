@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"larkspur/internal/serve/oip"
@@ -20,6 +21,7 @@ type rest struct {
 	*caller
 	inferPath string
 	binary    atomic.Bool // the server takes raw tensors
+	setups    sync.Map    // by path: the latest parsedSetup
 }
 
 func newREST(t *target) *rest { return &rest{caller: newCaller(t), inferPath: t.path + "/infer"} }

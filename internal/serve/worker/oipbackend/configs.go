@@ -20,7 +20,7 @@ const (
 	newVersionsConfig = "its configuration differs from that of the version in service, and the server keeps one for a model. " +
 		"Put the old config.pbtxt back. To change it, make each version a model of its own, with a URL that ends in {model}-{version}"
 	changedConfig = "its configuration on this server is not the one that the version was first loaded with. " +
-		"Put that config.pbtxt back, and roll a change out as a new version, with a URL that ends in {model}-{version}"
+		"Put that config.pbtxt back, and roll a change out as a new version, with a URL that ends in {model}-{version}. " + worker.OwnConfigAdvice
 )
 
 // ConfigScope implements worker.ConfigReader.
@@ -32,11 +32,26 @@ func (l *loader) ConfigScope() string {
 	if strings.HasPrefix(l.source.template(), modelclient.GRPC) {
 		protocol = modelclient.GRPC
 	}
-	return typeScope(l.machine.Type, protocol)
+	return typeScope(l.machine.Type, protocol, l.ownConfig)
 }
 
 // typeScope names the machines of one type, in any zone, that call their servers by one protocol. A digest depends on that too.
-func typeScope(t *catalog.Type, protocol string) string { return t.Family() + " " + protocol }
+func typeScope(t *catalog.Type, protocol string, own bool) string {
+	if own {
+		protocol += wire.OwnScope
+	}
+	return t.Family() + " " + protocol
+}
+
+// hasOwnConfig reports whether the URL that a machine's versions are called by, if it has one, says own_config=true.
+func hasOwnConfig(template string) bool {
+	client, err := modelclient.Open(catalog.FirstModel.Expand(template))
+	if err != nil {
+		return false
+	}
+	defer client.Close()
+	return client.OwnConfig
+}
 
 // ConfigDigest implements worker.ConfigReader.
 func (l *loader) ConfigDigest(m wire.Model) string { return l.replicas[idOf(m)].setup.Digest }
@@ -86,38 +101,25 @@ func explainConfig(err error, o *modelclient.LoadOptions) error {
 	return configError(newVersionsConfig)
 }
 
-// soleConfig reads the configuration of a machine's only version. It closes the backend's connections if it fails.
-func (b *backend) soleConfig(ctx context.Context) (config wire.SoleConfig, err error) {
-	if b.model.config == "" {
-		return config, nil
+// soleConfig returns the configuration of a machine's only version.
+func (b *backend) soleConfig() wire.SoleConfig {
+	setup := b.model.setup
+	if setup.Digest == "" {
+		return wire.SoleConfig{}
 	}
-	setup, err := b.model.client.Setup(ctx)
-	if err != nil {
-		b.model.Close()
-	} else if setup.Digest != "" {
-		config = wire.SoleConfig{Scope: b.Model().Version + " " + typeScope(b.profile, setup.Protocol()), Digest: setup.Digest}
-	}
-	return config, err
+	return wire.SoleConfig{Scope: b.Model().Version + " " + typeScope(b.profile, setup.Protocol(), b.model.client.OwnConfig), Digest: setup.Digest}
 }
 
-// watchWith is watch for a version whose configuration has a digest, unless that is empty. It also ends the backend if the server
-// has given the version another, as Triton does when it polls its repository, or when someone else loads the model.
-func (b *backend) watchWith(digest string, done func()) {
-	if digest == "" {
-		b.watch(done)
-		return
+// checkConfig returns nil if the model still has the configuration that it was described with. Triton changes that at any time if it
+// polls its repository, or if someone else loads the model or one of its steps, and no answer shows it. So a batch's scores count
+// only once this has passed after the batch.
+func (m *Model) checkConfig(ctx context.Context) error {
+	if m.setup.Digest == "" {
+		return nil
 	}
-	var setup modelclient.Setup
-	b.env.Go(func() {
-		ctx, cancel := context.WithTimeout(b.calls, pollEvery)
-		defer cancel()
-		setup, _ = b.model.client.Setup(ctx) // watch judges a server that doesn't answer
-	}, func() {
-		if setup.Digest == "" || setup.Digest == digest {
-			b.watch(done)
-			return
-		}
-		done()
-		b.end(fmt.Errorf("%w: %w", errChanged, modelclient.ErrOtherConfig))
-	})
+	now, err := m.client.Setup(ctx)
+	if err == nil && now.Digest != m.setup.Digest {
+		return fmt.Errorf("%w: %w", errChanged, modelclient.ErrOtherConfig)
+	}
+	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
+	"larkspur/lab/known"
 	"larkspur/lab/mocktriton"
 	"larkspur/lab/tiny"
 )
@@ -109,6 +110,57 @@ func TestAConfigurationThatChangesBehindTheWorkerIsUndone(t *testing.T) {
 	b.must(b.Load("a", ""))
 	tiny.Eventually(t, "the server has the old configuration", func() bool { return b.Running("a") == mocktriton.Config{Backend: "mock"} })
 	b.awaitAnswers("a/1")
+}
+
+func TestNoBatchCountsThatWasScoredAfterAChangeBehindTheWorker(t *testing.T) {
+	for _, scheme := range []string{"http", "grpc"} {
+		t.Run(scheme, func(t *testing.T) {
+			b := newSharedBox(t, scheme, apart, mocktriton.Options{})
+			b.order("a/1")
+			b.awaitAnswers("a/1")
+			b.keepAsking("a/1")
+			b.configure("a-1", mocktriton.Config{Bias: otherBias})
+			b.must(b.Load("a-1", ""))
+			b.awaitFailure("a/1", "first loaded with")
+		})
+	}
+}
+
+func TestAnEnsembleIsRefusedOnceAStepHasChanged(t *testing.T) {
+	changes := map[string]func(*sharedBox){
+		"its configuration":  func(b *sharedBox) { b.configure("network", mocktriton.Config{Bias: otherBias}) },
+		"its newest version": func(b *sharedBox) { b.must(b.Repository.Put("network", 2, mocktriton.Weights{})) },
+	}
+	for _, scheme := range []string{"http", "grpc"} {
+		for name, change := range changes {
+			t.Run(scheme+" "+name, func(t *testing.T) {
+				b := newSharedBox(t, scheme, apart, mocktriton.Options{})
+				b.ensemble("a-1", "inner")
+				b.ensemble("inner", "network")
+				for range 2 { // a load of the same files is no change
+					b.order("a/1")
+					b.awaitAnswers("a/1")
+					b.order()
+					b.awaitModels()
+				}
+				change(b)
+				b.order("a/1")
+				b.awaitFailure("a/1", "first loaded with")
+			})
+		}
+	}
+}
+
+func TestKnownIssueAVersionKeepsItsSettingsOnAServerThatStatesNone(t *testing.T) {
+	known.Issue(t, "KServe and MLServer have no call that shows a model's settings")
+	b := newSharedBox(t, "http", apart, mocktriton.Options{Dialect: mocktriton.KServe})
+	b.order("a/1")
+	b.awaitAnswers("a/1")
+	b.order()
+	b.awaitModels()
+	b.configure("a-1", mocktriton.Config{Bias: otherBias})
+	b.order("a/1")
+	tiny.Eventually(t, "it fails, or answers as before", func() bool { return b.answers("a/1") || len(b.report.Load().Failed) > 0 })
 }
 
 func TestTheFirstPinLoadsNoSecondCopyOfAVersion(t *testing.T) {

@@ -41,6 +41,8 @@ type loader struct {
 
 	turns    map[string]chan struct{} // see turnOf
 	blockage blockage
+	// ownConfig is as in modelclient.Client. Where each version prints its URL, it is known only after a load.
+	ownConfig bool
 
 	// These are for blame.go.
 	untested []*worker.Job // of untested versions, waiting for their turn
@@ -67,6 +69,7 @@ func (r *replica) model() wire.Model { return wire.Model{Name: r.id.Model, Versi
 func newLoader(stay context.Context, machine *Shared, from source) *loader {
 	l := &loader{machine: machine, env: machine.env, stay: stay, source: from, slots: newSlots(machine.Type.Slots)}
 	l.replicas, l.turns = map[catalog.ModelID]*replica{}, map[string]chan struct{}{}
+	l.ownConfig = hasOwnConfig(from.template())
 	l.poll = l.env.NewTimer(l.watchNext)
 	options := machine.Worker
 	options.Backend, options.Loader, options.OneServer = l, l, l.hasOneServer()
@@ -133,6 +136,7 @@ func (l *loader) ifAlive(next func()) {
 
 func (l *loader) loadEnded(r *replica, result loadResult, done func(wire.Model, error)) {
 	b, err := result.backend, result.err
+	l.ownConfig = l.ownConfig || (b != nil && b.model.client.OwnConfig)
 	if b != nil && (err != nil || l.over) {
 		b.model.Close()
 	}
@@ -229,7 +233,7 @@ func (l *loader) watchNext() {
 	}
 	if oldest != nil && oldest.watchedAt <= l.env.Now()-pollEvery {
 		oldest.watchedAt = node.Never
-		oldest.backend.watchWith(oldest.setup.Digest, func() { oldest.watchedAt = l.env.Now() })
+		oldest.backend.watch(func() { oldest.watchedAt = l.env.Now() })
 	}
 }
 

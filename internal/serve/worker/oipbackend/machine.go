@@ -94,22 +94,18 @@ func (m *Machine) look() {
 	case m.worker == nil:
 		m.join()
 	default:
-		m.backend.watchWith(m.options.Config.Digest, func() { m.poll.Set(m.env.Now() + pollEvery) })
+		m.backend.watch(func() { m.poll.Set(m.env.Now() + pollEvery) })
 	}
 }
 
 func (m *Machine) join() {
 	var b *backend
-	var config wire.SoleConfig
 	var err error
 	known := m.lineage
 	m.env.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*wire.MaxDeadline)
 		defer cancel()
 		b, err = qualify(ctx, m.model, m.profile, &m.trial, known)
-		if err == nil {
-			config, err = b.soleConfig(ctx)
-		}
 	}, func() {
 		m.poll.Set(m.env.Now() + pollEvery)
 		switch {
@@ -132,7 +128,7 @@ func (m *Machine) join() {
 					m.leave()
 				}
 			}
-			m.backend, m.options.Backend, m.options.Config, m.complaint = b, b, config, ""
+			m.backend, m.options.Backend, m.options.Config, m.complaint = b, b, b.soleConfig(), ""
 			m.options.Described = m.options.Described && !b.model.namedByServer
 			m.worker = worker.New(m.env, m.options)
 			if m.reclaimAt != 0 {

@@ -41,6 +41,7 @@ type Model struct {
 	names    Names
 	metadata oip.Metadata
 	config   oip.Config
+	setup    modelclient.Setup // see checkConfig
 	// weights is nil unless the server names no version, its rows are declared, and its answers show its weights.
 	weights  *codec.Weights
 	unnamed  bool // nothing but its namesake ties the version's name to the server's weights
@@ -91,6 +92,12 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 	config, err := m.client.Negotiate(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if config.Stated != "" {
+		m.setup, err = m.client.Setup(ctx)
+		if err != nil {
+			return nil, err
+		}
 	}
 	m.config, options.Habits = config.Stated, tensor.HabitsOf(config.Server)
 	options.MaxRows, options.Optional = config.MaxBatch, config.Optional
@@ -199,6 +206,9 @@ func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, 
 	}
 	if err != nil || last == nil {
 		return scores, by, m.advise(err, parts)
+	}
+	if err := m.checkConfig(ctx); err != nil {
+		return nil, by, aside(err)
 	}
 	by = wire.Model{Name: m.client.Name, Real: true, Features: m.Precision(), Scores: m.Scores(), Signature: m.Signature()}
 	if m.Divides() && shared {

@@ -48,6 +48,9 @@ func (b *backend) watch(done func()) {
 		if err == nil {
 			err = b.model.unchanged(ctx)
 		}
+		if err == nil {
+			err = b.model.checkConfig(ctx)
+		}
 		if err == nil && weigh && b.model.weights != nil {
 			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, row) })
 		} else if err == nil && routine && b.model.hasNameToLose() && b.checks.overdue(time.Now(), b.profile) {
