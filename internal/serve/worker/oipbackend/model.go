@@ -22,8 +22,8 @@ import (
 // Names says which of the model's tensors is which, as codec.Names does.
 type Names struct {
 	Shopper, Products, Features, Scores, Order string
-	// Version is the model's version, for a server that names none, and Basis says who has given it. If it is empty, no query of such
-	// a server is split, and the cluster lists it as listedVersion says.
+	// Version is the model's version, for a server that names none, and Basis says who has given it. Unless somebody has, no query of such
+	// a server is split. If it is empty, the cluster lists the server as listedVersion says.
 	Version string
 	Basis   Basis
 	// Described is the model version that the worker's catalog describes.
@@ -160,13 +160,13 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		return &probed, cmp.Or(ctx.Err(), err)
 	}
 	var weights *codec.Weights
-	if m.names.Version != "" {
+	if m.names.vouched() {
 		weights = probed.Weigh(largest, infer)
 	}
 	switch {
 	case named:
 		weights = nil
-	case m.names.Version == "":
+	case !m.names.vouched():
 		probed.Codec, err = probed.KeepTo(nil, errUnnamed, largest, infer)
 	case drifts:
 		probed.Codec, err = probed.KeepTo(nil, errDrifts, largest, infer)

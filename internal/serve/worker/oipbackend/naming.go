@@ -42,6 +42,9 @@ func (m *Model) meetNamesake(ctx context.Context, infer codec.Infer) {
 
 func (n *Names) byOperator() bool { return n.Basis == OperatorsWord && n.Version != "" }
 
+// vouched reports whether the operator or a load by name says which weights the server has.
+func (n *Names) vouched() bool { return n.Version != "" && n.Basis != Unproven }
+
 func (m *Model) hasNameToLose() bool {
 	return m.unnamed && m.namesake.first.Load() != nil && !m.namesake.replaced.Load()
 }

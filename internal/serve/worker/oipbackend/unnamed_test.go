@@ -104,6 +104,16 @@ func TestAnUnnamedServerWhoseQueriesGoWholeMayComeBackWithFresherData(t *testing
 
 func TestWithNoNameForTheVersionAQueryKeepsToOneMachine(t *testing.T) {
 	t.Parallel()
+	keepsToOneMachine(t, oipbackend.Names{})
+}
+
+func TestAVersionThatWasOnlyOrderedKeepsAQueryToOneMachine(t *testing.T) {
+	t.Parallel()
+	keepsToOneMachine(t, oipbackend.Names{Version: "1", Basis: oipbackend.Unproven})
+}
+
+// keepsToOneMachine checks that no answer mixes three servers that name no version, and agree on every made-up request.
+func keepsToOneMachine(t *testing.T, names oipbackend.Names) {
 	f := newFront(t)
 	for _, weight := range []float32{1, 2, 3} {
 		s := unnamed(1)
@@ -116,7 +126,7 @@ func TestWithNoNameForTheVersionAQueryKeepsToOneMachine(t *testing.T) {
 			}
 			return scoresOf(values)
 		}
-		f.cluster.AddServerAs(serve(t, s).url+"?per_row=*", "")
+		f.cluster.AddServerWith(serve(t, s).url+"?per_row=*", names)
 	}
 	answers := 0
 	f.neverMixes(func(w []float32) bool { answers += len(w); return answers > 50 })
@@ -191,10 +201,16 @@ func TestAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins(t *testing.T) {
 }
 
 func TestOtherWeightsDoNotTakeTheNameOfAServerThatNamesItsVersion(t *testing.T) {
+	for _, settings := range []string{"", "?per_row=*"} {
+		t.Run(settings, func(t *testing.T) { onlyTheNamedServerNamesAVersion(t, settings) })
+	}
+}
+
+func onlyTheNamedServerNamesAVersion(t *testing.T, settings string) {
 	t.Parallel()
 	f := newFront(t)
-	f.cluster.AddServerAs(serve(t, scaled(1)).url, "")
-	f.cluster.AddServerAs(serve(t, unnamed(2)).url, "")
+	f.cluster.AddServerAs(serve(t, scaled(1)).url+settings, "")
+	f.cluster.AddServerAs(serve(t, unnamed(2)).url+settings, "")
 	want := map[float64]string{1: scaled(1).version, 2: wire.UnknownVersion}
 	var answered [3]atomic.Bool // by weight
 	tiny.Eventually(t, "both answer", func() bool {

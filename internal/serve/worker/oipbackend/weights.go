@@ -17,7 +17,8 @@ const nameAdvice = "have the server name its version, or end the model's URL wit
 
 var (
 	errReweighed = fmt.Errorf("%w: it names none, and its answer to a fixed request has changed", errChanged)
-	errUnnamed   = errors.New("nothing names the model's version, so parts of a query might be scored by two sets of weights; pass --model-version, or " + nameAdvice)
+	errUnnamed   = errors.New("nothing names the model's version, so parts of a query might be scored by two sets of weights; " +
+		"pass --model-version, put {version} in the start command, or " + nameAdvice)
 	errUnweighed = errors.New("the server names no version, and its answers show too little of its weights, so parts of a query might be scored by two sets; " +
 		"name a sample_file with IDs that it knows, or " + nameAdvice)
 	errDrifts  = errors.New("the server names no version, and its answers keep changing, so parts of a query might be scored by two sets of weights; " + nameAdvice)
