@@ -25,6 +25,9 @@ func (c *Codec) learnRankingForm(one tensor.Part, rows int, takesTrial bool, inf
 	switch {
 	case len(c.signature.Inputs) > 0 && (ranking.Roles[shopper] == "" || r.oneShopper):
 		ranking.AsSent = true
+		if len(c.signature.Outputs) == 0 {
+			scores(one.Pad(rows)) // for the name of its output
+		}
 	case len(c.signature.Inputs) > 0:
 		if c.options.Sample != nil { // the trial may then be nothing that the model knows
 			one = c.withSampleRow(one)

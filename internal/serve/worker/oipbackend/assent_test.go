@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -11,19 +12,20 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
 // personal is a model that declares nothing. A score is the sum of the row's first feature, its product, the call's first shopper and
-// the number of request bytes. Shoppers below known count as 0, like those with no embedding.
-func personal(name string, known uint64) script {
+// the number of request bytes. Shoppers below first count as 0, like those with no embedding.
+func personal(name string, first uint64) script {
 	return script{name: name, version: "1", model: func(in []oip.Tensor) []oip.Tensor {
 		shoppers, _ := client.Values[uint64](in, "shopper")
 		products, _ := client.Values[uint64](in, "products")
 		values := firsts(in)
 		for i := range values {
 			values[i] += float32(products[i] % 1000)
-			if shoppers[0] >= known {
+			if shoppers[0] >= first {
 				values[i] += float32(shoppers[0] % 1000)
 			}
 			if entry := tensor.Find(in, "request_bytes"); entry != nil {
@@ -44,20 +46,20 @@ func stockRanking(shopper uint64, shape ...int) []oip.Tensor {
 }
 
 func TestPerRowCutsAndMergesOnlyTheProductsOfAStockRankingQuery(t *testing.T) {
-	const known = 1 << 62 // so that no probe sees that the shopper matters
+	const embedded = 1 << 62 // so that no probe sees that the shopper matters
 	for _, name := range []string{"ranker", "shop"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := personal(name, known)
+			s := personal(name, embedded)
 			f := newFront(t, serve(t, s).url+"?per_row=*&max_batch_size=8")
 			f.awaitGateway()
 			check := func(what string, request []oip.Tensor) {
 				got, err := f.post("ranker", request...)
 				f.expect(what, s.model(request), got, err)
 			}
-			together(40, func(i int) { check("one product", stockRanking(known+uint64(i), 1)) })
-			check("products in one row", stockRanking(known, 1, 20))
-			check("a request byte for each product", append(stockRanking(known, 20), client.NewTensor("request_bytes", bytes.Repeat([]byte{1}, 20), 20)))
+			together(40, func(i int) { check("one product", stockRanking(embedded+uint64(i), 1)) })
+			check("products in one row", stockRanking(embedded, 1, 20))
+			check("a request byte for each product", append(stockRanking(embedded, 20), client.NewTensor("request_bytes", bytes.Repeat([]byte{1}, 20), 20)))
 		})
 	}
 }
@@ -100,4 +102,40 @@ func TestEachVersionThatDeclaresNoInputsScoresByItsOwnOutput(t *testing.T) {
 		})
 		return t.Failed() || min(asked[0].Load(), asked[1].Load()) > 10
 	})
+}
+
+func TestARankerWithNoOutputOfThatNameIsAskedForScores(t *testing.T) {
+	t.Parallel()
+	declared := predicting("ranker")
+	declared.inputs = []tensor.Spec{declare("shopper", oip.Uint64, 1), declare("products", oip.Uint64, -1), declare("features", oip.Float32, -1, 2)}
+	for what, s := range map[string]script{"declared": declared, "undeclared": predicting("ranker")} {
+		f := newFront(t, serve(t, s).url)
+		f.awaitGateway()
+		got, err := pastStalls(f.client.life, func() ([]oip.Tensor, error) { return f.postOnce("ranker", stockRanking(42, 2), "scores") })
+		if len(s.inputs) > 0 {
+			f.expect(what, scoresOf([]float32{1, 2}), got, err)
+		} else if !strings.Contains(fmt.Sprint(err), "--scores-output") {
+			t.Errorf("%s: got %v, %v", what, got, err)
+		}
+	}
+}
+
+func TestKnownIssueVersionsShareTheLoadThoughOnlyOneDeclaresItsInputs(t *testing.T) {
+	known.Issue(t, "with no rollout, a gateway must read a request by one version's signature before a dispatcher picks a machine")
+	declared, undeclared := scaled(1), predicting("m")
+	undeclared.version = "2"
+	f := newFront(t, serve(t, undeclared).url, serve(t, declared).url)
+	f.awaitGateway()
+	var byDeclared atomic.Bool
+	for round := 0; round < 100 && !byDeclared.Load(); round++ {
+		together(10, func(int) {
+			got, _ := f.post("ranker", stockRanking(42, 1)[0], client.NewTensor("products", []uint64{1001}, 1), features(1, 1))
+			if scores, _ := client.Values[float32](got, "scores"); round > 50 && slices.Equal(scores, []float32{1}) {
+				byDeclared.Store(true)
+			}
+		})
+	}
+	if !byDeclared.Load() {
+		t.Error("the version that declares no inputs got every query")
+	}
 }

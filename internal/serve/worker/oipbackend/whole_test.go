@@ -84,9 +84,9 @@ func (f *front) post(model string, inputs ...oip.Tensor) ([]oip.Tensor, error) {
 	return pastStalls(f.client.life, func() ([]oip.Tensor, error) { return f.postOnce(model, inputs) })
 }
 
-func (f *front) postOnce(model string, inputs []oip.Tensor) ([]oip.Tensor, error) {
+func (f *front) postOnce(model string, inputs []oip.Tensor, outputs ...string) ([]oip.Tensor, error) {
 	header := http.Header{}
-	body := (&oip.Request{Inputs: inputs}).Write(header)
+	body := (&oip.Request{Inputs: inputs, Outputs: outputs}).Write(header)
 	response, err := http.Post("http://"+f.cluster.Dispatchers[0].HTTP+"/v2/models/"+model+"/infer", "application/json", bytes.NewReader(body))
 	if err != nil {
 		return nil, err
