@@ -122,10 +122,17 @@ func tuneMemory() {
 		pieces[i] = make([]byte, 8<<20)
 		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // only advice
 	}
+	// Garbage may reach half of the live heap, plus half of the ballast. Most of a large run's heap is the checker's counts, which cost
+	// a collection nothing. The ballast is never touched, so it takes no memory.
+	for range 128 {
+		simBallast = append(simBallast, make([]byte, 8<<20))
+	}
 	runtime.KeepAlive(pieces)
 	runtime.GC()
-	debug.SetGCPercent(300)
+	debug.SetGCPercent(50)
 }
+
+var simBallast [][]byte
 
 func simNote(opts *sim.Options) string {
 	processing := "each process is charged for its CPU time on cores of its own"
