@@ -229,9 +229,10 @@ func (b *batch) run(group []member) error {
 }
 
 func errNoOutput(name string) error {
-	if name == "" {
+	switch name {
+	case "":
 		return errors.New("its answer has no outputs")
-	} else if name == tensor.Scores {
+	case tensor.Scores:
 		return fmt.Errorf("its answer has no output %q; if a ranking query's scores have another name there, give its workers --scores-output", name)
 	}
 	return fmt.Errorf("its answer has no output %.64q", name)

@@ -82,16 +82,26 @@ func (r *ranker) rankingAdvice() string {
 }
 
 // Advice returns what the operator can do if the model has failed on these parts for the form that we gave them. It is empty if they
-// reached the model as their caller sent them, or as the model declares.
+// are requests of the model's own, or reached it as it declares.
 func (c *Codec) Advice(parts []wire.Rows) string {
 	isRanking := func(p wire.Rows) bool { return !p.Format.IsColumnar() }
 	switch {
 	case c.rankingAdvice != "" && slices.ContainsFunc(parts, isRanking):
 		return c.rankingAdvice
+	case slices.ContainsFunc(parts, asksForScores):
+		return "the model declares no inputs, so it got the request's tensors unchanged: if it takes others, say so with --ranking-inputs"
 	case c.options.Sample == nil && len(parts) > 0 && !isRanking(parts[0]) && parts[0].Shopper == sampleShopper:
 		return "the request was made up from the model's metadata: name a sample_file in its URL"
 	}
 	return ""
+}
+
+func asksForScores(rows wire.Rows) bool {
+	if !rows.Format.IsColumnar() {
+		return false
+	}
+	p, _ := tensor.ReadPart(&rows) // one that can't be read has reached no model
+	return tensor.AsksForScores(p.Outputs)
 }
 
 // Untried says why no trial is a ranking query, if the model declares no inputs and has failed on one. Otherwise it is nil.

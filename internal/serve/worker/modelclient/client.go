@@ -53,6 +53,8 @@ type Client struct {
 	SampleFile               string
 	// KeepParameters is the URL's setting that names the response parameters which don't depend on the rows.
 	KeepParameters []string
+	// RankingInputs is the URL's setting that lists what a ranking query sends a model that declares no inputs.
+	RankingInputs string
 	// OwnConfig is the URL's setting which says that this type of machine has other configurations than the other types, on purpose.
 	OwnConfig bool
 
@@ -88,7 +90,7 @@ func (c *Client) Reopen() (*Client, error) {
 
 func newClient(t *target) (c *Client, err error) {
 	c = &Client{Name: t.model, Version: t.version, PerQuery: t.perQuery, PerRow: t.perRow, Repeat: t.repeat, SampleFile: t.sampleFile, target: t}
-	c.KeepParameters, c.OwnConfig = t.keepParameters, t.ownConfig
+	c.KeepParameters, c.RankingInputs, c.OwnConfig = t.keepParameters, t.rankingInputs, t.ownConfig
 	c.idPrefix = "larkspur-" + rand.Text()[:8] + "-"
 	if t.grpc {
 		c.protocol, err = newGRPC(t)

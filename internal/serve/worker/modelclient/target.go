@@ -32,7 +32,7 @@ var schemes = map[string]struct{ grpc, tls, unix bool }{
 }
 
 // settings are the keys of a URL's query. They are in the URL so that a start command can print them along with it.
-var settings = []string{"token_file", "ca_file", "cert_file", "key_file", "server_name", "max_batch_size", "per_query", "per_row", "repeat", "keep_parameters", "sample_file", "answers_as", "own_config"}
+var settings = []string{"token_file", "ca_file", "cert_file", "key_file", "server_name", "max_batch_size", "per_query", "per_row", "repeat", "keep_parameters", "ranking_inputs", "sample_file", "answers_as", "own_config"}
 
 var errTokenInClear = errors.New("a token goes to another host only by https or grpcs")
 
@@ -48,6 +48,7 @@ type target struct {
 	perQuery, perRow []string
 	repeat           []string
 	keepParameters   []string
+	rankingInputs    string
 	sampleFile       string
 	answersAs        string
 	ownConfig        bool
@@ -131,7 +132,7 @@ func (t *target) apply(query url.Values, useTLS bool, hostname string) (err erro
 		return strings.FieldsFunc(strings.Join(query[key], ","), func(c rune) bool { return c == ',' })
 	}
 	t.perQuery, t.perRow, t.repeat, t.sampleFile = names("per_query"), names("per_row"), names("repeat"), query.Get("sample_file")
-	t.keepParameters = names("keep_parameters")
+	t.keepParameters, t.rankingInputs = names("keep_parameters"), strings.Join(names("ranking_inputs"), ",")
 	t.tokenFile, t.answersAs = query.Get("token_file"), query.Get("answers_as")
 	return cmp.Or(err, t.readToken())
 }

@@ -139,3 +139,35 @@ func TestKnownIssueVersionsShareTheLoadThoughOnlyOneDeclaresItsInputs(t *testing
 		t.Error("the version that declares no inputs got every query")
 	}
 }
+
+func TestAModelsURLMayDeclareItsRankingInputs(t *testing.T) {
+	t.Parallel()
+	f := newFront(t, serve(t, takesOnlyFeatures).url+"?ranking_inputs=features").await(features(1, 1))
+	got, err := f.rank(features(1, 2))
+	f.expect("a ranking query", scoresOf([]float32{1, 2}), got, err)
+}
+
+func TestRankingInputsLeaveADeclaredModelAloneOnAMachineThatRunsWhatIsOrdered(t *testing.T) {
+	t.Parallel()
+	url := serve(t, scaled(1)).url
+	for basis, refused := range map[oipbackend.Basis]bool{oipbackend.OperatorsWord: true, oipbackend.LoadedByName: false, oipbackend.Unproven: false} {
+		m, err := oipbackend.Connect(t.Context(), url, oipbackend.Names{Order: "features", Version: "1", Basis: basis})
+		if err == nil {
+			m.Close()
+		}
+		if (err != nil) != refused {
+			t.Errorf("on the basis %d, it says %v", basis, err)
+		}
+	}
+}
+
+func TestAStockRankingQueryThatTheModelRejectsNamesTheFlag(t *testing.T) {
+	t.Parallel()
+	s := takesOnlyFeatures
+	s.name = "shop"
+	f := newFront(t, serve(t, s).url).await(features(1, 1))
+	tiny.Eventually(t, "the gateway answers", func() bool { _, err := f.post(s.name, features(1, 1)); return err == nil })
+	if _, err := f.post("ranker", stockRanking(42, 2)...); !strings.Contains(fmt.Sprint(err), "--ranking-inputs") {
+		t.Errorf("got %v", err)
+	}
+}

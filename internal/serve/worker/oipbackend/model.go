@@ -86,7 +86,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 	}
 	n := m.names
 	options := codec.Options{
-		Names:    codec.Names{Shopper: n.Shopper, Products: n.Products, Features: n.Features, Scores: n.Scores, Order: n.Order},
+		Names:    codec.Names{Shopper: n.Shopper, Products: n.Products, Features: n.Features, Scores: n.Scores, Order: m.rankingInputs()},
 		PerQuery: m.client.PerQuery, PerRow: m.client.PerRow, Repeat: m.client.Repeat, KeepParameters: m.client.KeepParameters,
 	}
 	config, err := m.client.Negotiate(ctx)
@@ -110,6 +110,15 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 		return nil, err
 	}
 	return m, nil
+}
+
+// rankingInputs returns the list in the model's URL, or else that of --ranking-inputs. On a machine that runs whichever version is ordered,
+// that flag is only for the versions that declare no inputs.
+func (m *Model) rankingInputs() string {
+	if runsAnyVersion := m.names.Basis != OperatorsWord; runsAnyVersion && len(m.metadata.Inputs) > 0 {
+		return m.client.RankingInputs
+	}
+	return cmp.Or(m.client.RankingInputs, m.names.Order)
 }
 
 // readSample reads a file that holds the JSON body of a request, unless the path is empty.
