@@ -21,8 +21,17 @@ const (
 	Caller     Loop = "caller" // one that uses a stock library
 )
 
-// Table has prices in layers, by name. A loop's price for an item is the sum over its Layers.
-type Table map[string]Prices
+// Table says what work costs.
+type Table struct {
+	// Layers has prices on an idle host, by name. A loop's price for an item is the sum over its LayersOf.
+	Layers map[string]Prices `json:"layers"`
+	// Crowding says how much slower a core is while the host's others are busy, since they share caches, memory and often a
+	// physical core. See Slowdown.
+	Crowding float64 `json:"crowding"`
+}
+
+// Slowdown returns the factor on every price, while that share of a host's cores is busy: 1 + Crowding × busy².
+func (t *Table) Slowdown(busy float64) float64 { return 1 + t.Crowding*busy*busy }
 
 // The layers that every kind of loop shares.
 const (
@@ -30,9 +39,9 @@ const (
 	TLS     = "tls"
 )
 
-// Layers names the layers that apply to a loop, in a cluster whose callers use that protocol. For a gateway with gRPC and TLS they
+// LayersOf names the layers that apply to a loop, in a cluster whose callers use that protocol. For a gateway with gRPC and TLS they
 // are "any", "gateway", "gateway/grpc" and "tls".
-func Layers(loop Loop, protocol catalog.Protocol, tls bool) []string {
+func LayersOf(loop Loop, protocol catalog.Protocol, tls bool) []string {
 	layers := []string{AnyLoop, string(loop), string(loop) + "/" + protocol.String()}
 	if tls {
 		layers = append(layers, TLS)
@@ -41,9 +50,9 @@ func Layers(loop Loop, protocol catalog.Protocol, tls bool) []string {
 }
 
 // Prices returns a loop's prices.
-func (t Table) Prices(loop Loop, protocol catalog.Protocol, tls bool) (sum Prices) {
-	for _, layer := range Layers(loop, protocol, tls) {
-		sum.Add(new(t[layer]), 1)
+func (t *Table) Prices(loop Loop, protocol catalog.Protocol, tls bool) (sum Prices) {
+	for _, layer := range LayersOf(loop, protocol, tls) {
+		sum.Add(new(t.Layers[layer]), 1)
 	}
 	return sum
 }
@@ -52,7 +61,7 @@ func (t Table) Prices(loop Loop, protocol catalog.Protocol, tls bool) (sum Price
 var fittedJSON []byte
 
 // Fitted returns the table that tools/fitcosts has fitted to measured.csv. The caller must not change it.
-var Fitted = sync.OnceValue(func() (t Table) {
+var Fitted = sync.OnceValue(func() (t *Table) {
 	if err := json.Unmarshal(fittedJSON, &t); err != nil {
 		panic("table.json: " + err.Error())
 	}

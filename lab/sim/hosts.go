@@ -14,7 +14,7 @@ import (
 // off a query's path, are never charged.
 type Hosts struct {
 	// Costs prices the work. It is usually cost.Fitted().
-	Costs cost.Table
+	Costs *cost.Table
 	// TLS adds the price of encrypting every link.
 	TLS bool
 	// Speed is that of a core, as a multiple of those that the costs were measured on. 0 means 1.

@@ -15,11 +15,11 @@ import (
 // flatPricedHosts charges every role alike, by prices that never change. Cases whose loads were chosen to sit just past a host's
 // limit use it, since fitting the table again would move that limit. Only 85% of each core is usable.
 func flatPricedHosts(count, cores int, speed float64) sim.Hosts {
-	costs := cost.Table{
+	costs := map[string]cost.Prices{
 		cost.AnyLoop:        {cost.Turn: 25_000, cost.Read: 2500, cost.Write: 10_000, cost.Frame: 1500},
 		string(cost.Worker): {cost.Turn: 18_000},
 	}
-	return sim.Hosts{Costs: costs, Count: count, Cores: cores, Speed: 0.85 * speed}
+	return sim.Hosts{Costs: &cost.Table{Layers: costs}, Count: count, Cores: cores, Speed: 0.85 * speed}
 }
 
 // playOnHosts plays the first seconds of a small peak.

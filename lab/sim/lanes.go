@@ -46,6 +46,7 @@ func hostLanes(world *virtual.World, opts Options) lanes {
 	for i := range hosts {
 		hosts[i] = world.NewLane()
 		hosts[i].SetCores(opts.Hosts.Cores)
+		hosts[i].SetCrowding(opts.Hosts.Costs.Slowdown)
 	}
 	n := opts.Dispatchers
 	return lanes{deal(hosts, 0, n), hosts, deal(hosts, n, registrars), deal(hosts, n+registrars, opts.Generators(opts.RatedQPS))}

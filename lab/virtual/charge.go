@@ -37,6 +37,7 @@ type cpu struct {
 	acting    alarm.Alarm // in the lane's queue
 
 	// Only the main loop's are used.
+	crowding    float64 // the factor on the prices of the turn under way
 	mostCores   int
 	livedUntil  time.Duration // as far as its seconds have been charged
 	frontPrices *cost.Prices
@@ -45,7 +46,7 @@ type cpu struct {
 
 func (n *Node) runOn(c *cores) {
 	free := new(cost.Prices)
-	n.cpu = &cpu{cores: c, prices: free, frontPrices: free, mostCores: c.count, livedUntil: n.lane.now}
+	n.cpu = &cpu{cores: c, prices: free, frontPrices: free, crowding: 1, mostCores: c.count, livedUntil: n.lane.now}
 	n.cpu.queued.Fire, n.cpu.acting.Fire = n.takeCore, n.act
 	n.cpu.gauge.Watch(n)
 }
@@ -121,7 +122,7 @@ func (n *Node) chargeBackground() {
 // use counts work, and returns the CPU time that it takes.
 func (n *Node) use(item cost.Item, count float64) time.Duration {
 	n.work[item] += count
-	took := time.Duration(n.cpu.prices[item] * count * n.main.slowdown)
+	took := time.Duration(n.cpu.prices[item] * count * n.main.slowdown * n.main.cpu.crowding)
 	n.cpu.used += took
 	return took
 }

@@ -17,12 +17,17 @@ import (
 // cores are a set that some threads of one lane share.
 type cores struct {
 	count, idle int
-	waiting     alarm.Queue // by when each thread came, plus its yield
+	slowdown    func(busy float64) float64 // nil if a core's speed doesn't depend on the others
+	waiting     alarm.Queue                // by when each thread came, plus its yield
 }
 
 // SetCores makes the lane a host with so many cores, which the nodes that start from now on share. Without that or SetOwnCores, work
 // takes no time.
 func (l *Lane) SetCores(count int) { l.cores = &cores{count: count, idle: count} }
+
+// SetCrowding follows SetCores. A turn then takes slowdown(busy) times as long, where busy is the share of the host's cores that others
+// have as it starts.
+func (l *Lane) SetCrowding(slowdown func(busy float64) float64) { l.cores.slowdown = slowdown }
 
 // SetOwnCores gives a process cores that no other uses. Call it before its first turn, and before NewLoop.
 func (n *Node) SetOwnCores(count int) { n.runOn(&cores{count: count, idle: count}) }
@@ -60,6 +65,9 @@ func (n *Node) takeCore() {
 		return
 	}
 	c, began := n.cpu, n.lane.now
+	if all := c.cores; all.slowdown != nil {
+		n.main.cpu.crowding = all.slowdown(float64(all.count-all.idle) / float64(all.count))
+	}
 	c.cores.idle--
 	c.holdsCore = true
 	// Like netloop, it may have slept twice: for its pace, and then until it had something to do.

@@ -56,20 +56,28 @@ type equation struct {
 }
 
 func (e *equation) add(r *row, work cost.Work) {
-	for _, layer := range cost.Layers(r.loop, r.run.protocol, r.run.tls) {
+	for _, layer := range cost.LayersOf(r.loop, r.run.protocol, r.run.tls) {
 		for item := range cost.Items {
 			e.counts[term{layer, item}] += work[item]
 		}
 	}
 }
 
+// measuredCores is the size of the host of the runs.
+const measuredCores = 32
+
+// idleNanoseconds returns the CPU time that the row's second of work would have taken on an idle host.
+func (e *equation) idleNanoseconds(t *cost.Table) float64 {
+	return 1e9 * e.row.cores / t.Slowdown(e.row.hostCores/measuredCores)
+}
+
 // miss returns (predicted − measured) / measured.
-func (e *equation) miss(t cost.Table) float64 {
-	nanoseconds := 0.0
+func (e *equation) miss(t *cost.Table) float64 {
+	predicted := 0.0
 	for at, count := range e.counts {
-		nanoseconds += count * t[at.layer][at.item]
+		predicted += count * t.Layers[at.layer][at.item]
 	}
-	return nanoseconds/1e9/e.row.cores - 1
+	return predicted/e.idleNanoseconds(t) - 1
 }
 
 // equations has one for each row. A gateway's row follows its dispatcher's, whose CPU time covers both. Its own time is that in its
@@ -88,8 +96,30 @@ func equations(rows []row) (list []equation) {
 	return list
 }
 
-// fit returns the prices that minimise the sum of the squared relative errors, to three significant digits.
-func fit(list []equation, terms map[string][]cost.Item) (cost.Table, error) {
+// fit returns the table that minimises the sum of the squared relative errors. The model is linear but for its crowding, so it tries
+// each of those in turn.
+func fit(list []equation) (best *cost.Table, err error) {
+	const mostCrowding, steps = 2.0, 40
+	least := math.Inf(1)
+	for i := range steps + 1 {
+		table, err := fitPrices(list, rounded(mostCrowding*float64(i)/steps))
+		if err != nil {
+			return nil, err
+		}
+		squares := 0.0
+		for _, e := range list {
+			squares += math.Pow(e.miss(table), 2)
+		}
+		if squares < least {
+			best, least = table, squares
+		}
+	}
+	return best, nil
+}
+
+// fitPrices is fit for a given crowding. The prices have three significant digits.
+func fitPrices(list []equation, crowding float64) (*cost.Table, error) {
+	table := &cost.Table{Layers: map[string]cost.Prices{}, Crowding: crowding}
 	var columns []term
 	for _, layer := range slices.Sorted(maps.Keys(terms)) {
 		for _, item := range terms[layer] {
@@ -100,7 +130,7 @@ func fit(list []equation, terms map[string][]cost.Item) (cost.Table, error) {
 	for j, column := range columns {
 		values := mat.NewVecDense(len(list), nil)
 		for i, e := range list {
-			values.SetVec(i, e.counts[column]/(1e9*e.row.cores))
+			values.SetVec(i, e.counts[column]/e.idleNanoseconds(table))
 			ones[i] = 1
 		}
 		scales[j] = values.Norm(2)
@@ -110,24 +140,23 @@ func fit(list []equation, terms map[string][]cost.Item) (cost.Table, error) {
 		a.SetCol(j, values.RawVector().Data)
 	}
 	x, err := nonNegativeLeastSquares(a, ones)
-	table := cost.Table{}
 	for j, price := range x {
-		if prices := table[columns[j].layer]; price > 0 {
+		if prices := table.Layers[columns[j].layer]; price > 0 {
 			prices[columns[j].item] = rounded(price / scales[j])
-			table[columns[j].layer] = prices
+			table.Layers[columns[j].layer] = prices
 		}
 	}
 	return table, err
 }
 
 // heldOutMisses returns each equation's miss, by prices that were fitted without its run.
-func heldOutMisses(list []equation, terms map[string][]cost.Item) ([]float64, error) {
-	misses, tables := make([]float64, len(list)), map[string]cost.Table{}
+func heldOutMisses(list []equation, crowding float64) ([]float64, error) {
+	misses, tables := make([]float64, len(list)), map[string]*cost.Table{}
 	for i, e := range list {
 		name := e.row.run.name
 		if tables[name] == nil {
 			var err error
-			tables[name], err = fit(slices.DeleteFunc(slices.Clone(list), func(e equation) bool { return e.row.run.name == name }), terms)
+			tables[name], err = fitPrices(slices.DeleteFunc(slices.Clone(list), func(e equation) bool { return e.row.run.name == name }), crowding)
 			if err != nil {
 				return nil, err
 			}
@@ -143,11 +172,11 @@ func (c *fitCommand) Run() error {
 		return err
 	}
 	list := equations(rows)
-	table, err := fit(list, terms)
+	table, err := fit(list)
 	if err != nil {
 		return err
 	}
-	heldOut, err := heldOutMisses(list, terms)
+	heldOut, err := heldOutMisses(list, table.Crowding)
 	if err != nil {
 		return err
 	}
@@ -156,7 +185,7 @@ func (c *fitCommand) Run() error {
 }
 
 // report prints the errors for each kind of loop.
-func (c *fitCommand) report(to io.Writer, list []equation, table cost.Table, heldOut []float64) {
+func (c *fitCommand) report(to io.Writer, list []equation, table *cost.Table, heldOut []float64) {
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	defer w.Flush()
 	fitted, unseen := map[cost.Loop][]float64{}, map[cost.Loop][]float64{}
@@ -178,11 +207,11 @@ func (c *fitCommand) report(to io.Writer, list []equation, table cost.Table, hel
 }
 
 // format returns a table as JSON, with a line for each layer.
-func format(table cost.Table) []byte {
+func format(table *cost.Table) []byte {
 	var lines []string
-	for _, layer := range slices.Sorted(maps.Keys(table)) {
-		prices, _ := json.Marshal(table[layer]) // they are finite
-		lines = append(lines, fmt.Sprintf("  %q: %s", layer, bytes.ReplaceAll(prices, []byte(","), []byte(", "))))
+	for _, layer := range slices.Sorted(maps.Keys(table.Layers)) {
+		prices, _ := json.Marshal(table.Layers[layer]) // they are finite
+		lines = append(lines, fmt.Sprintf("    %q: %s", layer, bytes.ReplaceAll(prices, []byte(","), []byte(", "))))
 	}
-	return []byte("{\n" + strings.Join(lines, ",\n") + "\n}\n")
+	return fmt.Appendf(nil, "{\n  \"crowding\": %v,\n  \"layers\": {\n%s\n  }\n}\n", table.Crowding, strings.Join(lines, ",\n"))
 }
