@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"encoding/json"
 	"sync"
+	"time"
 
 	"larkspur/internal/base/catalog"
 )
@@ -28,6 +29,8 @@ type Table struct {
 	// Crowding says how much slower a core is while the host's others are busy, since they share caches, memory and often a
 	// physical core. See Slowdown.
 	Crowding float64 `json:"crowding"`
+	// Oversleep is how late a loop wakes from waiting for its pace: Linux's timer slack, and the time to leave an idle state.
+	Oversleep time.Duration `json:"oversleep"`
 }
 
 // Slowdown returns the factor on every price, while that share of a host's cores is busy: 1 + Crowding × busy².

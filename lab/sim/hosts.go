@@ -58,7 +58,7 @@ func costsByRole(opts *Options) map[node.Role]*virtual.Costs {
 		if loop == cost.Client && opts.ThroughGateways() {
 			loop = cost.Caller
 		}
-		byRole[role] = &virtual.Costs{Main: prices(loop), Fronts: prices(cost.Gateway)}
+		byRole[role] = &virtual.Costs{Main: prices(loop), Fronts: prices(cost.Gateway), Oversleep: h.Costs.Oversleep}
 	}
 	byRole[node.Worker].Yield = workerYield
 	return byRole

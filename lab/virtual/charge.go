@@ -16,19 +16,21 @@ type Costs struct {
 	Main, Fronts cost.Prices
 	// Yield lets other threads pass this process's in the queue for a core, if they come up to this much later.
 	Yield time.Duration
+	// Oversleep is how late a loop wakes from waiting for its pace.
+	Oversleep time.Duration
 }
 
 // cpu is the state of a loop whose work takes time.
 type cpu struct {
-	prices   *cost.Prices
-	cores    *cores
-	load     turns.Load
-	used     time.Duration // in all
-	inTurns  time.Duration // used, less the wake-ups
-	lastTurn time.Duration // the latest turn's part of inTurns
-	bulk     int           // bytes of large reads and writes in this turn
-	calls    int           // that it has read, and not yet handed to the main loop
-	yield    time.Duration
+	prices           *cost.Prices
+	cores            *cores
+	load             turns.Load
+	used             time.Duration // in all
+	inTurns          time.Duration // used, less the wake-ups
+	lastTurn         time.Duration // the latest turn's part of inTurns
+	bulk             int           // bytes of large reads and writes in this turn
+	calls            int           // that it has read, and not yet handed to the main loop
+	yield, oversleep time.Duration
 
 	holdsCore bool
 	actions   []action    // of this turn, with those of its guests
@@ -53,7 +55,7 @@ func (n *Node) runOn(c *cores) {
 
 // SetCosts prices the work of a process that has cores, from Lane.SetCores or SetOwnCores. Call it before NewLoop.
 func (n *Node) SetCosts(c *Costs) {
-	n.cpu.prices, n.cpu.frontPrices, n.cpu.yield = &c.Main, &c.Fronts, c.Yield
+	n.cpu.prices, n.cpu.frontPrices, n.cpu.yield, n.cpu.oversleep = &c.Main, &c.Fronts, c.Yield, c.Oversleep
 }
 
 // Slow makes the process's work take factor times as long from now on, as on a slower processor. 1 restores it.

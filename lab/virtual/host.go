@@ -55,10 +55,6 @@ func (c *cores) enqueue(n *Node) {
 	}
 }
 
-// oversleep is how late a thread wakes from waiting for its pace: Linux's timer slack, and the time to leave an idle state. Real loops
-// with a pace of 500 µs take a turn every 590.
-const oversleep = 90 * time.Microsecond
-
 // takeCore runs the turn that the node has waited for.
 func (n *Node) takeCore() {
 	if !n.runnable() {
@@ -85,7 +81,7 @@ func (n *Node) takeCore() {
 		n.notBefore += gap
 	}
 	if n.notBefore > n.busyUntil {
-		n.notBefore += oversleep
+		n.notBefore += c.oversleep
 	}
 	n.hurried = false
 	n.chargeBackground()

@@ -15,7 +15,7 @@ func (n *Node) NewLoop() *Node {
 	loop.paused, loop.dead = process.paused, process.dead
 	if c := process.cpu; c != nil {
 		loop.runOn(c.cores)
-		loop.cpu.prices, loop.cpu.yield = c.frontPrices, c.yield
+		loop.cpu.prices, loop.cpu.yield, loop.cpu.oversleep = c.frontPrices, c.yield, c.oversleep
 	}
 	process.loops = append(process.loops, loop)
 	return loop

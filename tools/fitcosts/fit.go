@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"gonum.org/v1/gonum/mat"
 
@@ -62,6 +63,9 @@ func (e *equation) add(r *row, work cost.Work) {
 		}
 	}
 }
+
+// oversleep is read off the rows, and not fitted: dispatchers with a pace of 500 µs take a turn every 590.
+const oversleep = 90 * time.Microsecond
 
 // measuredCores is the size of the host of the runs.
 const measuredCores = 32
@@ -119,7 +123,7 @@ func fit(list []equation) (best *cost.Table, err error) {
 
 // fitPrices is fit for a given crowding. The prices have three significant digits.
 func fitPrices(list []equation, crowding float64) (*cost.Table, error) {
-	table := &cost.Table{Layers: map[string]cost.Prices{}, Crowding: crowding}
+	table := &cost.Table{Layers: map[string]cost.Prices{}, Crowding: crowding, Oversleep: oversleep}
 	var columns []term
 	for _, layer := range slices.Sorted(maps.Keys(terms)) {
 		for _, item := range terms[layer] {
@@ -213,5 +217,6 @@ func format(table *cost.Table) []byte {
 		prices, _ := json.Marshal(table.Layers[layer]) // they are finite
 		lines = append(lines, fmt.Sprintf("    %q: %s", layer, bytes.ReplaceAll(prices, []byte(","), []byte(", "))))
 	}
-	return fmt.Appendf(nil, "{\n  \"crowding\": %v,\n  \"layers\": {\n%s\n  }\n}\n", table.Crowding, strings.Join(lines, ",\n"))
+	const layout = "{\n  \"crowding\": %v,\n  \"oversleep\": %d,\n  \"layers\": {\n%s\n  }\n}\n"
+	return fmt.Appendf(nil, layout, table.Crowding, table.Oversleep, strings.Join(lines, ",\n"))
 }
