@@ -35,16 +35,31 @@ type Trial struct {
 	TLS  bool
 }
 
+// pinnedShare is how much of its core a real dispatcher gets when it wants all of it: 0.89 to 0.95 in the floods of
+// lab/cost/measured.csv. The rest goes to the bench's agent and witness there, and to interrupts.
+const pinnedShare = 0.93
+
 // Sim plays the trial in virtual time, on a host with so many cores.
 func (t *Trial) Sim(ctx context.Context, hostCores int) (*report.Result, error) {
 	args := append([]string{"sim", "--json", "--cores", strconv.Itoa(hostCores - t.DispatcherCores)}, t.Args...)
-	if t.DispatcherCores > 0 {
-		args = append(args, "--dispatcher-cores", strconv.Itoa(t.DispatcherCores))
-	}
 	if t.TLS {
 		args = append(args, "--tls")
 	}
-	return resultOf(t.command(ctx, nil, args...))
+	if t.DispatcherCores == 0 {
+		return resultOf(t.command(ctx, nil, args...))
+	}
+	args = append(args, "--dispatcher-cores", strconv.Itoa(t.DispatcherCores), "--core-speed", fmt.Sprint(pinnedShare))
+	r, err := resultOf(t.command(ctx, nil, args...))
+	if err != nil {
+		return nil, err
+	}
+	// The slower cores stand for time that others take, which is not these processes' CPU time.
+	r.DispatcherCores *= pinnedShare
+	for role, usage := range r.Roles {
+		usage.Cores *= pinnedShare
+		r.Roles[role] = usage
+	}
+	return r, nil
 }
 
 // Bench plays the trial on real processes, on the cores that this process may use.
