@@ -19,8 +19,7 @@ import (
 )
 
 // twoTenants has each of two equal tenants send that part of the rating for 10 s, and returns their shares in time. The model
-// takes 35 ms to reject the second's queries for which bad holds, and those count as in time if they end with its reason: as
-// invalid, or as a model error where no time was left for a control.
+// takes 35 ms to reject the second's queries for which bad holds, and those count as in time if they end as invalid.
 func twoTenants(t *testing.T, seed uint64, machines int, first, second float64, bad func(i int, at time.Duration) bool) (_, _ float64) {
 	const token, lasts = "second", 10 * time.Second
 	r := newServers(t, seed, policy.Default, 0, &habits{fatal: new(fatality)})
@@ -35,23 +34,22 @@ func twoTenants(t *testing.T, seed uint64, machines int, first, second float64, 
 		return realPicky{picky{b, env, 35 * ms, func(shopper uint64) bool { return shopper == noisyShopper }}}
 	})
 	client, sent, served := r.start(node.Client, token), 0, 0
-	isBad := map[uint64]bool{}
 	router := route.New(client, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Token: token, Done: func(got *route.Result) {
-		if got.Outcome == wire.Predicted || got.Outcome == wire.Invalid || (got.Outcome == wire.ModelError && isBad[got.Handle]) {
+		if got.Outcome == wire.Predicted || got.Outcome == wire.Invalid {
 			served++
 		}
 	}})
 	r.world.RunFor(3 * time.Second)
 	random := rand.New(rand.NewPCG(seed, 0))
 	for at := time.Duration(0); at < lasts; sent, at = sent+1, at+time.Duration(random.ExpFloat64()/(second*rating)*1e9) {
-		id, handle, shopper := fmt.Sprint(token, sent), uint64(sent), uint64(noisyShopper+1)
+		id, shopper := fmt.Sprint(token, sent), uint64(noisyShopper+1)
 		if bad(sent, at) {
-			shopper, isBad[handle] = noisyShopper, true
+			shopper = noisyShopper
 		}
 		client.NewTimer(func() {
 			q, err := route.Pack(id, shopper, make([]uint64, 20), nil, serverDeadline)
 			must(t, err)
-			q.Handle, q.Due = handle, client.Now()
+			q.Due = client.Now()
 			router.Send(&q)
 		}).Set(client.Now() + at)
 	}

@@ -5,6 +5,9 @@ import "time"
 const (
 	// A sender's waste is the mean of about its last wasteMemory queries. It lapses after wasteLasts without a failure.
 	wasteMemory, wasteLasts = 16, 10 * time.Second
+	// After a long run of sound queries, as many of the next ones share the bill, up to longestMemory. So it lowers the sender's rate
+	// a little for longer, and doesn't stop it.
+	longestMemory = 64
 	// A sender is proven once soundEnough of its queries have been scored in a row, though its waste takes longer to fade.
 	// It is failing after failingEnough batches in a row, since finding the bad query can take longer than its deadline.
 	soundEnough, failingEnough = 6, 2
@@ -15,6 +18,7 @@ const (
 type Sender struct {
 	sound   int // queries scored since the last that was at fault
 	failing int // failed batches of its queries alone since one was scored
+	memory  int // the queries that its waste is the mean of
 
 	waste, until time.Duration
 }
@@ -37,7 +41,7 @@ func (s *Sender) Unproven() bool { return s.sound == 0 || s.failing >= failingEn
 func (s *Sender) Scored() {
 	s.sound++
 	s.failing = 0
-	s.waste -= s.waste / wasteMemory
+	s.waste -= s.waste / time.Duration(max(s.memory, wasteMemory))
 }
 
 // BatchFailed notes a failed batch of several queries that were all the sender's.
@@ -50,6 +54,7 @@ func (s *Sender) Struck() { s.failing = failingEnough }
 // so it is at least that of the sender's queries since its last one.
 func (s *Sender) Charge(now, wasted time.Duration) {
 	known := s.Waste(now)
-	s.waste = max(known+(wasted-known)/wasteMemory, wasted/time.Duration(s.sound+1))
+	s.memory = min(max(s.sound+1, wasteMemory), longestMemory)
+	s.waste = max(known+(wasted-known)/time.Duration(s.memory), wasted/time.Duration(s.sound+1))
 	s.until, s.sound = now+wasteLasts, 0
 }
