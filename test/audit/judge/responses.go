@@ -130,9 +130,14 @@ func (e *Evidence) oneAttempt(r *Report, c *Attempt) {
 func (e *Evidence) modelsWord(r *Report, c *Attempt) {
 	want, bad := map[Purpose]Outcome{Rejected: Invalid, Failing: ModelError}[c.Purpose]
 	judged := c.Outcome == Invalid || c.Outcome == ModelError
-	// A rejection that can't be confirmed is a model error that says so. A run with no fault has the machines to confirm every one.
-	unconfirmed := c.Purpose == Rejected && c.Outcome == ModelError && len(e.Faults) > 0 && strings.Contains(c.Text, "may be at fault")
-	explained := (c.Outcome == want || unconfirmed) && strings.Contains(c.Text, e.Reason)
+	explained := c.Outcome == want && strings.Contains(c.Text, e.Reason)
+	// A rejection that there was no time or machine to confirm is a model error that says so. It is judged as a refusal would be.
+	if c.Purpose == Rejected && c.Outcome == ModelError && strings.Contains(c.Text, e.Reason) && strings.Contains(c.Text, "may be at fault") {
+		if !e.excused(c.Due, c.Ended) {
+			r.Add(e.gradeTiming(c.Due, c.Ended, c.Deadline/4), "1.rejected", "nothing kept its rejection from being confirmed: %v", c)
+		}
+		return
+	}
 	switch {
 	case c.Purpose == Fatal && c.Outcome == ModelError:
 	case !bad && judged:

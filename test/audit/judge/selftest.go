@@ -85,6 +85,13 @@ func (e *Evidence) reject(o Outcome, text string) {
 	e.Reason, e.Attempts[9].Purpose, e.Attempts[9].Outcome, e.Attempts[9].Text = "no such shopper", Rejected, o, text
 }
 
+// unconfirm has a rejection end as a model error, in a run with a fault at that time.
+func (e *Evidence) unconfirm(faultAt time.Duration) {
+	e.reject(ModelError, "no such shopper (the query may be at fault)")
+	e.Faults = []Fault{kill("worker", "w0")}
+	e.Faults[0].At, e.Faults[0].Until = faultAt, faultAt+time.Second
+}
+
 func (e *Evidence) fail(o Outcome, text string) {
 	e.reject(o, text)
 	e.Attempts[9].Purpose = Failing
@@ -290,6 +297,8 @@ var plants = []struct {
 	{"1.rejected", func(e *Evidence) { e.reject(Predicted, "") }},
 	{"1.rejected", func(e *Evidence) { e.reject(ModelError, "no such shopper") }},
 	{"", func(e *Evidence) { e.fail(ModelError, "no such shopper") }},
+	{"1.rejected", func(e *Evidence) { e.unconfirm(15 * time.Second) }}, // a fault at another time is no excuse
+	{"", func(e *Evidence) { e.unconfirm(0) }},
 	{"1.rejected", func(e *Evidence) { e.fail(ModelError, "") }},
 	{"1.rejected", func(e *Evidence) { e.fail(Invalid, "no such shopper") }},
 	{"1.accepted", func(e *Evidence) { e.Attempts[9].Outcome = ModelError }},
