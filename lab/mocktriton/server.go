@@ -53,6 +53,8 @@ type Options struct {
 	Fixed bool
 	// Crash is what a fault does to the server. By default the server closes.
 	Crash func()
+	// Wrap, if it is set, stands between the REST port and its handler.
+	Wrap func(http.Handler) http.Handler
 	// HTTP and GRPC are its addresses. By default they are free ports on loopback.
 	HTTP, GRPC string
 }
@@ -89,6 +91,9 @@ func Start(o Options) (*Server, error) {
 	o.HTTP, o.GRPC = forHTTP.Addr().String(), forGRPC.Addr().String()
 	s := &Server{Options: o, closed: make(chan struct{}), models: map[string]*model{}}
 	rest := &http.Server{Handler: s.routes(), ReadHeaderTimeout: time.Minute}
+	if o.Wrap != nil {
+		rest.Handler = o.Wrap(rest.Handler)
+	}
 	rpc := grpc.NewServer(grpc.UnknownServiceHandler(s.serveGRPC), grpc.MaxRecvMsgSize(wire.MaxRowBytes))
 	s.Close = sync.OnceFunc(func() {
 		s.dying.Store(true)

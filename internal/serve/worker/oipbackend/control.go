@@ -52,20 +52,6 @@ func (b *backend) runTrialAsControl(ctx context.Context) error {
 	return nil
 }
 
-// failsUncached is for a server that has scored its trial batch, perhaps from a cache. It returns an error if the server fails that batch
-// and every specimen once they are changed, with a status that doesn't blame them, though it took such a change when it joined.
-func (b *backend) failsUncached() error {
-	if !b.takesControls {
-		return nil
-	}
-	err := b.runTrialAsControl(b.calls)
-	scores := func(r wire.Rows) bool { return b.runControl(b.calls, []wire.Rows{r}, r.Count) == nil }
-	if how, _ := classify(err); !failsCalls(err) || how == blamed || slices.ContainsFunc(b.specimens.all(), scores) {
-		return nil
-	}
-	return err
-}
-
 // perturb returns a copy of a request with every FP32 and FP64 element nudged, and reports whether that has changed any.
 func perturb(r *oip.Request) (_ *oip.Request, changed bool) {
 	copied := *r

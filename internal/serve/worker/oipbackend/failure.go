@@ -80,7 +80,7 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	ctx, cancel := context.WithDeadline(b.calls, due)
 	defer cancel()
 	unwell = b.try(ctx, seat, trial, 0)
-	if unwell == nil && how == broke && status >= http.StatusInternalServerError {
+	if unwell == nil && isServerError(call) {
 		unwell = b.failsUncached()
 	}
 	switch {
@@ -103,7 +103,7 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 func (b *backend) lossOf(call, trial error) wire.BatchEnd {
 	how, status := classify(call)
 	switch {
-	case status == http.StatusServiceUnavailable && !b.saysReady():
+	case status == http.StatusServiceUnavailable || (how == declined && b.saysReady()):
 		return wire.TurnedAway
 	case errors.Is(call, context.DeadlineExceeded) && errors.Is(trial, context.DeadlineExceeded):
 		return wire.Stalled

@@ -36,6 +36,8 @@ type loader struct {
 	worker   *worker.Worker
 	poll     node.Timer
 	replicas map[catalog.ModelID]*replica // from Load to Unload
+	// hasBroken says that a version has broken since the last that loaded.
+	hasBroken bool
 	// over says that the source has gone, or the stay has ended. The worker's calls then get no answer, so no version fails for it.
 	over bool
 
@@ -146,10 +148,16 @@ func (l *loader) loadEnded(r *replica, result loadResult, done func(wire.Model, 
 	if err != nil {
 		l.ifAlive(func() {
 			l.env.Log().Warn("a version didn't load", "version", r.id, "cause", err)
+			if l.loadsNothing(r) {
+				r.calling = false // it is the server that has failed
+				l.giveUpServer(nil, fmt.Errorf("it no longer loads the versions that it served: %w", err))
+				return
+			}
 			l.Unload(r.model(), func() { done(wire.Model{}, err) })
 		})
 		return
 	}
+	l.hasBroken, l.machine.uncured = false, 0
 	r.backend, r.calling, r.watchedAt = b, false, l.env.Now()
 	b.begin(l.env, &r.lineage)
 	b.ended = func(j *worker.Job, took time.Duration, err error) { l.jobEnded(r, j, took, err) }
@@ -283,6 +291,7 @@ func (l *loader) broke(r *replica, cause error) {
 	if errors.Is(cause, errReweighed) {
 		r.lineage.noteChange(l.env.Now())
 	}
+	l.hasBroken = true
 	l.ifScoring(r, cause, func() {
 		l.caught = nil
 		l.startUntested()

@@ -3,6 +3,7 @@ package oipbackend
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,11 +15,11 @@ import (
 // of the pool instead, so that the controllers replace a rented machine. See journal/bugs/server-that-fails-every-call.md.
 
 const (
-	// A machine with one model restarts its server once that has failed its trials for firstRestart. The wait doubles with each
+	// A machine restarts its server once that has failed its trials for firstRestart. With one model, the wait doubles with each
 	// restart up to lastRestart, until the machine has stayed in the pool for that long.
 	firstRestart, lastRestart = 2 * time.Second, 5 * time.Minute
-	// benchedFor is how long a shared machine waits for a server that it can't restart, if only one model's calls have failed.
-	// That is long enough for a rented machine to be replaced. The fault may be the model's, so the server then gets other work.
+	// benchedFor is how long a shared machine stays out if a restart hasn't helped, or if it can't restart its server and only one model's
+	// calls have failed. That is long enough for a rented machine to be replaced. The fault may be the models', so it then gets other work.
 	benchedFor = 30 * time.Second
 )
 
@@ -79,18 +80,41 @@ func (l *loader) ifScoring(r *replica, cause error, next func()) {
 			next()
 			return
 		}
-		var dead bool
-		background(l.env, func() { dead = !slices.ContainsFunc(tested, (*backend).mayBeWell) }, func() {
+		var busy time.Duration
+		for _, b := range tested {
+			busy = max(busy, b.busyFor())
+		}
+		var failure error
+		background(l.env, func() {
+			ctx, cancel := context.WithTimeout(l.stay, firstRestart)
+			defer cancel()
+			failure = failUntil(ctx, tested, busy)
+		}, func() {
 			switch {
 			case l.over:
-			case dead:
-				l.machine.failing = tested
-				l.sourceLost(fmt.Errorf("it fails every call: %w", cause))
+			case failure != nil && !l.heldUp(failure):
+				l.giveUpServer(tested, fmt.Errorf("it fails every call: %w", cause))
 			default:
 				next()
 			}
 		})
 	})
+}
+
+// loadsNothing reports whether a failed load shows that a server which the machine has started is broken. The version is known to be
+// sound, no other serves or loads, and either one has just broken or the server has just been restarted for that.
+func (l *loader) loadsNothing(r *replica) bool {
+	mayServe := func(other *replica) bool { return other != r && (other.backend == nil || other.backend.cause == nil) }
+	restartable := l.hasOneServer() && len(l.machine.Type.Start) > 0
+	suspected := l.hasBroken || l.machine.uncured == 1
+	return restartable && suspected && l.isTested(r) && !slices.ContainsFunc(slices.Collect(maps.Values(l.replicas)), mayServe)
+}
+
+// giveUpServer ends the stay because its server is broken. The next one waits for as long as those versions still fail.
+func (l *loader) giveUpServer(failing []*backend, cause error) {
+	l.machine.failing = failing
+	l.machine.uncured++
+	l.sourceLost(cause)
 }
 
 // fellowsOf returns the backends that can show whether a failed version's server works, with that version's last. It is conclusive
@@ -104,18 +128,36 @@ func (l *loader) fellowsOf(r *replica) (backends []*backend, conclusive bool) {
 	return append(backends, r.backend), len(backends) > 0 || len(l.replicas) == 1
 }
 
-// mayBeWell reports false only if the server says that the version is ready, and fails its trial batch and its specimens. It uses new
+// failUntil tries the versions of one server again and again until ctx ends, and returns the last failure. It returns nil as soon as
+// one of them may be well. The server may be busy for so long first.
+func failUntil(ctx context.Context, versions []*backend, busy time.Duration) (last error) {
+	for {
+		for _, b := range versions {
+			if last = b.failsAfresh(busy); last == nil {
+				return nil
+			}
+		}
+		if pause(ctx, pollEvery) != nil {
+			return last
+		}
+	}
+}
+
+// failsAfresh returns an error only if the server says that the version is ready, and fails its trial batch and its specimens. It uses new
 // connections, and takes no slot, so it works after the backend has ended too.
-func (b *backend) mayBeWell() bool {
-	reached, err := reach(context.Background(), b.model)
-	if err != nil {
-		return true
+func (b *backend) failsAfresh(busy time.Duration) error {
+	reached, notReady := reach(context.Background(), b.model)
+	if notReady != nil {
+		return nil //nolint:nilerr // the server may only have dropped the version, and a load will show that
 	}
 	defer reached.Close()
 	fresh := &backend{model: b.model.through(reached), version: b.version, profile: b.profile, trial: b.trial, log: b.log, calls: context.Background()}
 	fresh.specimens.kept = b.specimens.all()
 	fresh.takesControls = b.takesControls
-	return !failsCalls(fresh.scoresAnything(1, 0)) && fresh.failsUncached() == nil
+	if err := fresh.scoresAnything(1, busy); failsCalls(err) {
+		return err
+	}
+	return fresh.failsUncached()
 }
 
 // through returns the model as it was probed, on another's connections.
@@ -125,7 +167,7 @@ func (m *Model) through(other *Model) *Model {
 	return &fresh
 }
 
-// awaitCure waits while a server that the machine can't restart still fails every call of those versions.
+// awaitCure waits while a server still fails every call of those versions. One that has been restarted no longer has them.
 func awaitCure(ctx context.Context, failing []*backend) {
 	if len(failing) == 0 {
 		return
@@ -135,9 +177,5 @@ func awaitCure(ctx context.Context, failing []*backend) {
 		ctx, cancel = context.WithTimeout(ctx, benchedFor)
 		defer cancel()
 	}
-	for pause(ctx, pollEvery) == nil {
-		if slices.ContainsFunc(failing, (*backend).mayBeWell) {
-			return
-		}
-	}
+	_ = failUntil(ctx, failing, 0) // it goes on in either case
 }

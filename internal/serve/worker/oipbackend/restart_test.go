@@ -4,13 +4,16 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"larkspur/client"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
@@ -21,9 +24,9 @@ import (
 
 // counted returns a start command that only prints a URL and waits, and a count of its starts.
 func counted(t *testing.T, url string) (command []string, starts func() int) {
-	path := filepath.Join(t.TempDir(), "starts")
-	return []string{"/bin/sh", "-c", `echo >>"$1"; echo "$0"; exec sleep 600`, url, path}, func() int {
-		lines, _ := os.ReadFile(path) // there is none before the first
+	file := filepath.Join(t.TempDir(), "starts")
+	return []string{"/bin/sh", "-c", `echo >>"$1"; echo "$0"; exec sleep 600`, url, file}, func() int {
+		lines, _ := os.ReadFile(file) // there is none before the first
 		return len(lines)
 	}
 }
@@ -39,24 +42,37 @@ func TestAServerThatFailsEveryCallButThoseInItsCacheIsRestarted(t *testing.T) {
 }
 
 func isRestarted(t *testing.T, caches bool, status int) {
+	poisonable{scaled(1), "", func(first float32) oip.Tensor { return features(first, 1) }, caches, status}.isRestarted(t)
+}
+
+// poisonable is a server that fails with a status from query(-7) on, until it is started again.
+type poisonable struct {
+	script
+	settings string
+	query    func(first float32) oip.Tensor
+	caches   bool
+	status   int
+}
+
+func (p poisonable) isRestarted(t *testing.T) {
 	var cache sync.Map
-	server := serve(t, scaled(1))
-	command, starts := counted(t, server.url)
+	s := p.script
+	server := serve(t, s)
+	command, starts := counted(t, server.url+p.settings)
 	var poisoned atomic.Int64 // which of the starts is
-	s := scaled(1)
 	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
 		if r.Method != http.MethodPost {
 			return false
 		}
-		if _, hit := cache.Load(string(inputs[0].Raw)); hit && caches {
+		if _, hit := cache.Load(string(inputs[0].Raw)); hit && p.caches {
 			return false
 		}
-		if firsts(inputs)[0] == -7 {
+		if slices.Equal(inputs[0].Raw, p.query(-7).Raw) {
 			poisoned.Store(int64(starts()))
 		}
 		fails := poisoned.Load() == int64(starts())
 		if fails {
-			http.Error(w, "device-side assert triggered", status)
+			http.Error(w, "device-side assert triggered", p.status)
 		} else {
 			cache.Store(string(inputs[0].Raw), true)
 		}
@@ -69,11 +85,11 @@ func isRestarted(t *testing.T, caches bool, status int) {
 	}
 	f := newBriskFront(t)
 	f.cluster.AddModel(model)
-	f.await(features(1, 1))
-	if _, err := f.once(features(-7, 1)); err == nil {
+	f.await(p.query(1))
+	if _, err := f.once(p.query(-7)); err == nil {
 		t.Fatal("the bad query was scored")
 	}
-	f.await(features(2, 1))
+	f.await(p.query(2))
 	if starts() != 2 {
 		t.Errorf("the server has been started %d times", starts())
 	}
@@ -99,6 +115,82 @@ func TestASharedServerThatFailsEveryCallIsRestarted(t *testing.T) {
 	b := startSharedBox(t, "http", apart, mocktriton.Options{}, 1, command...)
 	b.poison()
 	tiny.Eventually(t, "the server is started again", func() bool { return starts() > 1 })
+}
+
+// breakable returns a shared machine with a start command, whose two versions have been proven. Once broken is set, the calls whose paths
+// end in one of those ways fail.
+func breakable(t *testing.T, fail http.HandlerFunc, endings ...string) (_ *sharedBox, broken *atomic.Bool, starts func() int) {
+	broken = new(atomic.Bool)
+	command, starts := counted(t, "")
+	b := startSharedBox(t, "http", apart, mocktriton.Options{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if broken.Load() && slices.Contains(endings, path.Base(r.URL.Path)) {
+				fail(w, r)
+			} else {
+				next.ServeHTTP(w, r)
+			}
+		})
+	}}, 1, command...)
+	b.order("a/1", "b/1")
+	for range 2 * wire.ProvenAfter {
+		b.awaitAnswers("a/1", "b/1")
+	}
+	return b, broken, starts
+}
+
+func says(status int) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "broken", status) }
+}
+
+func TestASharedServerIsRestartedHoweverItFailsEveryCall(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]http.HandlerFunc{
+		"404":     says(http.StatusNotFound),
+		"503":     says(http.StatusServiceUnavailable),
+		"hang-up": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"silence": func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body) // or else its context never ends
+			<-r.Context().Done()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b, broken, starts := breakable(t, fail, "infer")
+			broken.Store(true)
+			tiny.Eventually(t, "the server is started again", func() bool { return starts() > 1 })
+			broken.Store(false)
+			b.awaitAnswers("a/1", "b/1")
+		})
+	}
+}
+
+func TestASharedMachineWhoseRestartedServerLoadsNothingStaysOut(t *testing.T) {
+	t.Parallel()
+	b, broken, starts := breakable(t, says(http.StatusServiceUnavailable), "infer", "ready", "load")
+	broken.Store(true)
+	tiny.Eventually(t, "the server is started again", func() bool { return starts() > 1 })
+	tiny.Eventually(t, "the machine stays out for 2 s", func() bool {
+		for range 20 {
+			if time.Sleep(100 * time.Millisecond); !b.lost.Load() {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestAServerThatTakesOnlyIDsAndFailsEveryCallButThoseInItsCacheIsRestarted(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []string{"", "?per_row=*"} {
+		t.Run(settings, func(t *testing.T) {
+			t.Parallel()
+			s := scaled(1)
+			s.inputs = []tensor.Spec{declare("items", oip.Int64, -1)}
+			s.model = func(inputs []oip.Tensor) []oip.Tensor { return scoresOf(make([]float32, inputs[0].Len())) }
+			items := func(id float32) oip.Tensor { return client.NewTensor("items", []int64{int64(id), 5, 6, 7}, 4) }
+			poisonable{s, settings, items, true, http.StatusInternalServerError}.isRestarted(t)
+		})
+	}
 }
 
 func TestASharedMachineStaysOutWhileAServerThatItCannotRestartFailsEveryCall(t *testing.T) {

@@ -37,6 +37,7 @@ type Shared struct {
 	records map[catalog.ModelID]*record
 	server  *process   // the latest that awaitSource has started, which alone uses this
 	failing []*backend // of the last stay, if it ended because their server failed every call
+	uncured int        // the stays that have ended for a broken server since a version last loaded
 
 	endStay   context.CancelFunc // it ends the calls, and the servers, of the stay that runs or is awaited
 	loader    *loader            // nil while the machine is out of the pool
@@ -96,9 +97,14 @@ func (s *Shared) join() {
 	}
 	var found source
 	var err error
-	failing := s.failing
+	failing, benched := s.failing, s.uncured > 1
 	s.failing = nil
-	background(s.env, func() { found, err = s.awaitSource(stay, failing, exited) }, func() {
+	background(s.env, func() {
+		if benched {
+			_ = pause(stay, benchedFor) // awaitSource fails too if the stay has ended
+		}
+		found, err = s.awaitSource(stay, failing, exited)
+	}, func() {
 		switch {
 		case s.stopped != nil:
 		case err != nil:
@@ -141,9 +147,8 @@ func (s *Shared) awaitSource(stay context.Context, failing []*backend, exited fu
 		if err != nil {
 			return nil, err
 		}
-	} else {
-		awaitCure(stay, failing)
 	}
+	awaitCure(stay, failing)
 	server, err := newRepository(url, s.Type.LoadLimit())
 	for complaint := ""; err == nil; err = pause(stay, readyEvery) {
 		why := server.alive(stay)

@@ -1,6 +1,7 @@
 package oipbackend
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,26 +75,30 @@ func (e trialError) Error() string {
 
 func (e trialError) Unwrap() error { return e.cause }
 
-// failsCalls reports whether a server has answered a trial batch with an error that isn't about its load, its URL or its token.
+// failsCalls reports whether a trial batch has reached its server and failed there: by any status, a closed connection or silence.
 func failsCalls(err error) bool {
 	_, isTrial := errors.AsType[trialError](err)
-	how, status := classify(err)
-	return isTrial && status != 0 && (how == blamed || how == broke)
+	how, _ := classify(err)
+	return isTrial && how != unsent
+}
+
+// scoreRows runs a batch of the worker's own, on a server that may be busy for so long first.
+func (b *backend) scoreRows(parts []wire.Rows, products int, busy time.Duration) error {
+	_, err := b.runBatch(&worker.Job{Parts: parts, Products: products}, false, time.Now().Add(busy+batchDeadline(b.profile, products)))
+	return err
 }
 
 // scoresAnything returns nil if the server scores a trial batch, or else one of the specimens. It may be busy for so long first.
 func (b *backend) scoresAnything(products int, busy time.Duration) error {
-	score := func(parts []wire.Rows, products int) error {
-		_, err := b.runBatch(&worker.Job{Parts: parts, Products: products}, false, time.Now().Add(busy+batchDeadline(b.profile, products)))
-		return err
-	}
-	err := score(b.trial.rows(products, b.model), products)
+	err := b.scoreRows(b.trial.rows(products, b.model), products, busy)
 	if err == nil {
 		b.specimens.staleTrial.Store(false)
 		return nil
 	}
 	err = trialError{products, err}
-	if failsCalls(err) && slices.ContainsFunc(b.specimens.all(), func(r wire.Rows) bool { return score([]wire.Rows{r}, r.Count) == nil }) {
+	scores := func(r wire.Rows) bool { return b.scoreRows([]wire.Rows{r}, r.Count, busy) == nil }
+	hangs := errors.Is(err, context.DeadlineExceeded) // so the specimens would keep it in the pool for as long again
+	if failsCalls(err) && !hangs && slices.ContainsFunc(b.specimens.all(), scores) {
 		b.noteStaleTrial(err)
 		return nil
 	}

@@ -43,7 +43,7 @@ func newDelisting(t *testing.T) *delisting {
 
 func TestAServerThatScoresRealQueriesStaysInWhateverItSaysToItsTrial(t *testing.T) {
 	t.Parallel()
-	for _, status := range []int64{http.StatusBadRequest, http.StatusInternalServerError} {
+	for _, status := range []int64{http.StatusBadRequest, http.StatusNotFound, http.StatusInternalServerError, http.StatusServiceUnavailable} {
 		t.Run(http.StatusText(int(status)), func(t *testing.T) {
 			t.Parallel()
 			d := newDelisting(t)

@@ -99,9 +99,13 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 		}
 	}
 	b := &backend{model: model, version: versions[0], profile: profile, trial: trial, slots: newSlots(profile.Slots), quickestTrial: quickest}
+	b.calls = ctx // until it begins
 	uncached := b.runTrialAsControl(ctx)
 	b.takesControls = uncached == nil
-	if known.tookControls == b.version && failsCalls(uncached) { // its other trials were answered from a cache
+	if known.joinedAs == b.version && !known.tookControls {
+		uncached = b.failsResized()
+	}
+	if known.joinedAs == b.version && failsCalls(uncached) { // its other trials were answered from a cache
 		return nil, uncached
 	}
 	return b, cmp.Or(versions[0].Check(), model.checkNumber(versions[0].Version), known.admit(model))

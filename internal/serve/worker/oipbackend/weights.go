@@ -36,8 +36,9 @@ type lineage struct {
 	drifts    bool
 	weighedAt time.Duration
 	glances   int // checks of the weights so far
-	// tookControls is the version that the server ran when it last joined, if it took controls.
-	tookControls wire.Model
+	// joinedAs is the version that the server ran when it last joined, and tookControls is that stay's backend.takesControls.
+	joinedAs     wire.Model
+	tookControls bool
 }
 
 // noteChange notes that the answer has changed while the server ran.
