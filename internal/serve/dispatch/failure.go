@@ -222,7 +222,11 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 		s.struckOn, s.reason = w, bytes.Clone(r.Body)
 		q.undivided = q.undivided || f.AsSent
 		q.party.Failures.Struck()
-		w.d.policy.Retry(now, p)
+		if r.HungUp && q.hasCopyUnderWay(p) { // a further try could crash a third server
+			q.release(p.Count)
+		} else {
+			w.d.policy.Retry(now, p)
+		}
 	case retry.Whole:
 		s.struckOn, s.reason = nil, bytes.Clone(r.Body)
 		w.d.policy.Retry(now, q.recall(p))
@@ -244,12 +248,15 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 
 // retryUnlessCopied tries a part again, unless other copies of the query's rows are under way.
 func (w *worker) retryUnlessCopied(now time.Duration, p match.Part) {
-	if q := owner(p); q.held-p.Count >= q.unscored {
+	if q := owner(p); q.hasCopyUnderWay(p) {
 		q.release(p.Count)
 	} else {
 		w.d.policy.Retry(now, p)
 	}
 }
+
+// hasCopyUnderWay reports whether the query can be scored without that part.
+func (q *query) hasCopyUnderWay(p match.Part) bool { return q.held-p.Count >= q.unscored }
 
 // recall returns the whole query in place of a part that the model has failed on. What its other parts bring is ignored.
 func (q *query) recall(p match.Part) match.Part {

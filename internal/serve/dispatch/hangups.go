@@ -16,13 +16,15 @@ import (
 type hangUp struct {
 	on *worker
 	at time.Duration
+	// byItself says that its batch held no other query.
+	byItself bool
 }
 
 // hangsUpAgain notes that the server has hung up on a batch of the query, and reports whether an earlier crash has hit that query too.
 func (w *worker) hangsUpAgain(now time.Duration, b *batch, q *query) bool {
 	first := &q.troubled().hangUp
 	if first.on == nil {
-		*first = hangUp{w, now}
+		*first = hangUp{w, now, len(b.parts) == 1}
 		return false
 	}
 	return first.on != w || b.sent >= first.at // one crash ends the calls of every slot
@@ -34,10 +36,14 @@ func (w *worker) scatter(now time.Duration, b *batch) {
 	parts := slices.DeleteFunc(b.parts, func(p match.Part) bool {
 		q := owner(p)
 		if !q.Ended && !superseded(p) && w.hangsUpAgain(now, b, q) {
-			q.end(now, lostTwice)
+			verdict := lostTwice
+			if q.setback.hangUp.byItself {
+				verdict = modelFailed
+			}
+			q.end(now, verdict)
 		}
 		switch {
-		case q.Ended || superseded(p):
+		case q.Ended || superseded(p) || q.hasCopyUnderWay(p): // its hedge is its second try
 			q.release(p.Count)
 		case q.confined(now) || len(q.version.machines) == 0:
 			w.d.policy.Retry(now, p)
@@ -62,15 +68,10 @@ func (w *worker) scatter(now time.Duration, b *batch) {
 func (w *worker) endsAtHangUp(now time.Duration, b *batch, q *query) bool {
 	s := q.setback
 	again := w.hangsUpAgain(now, b, q) || (b.alone && s.inherited == wire.StrikeErred)
-	switch {
-	case !again:
-		return false
-	case !b.alone:
-		q.end(now, lostTwice)
-	case s.inherited == wire.StrikeErred || s.hangUp.on.config.Name != w.config.Name || w.knownAlone(now, q.version.model):
+	if again && b.alone && (s.inherited == wire.StrikeErred || s.hangUp.on.config.Name != w.config.Name || w.knownAlone(now, q.version.model)) {
 		q.condemn(now, w)
 	}
-	return true
+	return again
 }
 
 // condemn remembers a query as one that has crashed two servers, though a supervisor had each back before its worker could see it gone.

@@ -30,9 +30,14 @@ func (s supervised) Start(j *worker.Job) {
 
 // newSupervised returns a rig whose servers crash under one shopper, and their count of crashes.
 func newSupervised(t *testing.T, servers int, fatal uint64) (*rig, *int) {
+	return newSupervisedAfter(t, servers, fatal, 5*ms)
+}
+
+// newSupervisedAfter is for servers that take so long to crash.
+func newSupervisedAfter(t *testing.T, servers int, fatal uint64, after time.Duration) (*rig, *int) {
 	r, crashes := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)}), new(int)
 	r.addBackends(map[string]int{"cpu": servers}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
-		return supervised{realPicky{picky{b, env, 5 * ms, func(shopper uint64) bool { return shopper == fatal }}}, crashes}
+		return supervised{realPicky{picky{b, env, after, func(shopper uint64) bool { return shopper == fatal }}}, crashes}
 	})
 	r.world.RunFor(3 * time.Second)
 	return r, crashes
@@ -93,5 +98,21 @@ func TestAFatalQueryCrashesASupervisedServerTwiceAtMostThoughThereMayBeAnother(t
 	r.world.RunFor(6 * time.Second)
 	if got := r.sent[0].result.Outcome; got != wire.ModelError || *crashes > 2 {
 		t.Errorf("it ended as %v, after %d crashes", got, *crashes)
+	}
+}
+
+func TestAFatalQueryWhoseHedgeHangsUpTooGetsTheModelsReason(t *testing.T) {
+	t.Parallel()
+	for _, queries := range []int{1, 10} {
+		r, crashes := newSupervisedAfter(t, 4, 0, 150*ms)
+		for i := range queries {
+			r.send(0, fmt.Sprint("q", i), 20, time.Second, "")
+		}
+		r.world.RunFor(2 * time.Second)
+		for i, s := range r.sent {
+			if want := [10]wire.Outcome{wire.ModelError}[i]; s.result.Outcome != want || *crashes > 2 {
+				t.Errorf("query %d of %d ended as %v, after %d crashes", i, queries, s.result.Outcome, *crashes)
+			}
+		}
 	}
 }
