@@ -103,7 +103,7 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 func (b *backend) lossOf(call, trial error) wire.BatchEnd {
 	how, status := classify(call)
 	switch {
-	case status == http.StatusServiceUnavailable || (how == declined && b.saysReady()):
+	case status == http.StatusServiceUnavailable || (how == declined && b.saysReady()): // it may be draining, or the query has broken it
 		return wire.TurnedAway
 	case errors.Is(call, context.DeadlineExceeded) && errors.Is(trial, context.DeadlineExceeded):
 		return wire.Stalled
@@ -115,7 +115,7 @@ func (b *backend) lossOf(call, trial error) wire.BatchEnd {
 	return wire.Unsent
 }
 
-// saysReady tells a server that is only too busy from one that has gone.
+// saysReady tells a server that fails its calls from one that no longer has the model.
 func (b *backend) saysReady() bool {
 	ctx, cancel := withPatience(b.calls, pollWait)
 	defer cancel()

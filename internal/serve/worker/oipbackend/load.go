@@ -25,6 +25,7 @@ type loadResult struct {
 type loadTask struct {
 	id      catalog.ModelID
 	known   lineage
+	cost    costMeter   // as it was last measured here, if it has been
 	exited  func(error) // as in source.load
 	options modelclient.LoadOptions
 	turn    turn
@@ -46,6 +47,10 @@ func (l *loader) load(t *loadTask) loadResult {
 	}
 	if err != nil {
 		return loadResult{backend: b, err: cmp.Or(context.Cause(ctx), explainConfig(err, &t.options))}
+	}
+	if b.specimens.staleTrial.Load() { // it has resumed, and has no trial batches to time
+		b.slots = l.slots
+		return loadResult{b, t.cost, setup, nil}
 	}
 	if b.quickestTrial <= timedFor { // a slower one is timed beside the others' batches, since the dispatcher takes the slots to be free
 		b.slots = l.slots

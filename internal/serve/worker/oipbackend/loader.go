@@ -57,10 +57,9 @@ type replica struct {
 	*record
 	id        catalog.ModelID
 	backend   *backend // nil while it loads
-	cost      costMeter
-	calling   bool // its load has reached a server that was well
-	crashed   bool // its server went down, or hung, under one of its jobs
-	paused    bool // for another version's load, so its server may not have it
+	calling   bool     // its load has reached a server that was well
+	crashed   bool     // its server went down, or hung, under one of its jobs
+	paused    bool     // for another version's load, so its server may not have it
 	watchedAt time.Duration
 }
 
@@ -106,7 +105,7 @@ func (l *loader) Load(v wire.Wanted, done func(wire.Model, error)) {
 		overdue := l.env.NewTimer(func() { l.worker.Overtake(v) })
 		overdue.Set(l.env.Now() + l.machine.Type.LoadLimit()/overdueShare)
 		var result loadResult
-		task := loadTask{id: id, known: r.lineage, options: l.loadOptions(r, v), turn: l.turnOf(id)}
+		task := loadTask{id: id, known: r.lineage, cost: r.cost, options: l.loadOptions(r, v), turn: l.turnOf(id)}
 		task.exited = func(cause error) { l.env.Post(func() { l.processExited(r, cause) }) }
 		endCall := l.beginCall()
 		background(l.env, func() { result = l.load(&task) }, func() {

@@ -16,6 +16,7 @@ type record struct {
 	scored    int  // batches of queries
 	proven    bool // its order has said so
 	crashedAt time.Duration
+	cost      costMeter
 	setup     modelclient.Setup // the configuration that it last loaded with
 }
 

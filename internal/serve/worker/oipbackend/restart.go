@@ -151,9 +151,7 @@ func (b *backend) failsAfresh(busy time.Duration) error {
 		return nil //nolint:nilerr // the server may only have dropped the version, and a load will show that
 	}
 	defer reached.Close()
-	fresh := &backend{model: b.model.through(reached), version: b.version, profile: b.profile, trial: b.trial, log: b.log, calls: context.Background()}
-	fresh.specimens.kept = b.specimens.all()
-	fresh.takesControls = b.takesControls
+	fresh := b.through(context.Background(), reached)
 	if err := fresh.scoresAnything(1, busy); failsCalls(err) {
 		return err
 	}

@@ -18,6 +18,7 @@ type delisting struct {
 	url           string
 	status        atomic.Int64 // for the trial, or 0
 	failed, joins atomic.Int64
+	unready       atomic.Bool
 }
 
 func newDelisting(t *testing.T) *delisting {
@@ -26,6 +27,9 @@ func newDelisting(t *testing.T) *delisting {
 		switch {
 		case r.URL.Path == "/v2":
 			d.joins.Add(1)
+		case d.unready.Load():
+			http.Error(w, "restarting", http.StatusServiceUnavailable)
+			return true
 		case r.Method != http.MethodPost:
 		case slices.Contains(firsts(inputs), -7):
 			http.Error(w, "a bad query", http.StatusBadRequest)
@@ -75,6 +79,17 @@ func TestAServerThatHasHadNoQueryStaysInThoughItRejectsItsTrial(t *testing.T) {
 	}
 	got, err := f.own(features(2, 1))
 	f.expect("a good query", scoresOf([]float32{2}), got, err)
+}
+
+func TestAServerThatScoresRealQueriesComesBackThoughItRejectsItsTrial(t *testing.T) {
+	t.Parallel()
+	d := newDelisting(t)
+	f := newBriskFront(t, d.url).await(features(1, 1))
+	d.status.Store(http.StatusBadRequest)
+	d.unready.Store(true)
+	tiny.Eventually(t, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
+	d.unready.Store(false)
+	f.await(features(2, 1))
 }
 
 func TestKnownIssueAWorkerJoinsThoughItsServerRejectsItsTrial(t *testing.T) {

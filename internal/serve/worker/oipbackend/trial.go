@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -52,9 +53,49 @@ func batchDeadline(t *catalog.Type, products int) time.Duration {
 	return batchGrace + batchFactor*t.Curve.Time(products)
 }
 
-// qualify probes the model, makes trial batches of the smallest and the largest size on every slot, and returns a backend
+// qualify returns a backend for a server that is fit to join: by its trial batches, or else by queries that it has scored before.
+func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Trial, known lineage) (*backend, error) {
+	b, err := qualifyByTrials(ctx, model, profile, trial, known)
+	if how, _ := classify(err); how != unsent && !errors.Is(err, context.DeadlineExceeded) && known.last != nil {
+		if again := known.last.resume(ctx, model); again != nil {
+			return again, nil
+		}
+	}
+	return b, err
+}
+
+// resume returns a backend that takes up where this one ended, or nil. The server must fail its trial batch, name the same version,
+// describe it as before, and score one of the specimens. It needs no probe, since that would find the same.
+func (b *backend) resume(ctx context.Context, model *Model) *backend {
+	if !b.model.namedByServer || len(b.specimens.all()) == 0 {
+		return nil
+	}
+	described, err := reach(ctx, model)
+	if err != nil {
+		return nil
+	}
+	fresh := b.through(ctx, described)
+	same := reflect.DeepEqual(described.metadata, b.model.metadata) && described.config == b.model.config
+	if !same || fresh.scoresAnything(b.profile.Curve.Max(), 0) != nil || !fresh.specimens.staleTrial.Load() || fresh.failsUncached() != nil {
+		described.Close()
+		return nil
+	}
+	return fresh
+}
+
+// through returns a backend that has yet to begin, with what this one knows, on another model's connections.
+func (b *backend) through(calls context.Context, reached *Model) *backend {
+	fresh := &backend{
+		model: b.model.through(reached), version: b.version, profile: b.profile, trial: b.trial, slots: newSlots(b.profile.Slots),
+		log: b.log, calls: calls, quickestTrial: b.quickestTrial, takesControls: b.takesControls,
+	}
+	fresh.specimens.kept = b.specimens.all()
+	return fresh
+}
+
+// qualifyByTrials probes the model, makes trial batches of the smallest and the largest size on every slot, and returns a backend
 // for the version that answered them. They also warm the server up, so a slow one isn't cut short: it fails once it has ended.
-func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Trial, known lineage) (_ *backend, err error) {
+func qualifyByTrials(ctx context.Context, model *Model, profile *catalog.Type, trial *Trial, known lineage) (_ *backend, err error) {
 	described, err := reach(ctx, model)
 	if err != nil {
 		return nil, err
@@ -102,11 +143,14 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 	b.calls = ctx // until it begins
 	uncached := b.runTrialAsControl(ctx)
 	b.takesControls = uncached == nil
-	if known.joinedAs == b.version && !known.tookControls {
-		uncached = b.failsResized()
-	}
-	if known.joinedAs == b.version && failsCalls(uncached) { // its other trials were answered from a cache
-		return nil, uncached
+	if last := known.last; last != nil && last.version == b.version {
+		b.specimens.kept = last.specimens.all()
+		if !last.takesControls {
+			uncached = b.failsResized()
+		}
+		if failsCalls(uncached) { // its other trials were answered from a cache
+			return nil, uncached
+		}
 	}
 	return b, cmp.Or(versions[0].Check(), model.checkNumber(versions[0].Version), known.admit(model))
 }

@@ -18,7 +18,7 @@ func (b *backend) begin(env node.Env, known *lineage) {
 	}
 	b.env, b.log, b.known, b.scoredAt = env, log, known, env.Now()
 	b.calls, b.abandon = context.WithCancel(context.Background())
-	known.joinedAs, known.tookControls = b.version, b.takesControls
+	known.last = b
 	known.latest = cmp.Or(b.model.weights, known.latest)
 }
 

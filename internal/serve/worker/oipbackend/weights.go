@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip/codec"
 )
 
@@ -36,9 +35,8 @@ type lineage struct {
 	drifts    bool
 	weighedAt time.Duration
 	glances   int // checks of the weights so far
-	// joinedAs is the version that the server ran when it last joined, and tookControls is that stay's backend.takesControls.
-	joinedAs     wire.Model
-	tookControls bool
+	// last is the backend of the latest stay, or nil. Only its specimens and what it found out as it joined may be used.
+	last *backend
 }
 
 // noteChange notes that the answer has changed while the server ran.
