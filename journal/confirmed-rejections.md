@@ -45,6 +45,14 @@ The first column is a tenant with one bad query in 200. The second is a bystande
 
 The last row counts a bad query as answered if it got the model's reason as a model error, which adds about 0.001. The other new rows count only `invalid`.
 
+**The first test then failed on one seed, at 0.9888, and was briefly changed to count those model errors.** That hid the cause. Most of the tenant's losses were good queries, refused just after the bad one ended.
+Its next 16 queries paid for the 200 ms that had been wasted, and each then looked risky enough for a batch of its own. Now as many queries pay as had been sound before it, up to 64 (`retry/sender.go`). The total is the same.
+
+| over 24 seeds, counting only `invalid` | the tenant's own queries answered | the bystander's in time |
+| --- | --- | --- |
+| 16 queries pay | 0.9875, 0.9952 | 1.000, 1.000 |
+| **up to 64 pay** | 0.9965, 0.9981 | 1.000, 1.000 |
+
 **A wrong guess.** Running the control beside the second try looked free, since it shortens the verdict by a batch. But a tenant that has just turned bad then holds both machines at once, and the bystander pays.
 After the last rejection the tenant's slot has just come free, so the control needs no limit of its own.
 

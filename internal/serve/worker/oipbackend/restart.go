@@ -133,7 +133,8 @@ func (l *loader) fellowsOf(r *replica) (backends []*backend, conclusive bool) {
 func failUntil(ctx context.Context, versions []*backend, busy time.Duration) (last error) {
 	for {
 		for _, b := range versions {
-			if last = b.failsAfresh(busy); last == nil {
+			last = b.failsAfresh(busy)
+			if last == nil {
 				return nil
 			}
 		}

@@ -171,7 +171,8 @@ func TestASharedMachineWhoseRestartedServerLoadsNothingStaysOut(t *testing.T) {
 	tiny.Eventually(t, "the server is started again", func() bool { return starts() > 1 })
 	tiny.Eventually(t, "the machine stays out for 2 s", func() bool {
 		for range 20 {
-			if time.Sleep(100 * time.Millisecond); !b.lost.Load() {
+			time.Sleep(100 * time.Millisecond)
+			if !b.lost.Load() {
 				return false
 			}
 		}
