@@ -48,4 +48,11 @@ func TestNoMachineIsRatedByAnotherInstanceTypesCurve(t *testing.T) {
 	slower := withInstanceTypes(r, "slow.large")
 	slower.Type("cheap").Curve = catalog.Curve{{Products: 1, Time: time.Millisecond}, {Products: 1000, Time: 120 * time.Millisecond}}
 	r.change(edits.Edit{Catalog: slower})
+
+	// Nor in a second step, while the old machines serve.
+	quicker.Type("cheap").InstanceTypes = slower.Type("cheap").InstanceTypes
+	_, err = r.try(edits.Edit{Catalog: quicker}, false)
+	r.expect(err != nil && strings.Contains(err.Error(), "once they have been replaced"), "got %v", err)
+	r.RunFor(5 * time.Minute)
+	r.change(edits.Edit{Catalog: quicker})
 }

@@ -18,27 +18,32 @@ func replaceOutmoded(d *store.Draft) error {
 	if delta.Same(d.Base.Settings.Catalog.Types, d.Settings().Catalog.Types) {
 		return nil
 	}
-	lost, were := map[string]*catalog.Type{}, map[string]*catalog.Type{}
-	for i := range d.Base.Settings.Catalog.Types {
-		were[d.Base.Settings.Catalog.Types[i].Name] = &d.Base.Settings.Catalog.Types[i]
+	were, are := typesByName(&d.Base.Settings), typesByName(d.Settings())
+	lostOne := func(name string) bool {
+		isGone := func(instanceType string) bool { return !slices.Contains(are[name].InstanceTypes, instanceType) }
+		return slices.ContainsFunc(were[name].InstanceTypes, isGone)
 	}
-	for i := range d.Settings().Catalog.Types {
-		is := &d.Settings().Catalog.Types[i]
-		isGone := func(instanceType string) bool { return !slices.Contains(is.InstanceTypes, instanceType) }
-		if was := were[is.Name]; was != nil && slices.ContainsFunc(was.InstanceTypes, isGone) {
-			lost[is.Name] = is
+	for _, m := range d.Find(func(m store.Machine) bool {
+		return m.Lasting() && !m.Own && were[m.Type] != nil && are[m.Type] != nil && (m.Outmoded || lostOne(m.Type))
+	}) {
+		if mayBeQuicker(are[m.Type], were[m.Type]) {
+			return fmt.Errorf("%s would get a quicker profile, which the machines of its former instance types can't keep to: "+
+				"give the type a new name too, or change the profile once they have been replaced", m.Type)
 		}
-	}
-	for _, m := range d.Find(func(m store.Machine) bool { return lost[m.Type] != nil && m.Lasting() && !m.Own }) {
-		if mayBeQuicker(lost[m.Type], were[m.Type]) {
-			return fmt.Errorf("%s would get other instance types and a quicker profile, which its present machines can't keep to: "+
-				"give the type a new name too, and they are replaced", m.Type)
+		if !m.Outmoded {
+			m.Outmoded, m.Stray = !m.Stray, true
+			d.Move(m, m.Stage, "to be replaced by the new instance types")
 		}
-		m.Outmoded = m.Outmoded || !m.Stray
-		m.Stray = true
-		d.Move(m, m.Stage, "to be replaced by the new instance types")
 	}
 	return nil
+}
+
+func typesByName(s *store.Settings) map[string]*catalog.Type {
+	types := map[string]*catalog.Type{}
+	for i := range s.Catalog.Types {
+		types[s.Catalog.Types[i].Name] = &s.Catalog.Types[i]
+	}
+	return types
 }
 
 // mayBeQuicker reports whether a profile expects more of a machine than another does, at any size. Curves are straight between their points.
