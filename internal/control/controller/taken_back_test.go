@@ -73,3 +73,17 @@ func TestARetiredModelKeepsItsRollbacks(t *testing.T) {
 		})
 	}
 }
+
+func TestRollingOutADarkVersionTakesNoLaterOneBack(t *testing.T) {
+	t.Parallel()
+	dark := modelsFile.with("canary: 0", "canary: 0, versions: [{name: v2, demand_qps: 20}]")
+	for _, first := range []settingsFile{modelsFile, dark} {
+		r := foundedFrom(t, first)
+		for _, f := range []settingsFile{dark, dark.with("v1", "v3"), modelsFile.with("v1", "v2")} {
+			r.apply(f)
+			r.await("the rollout", time.Minute, func() bool { return !r.model("search").Rollout.Active() })
+		}
+		r.apply(modelsFile.with("v1", "v3", "canary: 0", "bake: 1h"))
+		r.await("the way back", time.Minute, func() bool { return r.model("search").Version("v3").Weight == whole })
+	}
+}

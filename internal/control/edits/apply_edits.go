@@ -311,6 +311,9 @@ func (a *applier) addWeightless(want *manifest.Model, v manifest.Version) {
 	}
 	if a.err == nil {
 		a.err = a.AddVersion(a.d, want.Name, a.rollout(want, v).Rollout)
+	}
+	if a.err == nil {
+		a.d.EditModel(want.Name).Version(v.Name).Dark = true
 		a.noteSet(store.ModelSetting+want.Name, "%s/%s added, with no weight", want.Name, v.Name)
 	}
 	a.do(Edit{Model: want.Name + "/" + v.Name, DemandQPS: &v.DemandQPS})

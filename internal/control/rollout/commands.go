@@ -53,6 +53,7 @@ func (m *Model) Hold(ratedQPS, demandQPS float64) {
 
 // Start sets the goals for a rollout that has been prepared, and whose version is listed.
 func (m *Model) Start(c Command) {
+	m.listLastIfDark(c.Version)
 	was, aims, v := m.Rollout, m.Aims(), m.Version(c.Version)
 	if m.isProven(c.Version) && !c.EvenIfProven {
 		c.Canary = 0

@@ -98,6 +98,8 @@ type Version struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// ByName marks a first version that its machines' own catalog may not describe, so that they must be told its name.
 	ByName bool `json:"by_name,omitempty"`
+	// Dark says that it was listed only for the queries that name it, and has had no rollout since.
+	Dark bool `json:"dark,omitempty"`
 	// Retired says that it leaves the list once its rented machines have gone.
 	Retired bool `json:"retired,omitempty"`
 }

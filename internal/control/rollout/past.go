@@ -51,6 +51,15 @@ func (m *Model) isEarlier(a, b string) bool {
 	return place(a) < place(b) && !slices.Contains(m.TakenBack, a)
 }
 
+// listLastIfDark keeps the versions in the order of their first rollouts. A dark one may have been listed long before its own,
+// which would then look like going back. It has no weight yet, so no shopper moves.
+func (m *Model) listLastIfDark(version string) {
+	if v := *m.Version(version); v.Dark {
+		v.Dark = false
+		m.Versions = append(slices.DeleteFunc(slices.Clone(m.Versions), func(other Version) bool { return other.Version == version }), v)
+	}
+}
+
 // closeRollout brings both memories up to date, before something overwrites the latest rollout or its weights from before.
 func (m *Model) closeRollout() {
 	for _, version := range m.AllTakenBack()[len(m.TakenBack):] {

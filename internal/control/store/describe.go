@@ -180,6 +180,7 @@ func (s *Settings) Refine(c *manifest.Cluster) {
 			tag, weight := m.Name+"/"+v.Name, given.Weights[v.Name]
 			m.Versions = append(m.Versions, ModelVersion{
 				Version: v.Name, Tag: tag, Weight: weight, Goal: weight, Before: weight, DemandQPS: v.DemandQPS, MemoryGB: v.MemoryGB, Profiled: v.Catalog != &c.Catalog,
+				Dark: weight == 0,
 			})
 			if !s.SharesMachines {
 				byTag[tag] = catalog.Retagged(v.Catalog.Types, tag)
