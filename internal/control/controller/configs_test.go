@@ -121,6 +121,7 @@ func laterTypeGets(t *testing.T, shared bool, scope, digest string) string {
 }
 
 func TestALaterTypeMustHaveTheConfigurationOfOneThatRunsTheModelAlike(t *testing.T) {
+	t.Parallel()
 	for _, shared := range []bool{false, true} {
 		for _, c := range []struct{ scope, digest, want string }{
 			{"gpu rest", changedFile, firstFile},
@@ -136,6 +137,7 @@ func TestALaterTypeMustHaveTheConfigurationOfOneThatRunsTheModelAlike(t *testing
 
 // Triton has one file for a model's versions, so servers that go back to an old version give it the new one's configuration.
 func TestAnOpenModelsVersionKeepsItsConfigurationWhileItIsAwayAndThroughTheFirstRollout(t *testing.T) {
+	t.Parallel()
 	r := ready(t, quick(100, 5))
 	r.change(edits.Edit{Budget: new(catalog.Money(0))})
 	r.edit = func(s *config.Summary) {

@@ -6,7 +6,7 @@ import "time"
 // since the version's first machine read them. If its configuration isn't the saved one, it runs a model of its own as far as the
 // cell is concerned: it shares no query with the version's other machines, and its answers name no version.
 
-// configWait is how long a machine waits for the controllers to save its version's configuration. They take under a second. If they
+// configWait is how long a machine waits for the controllers to save its version's configuration. They take about a second. If they
 // can't be reached, it then serves as a machine with another configuration does, until they have.
 const configWait = 5 * time.Second
 
