@@ -186,6 +186,7 @@ func TestInTime(t *testing.T) {
 		{"a kill excuses 10 s", after(record.Kill, s, 30*s), nil},
 		{"a pause does", after(record.Pause, s, 30*s), nil},
 		{"a slowdown does", after(record.Slow, s, 30*s), nil},
+		{"a slow host does", after(record.SlowHost, s, 30*s), nil},
 		{"a short notice does", after(record.Reclaim, 9*s, 30*s), nil},
 		{"a change of classes does", func(r *run) {
 			sc := r.Run.Scenario

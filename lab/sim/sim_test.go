@@ -33,7 +33,7 @@ func playText(t *testing.T, text string, threads int) (r *report.Result, turns u
 	}
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Logf("to play it again, give this to `larkspur sim --policy pack --score-every 50`:\n%s", text)
+			t.Logf("to play it again, give this to `larkspur sim --policy pack --score-every 50 --free-cpu`:\n%s", text)
 		}
 	})
 	path := filepath.Join(t.TempDir(), "random.yaml")

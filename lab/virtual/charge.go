@@ -193,7 +193,7 @@ func (n *Node) Work() (main, fronts cost.Work, frontsInTurns time.Duration) {
 func (n *Node) CPU() (used time.Duration) {
 	for loop := range n.eachLoop {
 		if loop.cpu != nil {
-			used += loop.cpu.used
+			used += loop.cpu.used - loop.ahead()
 		}
 	}
 	return used
@@ -204,11 +204,16 @@ func (n *Node) InTurns() time.Duration {
 	if n.cpu == nil {
 		return 0
 	}
+	return n.cpu.inTurns - n.ahead()
+}
+
+// ahead returns the part of the loop's latest turn that has been charged, and that still lies in the future.
+func (n *Node) ahead() time.Duration {
 	now := n.lane.now
 	if r := n.lane.running; r != nil && r.main == n.main {
 		now = r.busyUntil
 	}
-	return n.cpu.inTurns - min(max(n.busyUntil-now, 0), n.cpu.lastTurn)
+	return min(max(n.busyUntil-now, 0), n.cpu.lastTurn)
 }
 
 // ServedBy has Busy cover another loop of the process.
