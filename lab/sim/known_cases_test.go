@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"larkspur/internal/serve/policy"
+	"larkspur/lab/cost"
 	"larkspur/lab/known"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
@@ -57,5 +58,5 @@ func TestKnownIssueAFloodWithAVeryShortDeadlineGetsTheRatedGoodput(t *testing.T)
 
 func TestKnownIssueAGoClientsFloodBreaksNoPromiseOnSlowCores(t *testing.T) {
 	known.Issue(t, "a refusal costs CPU too, so refusals come late")
-	keepsEveryPromiseOnSeeds(t, "testdata/known/cpu-flood.yaml", 1, flatPricedHosts(1, 16, 0.2))
+	keepsEveryPromiseOnSeeds(t, "testdata/known/cpu-flood.yaml", 1, sim.Hosts{Costs: cost.Fitted(), Count: 1, Cores: 16, Speed: 0.2})
 }

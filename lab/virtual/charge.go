@@ -28,6 +28,7 @@ type cpu struct {
 	used             time.Duration // in all
 	inTurns          time.Duration // used, less the wake-ups
 	lastTurn         time.Duration // the latest turn's part of inTurns
+	lastTail         time.Duration // the background work that followed it
 	bulk             int           // bytes of large reads and writes in this turn
 	calls            int           // that it has read, and not yet handed to the main loop
 	yield, oversleep time.Duration
@@ -116,7 +117,8 @@ func (n *Node) chargeBytes(bytes int) {
 func (n *Node) chargeBackground() {
 	const longestGap = time.Second
 	if c := n.cpu; n == n.main {
-		n.busyUntil += n.use(cost.Second, min(n.lane.now-c.livedUntil, longestGap).Seconds())
+		c.lastTail = n.use(cost.Second, min(n.lane.now-c.livedUntil, longestGap).Seconds())
+		n.busyUntil += c.lastTail
 		c.livedUntil = n.lane.now
 	}
 }
@@ -193,7 +195,7 @@ func (n *Node) Work() (main, fronts cost.Work, frontsInTurns time.Duration) {
 func (n *Node) CPU() (used time.Duration) {
 	for loop := range n.eachLoop {
 		if loop.cpu != nil {
-			used += loop.cpu.used - loop.ahead()
+			used += loop.cpu.used - loop.ahead(0, loop.cpu.lastTurn+loop.cpu.lastTail)
 		}
 	}
 	return used
@@ -204,16 +206,16 @@ func (n *Node) InTurns() time.Duration {
 	if n.cpu == nil {
 		return 0
 	}
-	return n.cpu.inTurns - n.ahead()
+	return n.cpu.inTurns - n.ahead(n.cpu.lastTail, n.cpu.lastTurn)
 }
 
-// ahead returns the part of the loop's latest turn that has been charged, and that still lies in the future.
-func (n *Node) ahead() time.Duration {
+// ahead returns how much of some work still lies in the future. The work ends that long before the loop's clock, and has that length.
+func (n *Node) ahead(before, length time.Duration) time.Duration {
 	now := n.lane.now
 	if r := n.lane.running; r != nil && r.main == n.main {
 		now = r.busyUntil
 	}
-	return min(max(n.busyUntil-now, 0), n.cpu.lastTurn)
+	return min(max(n.busyUntil-before-now, 0), length)
 }
 
 // ServedBy has Busy cover another loop of the process.

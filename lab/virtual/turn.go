@@ -126,7 +126,7 @@ func (c *conn) Waited() time.Duration { return c.waited }
 // beginCharging pays for the start of a turn.
 func (n *Node) beginCharging() {
 	if n.cpu != nil {
-		n.cpu.lastTurn, n.cpu.bulk = 0, 0
+		n.cpu.lastTurn, n.cpu.lastTail, n.cpu.bulk = 0, 0, 0
 		n.Charge(cost.Turn, 1)
 	}
 }
