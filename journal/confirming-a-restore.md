@@ -23,7 +23,7 @@ A majority of the registrars or the operator ends that.
 | Which registrars count | Any that answers; any with a keepsake; one whose keepsake is no older than the backup, and lists it as a voter | The last. A blank folder and a month-old one both answer. A registrar that was replaced has a true keepsake, and has heard nothing since |
 | How to stop the renting | A new check at each place that orders, repeats or releases as spare; withhold the count's proof | Withhold the proof. Five places already ask for it, and the replicated state enforces it |
 | Whether to replace machines that die meanwhile | Up to the bill at the restore; not at all | Not at all. The lost cut may have been below that bill, and still under way |
-| The default tenant | Always wait; never; wait if the backup lists tenants | The last. The client token isn't in the backup, and a cluster with no tenants can't have revoked it. Always waiting would stop every such cluster for a case that needs a first tenant and a revocation after the only backup |
+| The default tenant | Always wait; never; wait if the backup lists tenants | The last. The client token isn't in the backup, and a cluster with no tenants can't have revoked it. Always waiting would stop every such cluster for a case that needs a first tenant and a revocation after the only backup. [That was wrong](bugs/a-restore-admitted-a-revoked-client-token.md): it is just what the manual advises |
 
 ## A leader must not confirm itself
 
@@ -43,7 +43,7 @@ What is left is old disks beside registrars that know nothing, which no node can
 
 ## Costs
 
-- After the loss of the registrars' folders, tenants get `unauthenticated` and no machine is replaced until `confirm-restore`.
+- After the loss of the registrars' folders, tenants get `unavailable` and no machine is replaced until `confirm-restore`.
 - A registrar that turns up late restarts the leader's term for about half a second, as any late informant does. That happens at most once for each.
 - A restore from a survivor's log whose last version had yet to reach most registrars waits for the operator, though nothing was lost.
 

@@ -31,6 +31,9 @@ type Tenant struct {
 	Salt uint64 `json:"salt,omitempty"`
 	// Revoked is set only on DefaultTenant. Any other tenant that is revoked leaves the list.
 	Revoked bool `json:"revoked,omitempty"`
+	// Withheld is set only in a Snapshot. The tenant has no token there, or is Revoked, just until the controllers know whether its
+	// token is still good. So its callers are told to try again.
+	Withheld bool `json:"withheld,omitempty"`
 }
 
 // Issue gives the tenant the token with that hash, in place of any that it had. Its salt stays, and so do its accounts.
@@ -70,6 +73,14 @@ type Tenants []Tenant
 // Index returns the place of the tenant with that name, or -1.
 func (ts Tenants) Index(name string) int {
 	return slices.IndexFunc(ts, func(t Tenant) bool { return t.Name == name })
+}
+
+// CauseWithheld is what the callers of a Withheld tenant are told.
+const CauseWithheld = "tokens can't be checked until the registrars or the operator confirm the controllers' state; see 'larkspur status'"
+
+// AnyWithheld reports whether a token that the list lacks may yet turn out to be good.
+func (ts Tenants) AnyWithheld() bool {
+	return slices.ContainsFunc(ts, func(t Tenant) bool { return t.Withheld })
 }
 
 // Share returns the part of the rating that a tenant can count on, whatever the others send.

@@ -182,7 +182,8 @@ func (r *rollCall) conclude(silent []string) {
 	if !r.inEpoch && s.Version.Number > 0 {
 		r.beginEpoch(d, silent)
 		s.DoubtFirstVersion(d)
-		if !s.Restoration.Unheard && !r.vouched && !r.trail.MostAnswered(s.Settings.MemberLists()) {
+		// Registrars that have never run know of no version, so a cluster that does without them needn't wait.
+		if lists := s.Settings.MemberLists(); !s.Restoration.Unheard && !r.vouched && !lists.Unidentified && !r.trail.MostAnswered(lists) {
 			s.AwaitRegistrars(d)
 		}
 	}
@@ -235,7 +236,8 @@ func (r *rollCall) beginEpoch(d *store.Draft, silent []string) {
 		ch.Key = r.c.newKey()
 	}
 	if s.Restoration.Unheard {
-		s.EditRestoration(d).Unheard = false
+		restoration := s.EditRestoration(d)
+		restoration.Unheard, restoration.Vouched = false, r.vouched
 	}
 }
 

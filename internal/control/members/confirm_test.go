@@ -169,6 +169,14 @@ func TestAPowerCutNeedsNoOperatorThoughTheRegistrarsComeLastAndBlank(t *testing.
 	c.expectConfirmed()
 }
 
+// Queries with no ID need no registrar, so a cluster can do without.
+func TestAClusterWhoseRegistrarsHaveNeverRunComesBackFromAPowerCut(t *testing.T) {
+	c := &disaster{cluster: newClusterWith(t, 1, 0, 1, nil)}
+	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "kept", Add: true, TokenHash: strings.Repeat("a", 64)}}))
+	c.start("c0", "c1", "c2", "d0")
+	c.expectTokens(config.DefaultTenant, "kept")
+}
+
 // The restored leader leaves its own keepsake with each, which they show to the next.
 func TestRegistrarsThatKnowNothingSinceTheBackupConfirmNothing(t *testing.T) {
 	for _, folders := range []string{"blank", "older than the backup"} {

@@ -81,16 +81,33 @@ func (s *State) MissingWitnesses() []string {
 // admittedTenants returns the tenants as dispatchers get them: without the backup's tokens, while the restore is unconfirmed.
 // A token that the operator has issued since the restore is good at once.
 func (s *State) admittedTenants() config.Tenants {
-	if !s.Unconfirmed() {
+	u := s.Restoration.Unconfirmed
+	if u == nil {
 		return s.Settings.Tenants
 	}
 	tenants := slices.Clone(s.Settings.Tenants)
 	for i, t := range tenants {
-		if token, inBackup := s.Restoration.Unconfirmed.Tokens[t.Name]; inBackup && token == limits.Token(t.TokenHash) {
-			tenants[i].TokenHash, tenants[i].Revoked = "", t.Name == config.DefaultTenant
+		if token, inBackup := u.Tokens[t.Name]; inBackup && token == limits.Token(t.TokenHash) {
+			tenants[i].TokenHash, tenants[i].Withheld = "", true
 		}
 	}
+	if !s.withholdsClientToken() {
+		return tenants
+	}
+	if len(tenants) == 0 {
+		tenants = config.Tenants{{Name: config.DefaultTenant, Weight: 1}}
+	}
+	tenants[0].Revoked, tenants[0].Withheld = true, true
 	return tenants
+}
+
+// withholdsClientToken reports whether the wait covers the default tenant. A backup with no tenants may be from before the operator
+// added one and revoked the default. Such a cluster is spared only where callers lose more than the wait could gain: after a restart,
+// which is nearly always a power cut, and beside a dispatcher that has kept running, which would have told of that revocation.
+func (s *State) withholdsClientToken() bool {
+	r := &s.Restoration
+	_, hadTenants := r.Unconfirmed.Tokens[config.DefaultTenant]
+	return hadTenants || (!r.Unconfirmed.AfterRestart && !r.Vouched)
 }
 
 // IsNewWitness reports whether the version in a registrar's keepsake lets that registrar confirm the restore, and it has yet to.

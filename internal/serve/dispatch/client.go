@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
@@ -239,6 +240,8 @@ func (c *client) query(now time.Duration, body []byte, later [][]byte) {
 	switch d, party := c.d, c.partyOf(&q); {
 	case err != nil:
 		c.turnAway(q.Tag, wire.Invalid, err.Error())
+	case party.Revoked() && party.Tenant.Withheld:
+		c.turnAway(q.Tag, notNow(&q), config.CauseWithheld)
 	case party.Revoked():
 		c.turnAway(q.Tag, wire.Invalid, auth.ErrNoTenant.Error())
 	case d.snapshot == nil:

@@ -57,6 +57,16 @@ type tenants struct {
 	all    []*tenant
 	byHash atomic.Pointer[map[string]*tenant] // nil in front of a backend that knows no tenants
 	groups [senderGroups]tenant
+	// withheld is config.Tenants.AnyWithheld.
+	withheld atomic.Bool
+}
+
+// refusal is for a token that the table lacks.
+func (ts *tenants) refusal(cause error) *failure {
+	if ts.withheld.Load() {
+		return unavailable.because(config.CauseWithheld)
+	}
+	return unauthenticated.because(cause.Error())
 }
 
 // adopt follows the backend's list. A tenant keeps its counts for as long as it keeps its token.
@@ -85,7 +95,9 @@ func (ts *tenants) adopt(list config.Tenants) {
 	if len(list) > 0 && byHash[""] == nil {
 		byHash[""] = nil // present, to say that tenants are declared
 	}
+	ts.withheld.Store(ts.withheld.Load() || list.AnyWithheld()) // set while either table withholds, so that no good token is called wrong
 	ts.byHash.Store(&byHash)
+	ts.withheld.Store(list.AnyWithheld())
 }
 
 // identity is whose a request is.
@@ -136,14 +148,14 @@ func (g *Gateway) identify(c *conn, header string) identity {
 	case who.token != "" && who.table != nil:
 		t = byHash[auth.Hash(who.token)]
 		if t == nil {
-			who.denied = unauthenticated.because(auth.ErrUnknownTenant.Error())
+			who.denied = g.tenants.refusal(auth.ErrUnknownTenant)
 		}
 	case !declared:
 		t, who.denied = &g.tenants.groups[c.sender.group], l.authorize(header)
 	case t == nil && l.creds.CheckBearer(node.Operator, header) == nil:
 		t, who.onlyAsks = &g.tenants.groups[0], true
 	case t == nil:
-		who.denied = unauthenticated.because(auth.ErrNoTenant.Error())
+		who.denied = g.tenants.refusal(auth.ErrNoTenant)
 	default:
 		who.denied = l.authorize(header)
 	}
