@@ -51,3 +51,13 @@ What is left is old disks beside registrars that know nothing, which no node can
 
 A change is acknowledged once most controllers have it, and reaches the registrars just after. If most registrars were down then, and only they return, they confirm a restore without it.
 Closing that would make a budget cut wait for the registrars, which promise 4 forbids. It is a change after the only backup, with no witness in reach.
+
+An independent check played this, and the cloud billed $0.50 under a cut to $0.20. But a witness was in reach: the cut had marked the remaining machines with its version.
+
+| option | verdict |
+| --- | --- |
+| Ask every registrar, and not a majority | Closes it, but one lost host then makes every restore wait for the operator |
+| Accept no token until the cloud has been listed | A cloud's outage would become the callers' |
+| **Reopen the wait if the cloud shows a version above all that the informants know** | Built. The listing comes before any renting, so such a cut is never overspent. It costs a wait after a restore whose registrars had missed only a launch |
+
+What is left is a change that left no mark: a revocation, or a cut that released no machine or all of them.

@@ -65,7 +65,9 @@ func (c *Controller) CutPending() bool {
 // has risen, which is as urgent as a cut.
 func (l *leader) saveCount(d *store.Draft) bool {
 	// Nothing is rented without the proof, so withholding it is how an unconfirmed restore waits.
-	if !d.Base.Counted() && l.ledger.Counted() && !l.state.Unconfirmed() {
+	waits := l.state.HearCloud(d, l.lostOnCloud) || l.state.Unconfirmed()
+	if !d.Base.Counted() && l.ledger.Counted() && !waits {
+		l.state.StopAskingCloud(d)
 		d.Change.CountedEpoch = d.Base.Epoch
 		d.Note("the cloud has been counted, so machines may be rented")
 	}

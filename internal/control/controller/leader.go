@@ -69,6 +69,7 @@ type leader struct {
 	holdings                  *holdings.Tracker // nil in a dry run
 	adopted                   bool              // machines have joined a restored pool in this term
 	formerRegistrars          *members.Trail    // see askFormerRegistrars
+	lostOnCloud               uint64            // the highest version that the cloud shows and the history lacks
 }
 
 func newLeader(c *Controller, term uint64) *leader {

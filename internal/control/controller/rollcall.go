@@ -73,6 +73,9 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 // and traced returns false: to halt, or after a restore to go above that version. A deposed leader can save neither.
 func (l *leader) traced(version uint64) bool {
 	s, used := &l.state, uplink.Used{Version: version}
+	if version > l.lostOnCloud && !s.InEra(0, version) {
+		l.lostOnCloud = version
+	}
 	switch {
 	case version < max(s.Restored, s.Restoration.Version, s.Eras[0].First) || s.InEra(0, version):
 		return true

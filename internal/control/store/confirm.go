@@ -35,6 +35,8 @@ type unconfirmed struct {
 	Tokens map[string]string `json:"tokens,omitempty"`
 	// Witnesses has the addresses of the registrars that have confirmed the restore so far.
 	Witnesses []string `json:"witnesses,omitempty"`
+	// Needs is a version that the cloud shows. The registrars' word counts only once some informant knows it (missed.go).
+	Needs uint64 `json:"needs,omitempty"`
 	// AfterRestart says that no restore began the wait, but a restart of most controllers.
 	AfterRestart bool `json:"after_restart,omitempty"`
 }
@@ -62,6 +64,11 @@ func (s *State) AwaitedConfirmation() string {
 	if s.AwaitsRegistrars() {
 		return "the controllers have restarted together, and may be on old disks. Nothing is rented, and no tenant's token is accepted, " +
 			"until a majority of the registrars answers. Start them. If they can't be started, check the budget and the tenants, and run 'larkspur confirm-restore'"
+	}
+	if r := &s.Restoration; r.lacksWhatCloudShows() {
+		return fmt.Sprintf("the cloud shows a version %d, and the restore knows only those up to %d, so a later cut or revocation may be missing. "+
+			"Nothing is rented, and no tenant's token from the backup is accepted. Start every registrar on its old folder. If that doesn't end the wait, "+
+			"check the budget and the tenants, repeat any later change, and run 'larkspur confirm-restore'", r.Unconfirmed.Needs, r.KnownUpTo)
 	}
 	return fmt.Sprintf("nothing is rented, and no tenant's token from the backup is accepted, until a majority of the registrars confirms that "+
 		"no later cut or revocation is missing. These are silent, or have no record as recent as the backup: %s. Start them on their old folders. "+
@@ -137,7 +144,7 @@ func (s *State) HearWitnesses(d *Draft, kept map[string]*uplink.Used) {
 	u.Witnesses = slices.Concat(u.Witnesses, added)
 	voters := s.restorationIn(d).Voters
 	confirming := slices.DeleteFunc(slices.Clone(voters), func(addr string) bool { return !slices.Contains(u.Witnesses, addr) })
-	if 2*len(confirming) > len(voters) {
+	if 2*len(confirming) > len(voters) && !s.restorationIn(d).lacksWhatCloudShows() {
 		s.EditRestoration(d).Unconfirmed = nil
 		d.Note("the restore is confirmed by registrars %s", strings.Join(confirming, ", "))
 	} else if len(added) > 0 {
@@ -168,6 +175,7 @@ func (s *State) ConfirmRestart(d *Draft) {
 
 // ConfirmRestore writes the operator's word into a draft. The registrars may have been quicker, so it is no error if nothing waits.
 func (s *State) ConfirmRestore(d *Draft) {
+	s.StopAskingCloud(d)
 	if !s.Unconfirmed() {
 		d.Note("no restore was waiting to be confirmed")
 		return

@@ -140,6 +140,7 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 	s.keepRegistrars(d, left.Registrars)
 	d.keepTags(left.Tags)
 	s.keepWhatRan(d, used, &left)
+	s.hearHowFar(d, used, &left)
 	was := *cmp.Or(d.Change.Predecessors, &s.Predecessors)
 	if is := was.WithLater(left.Later); !slices.Equal(is.Later, was.Later) {
 		d.Change.Predecessors = &is

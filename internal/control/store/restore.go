@@ -38,6 +38,9 @@ type restoration struct {
 	// Source is the version that was restored. Informed says that a folder or a dispatcher had that one, or a later one.
 	Source   uint64 `json:"source,omitempty"`
 	Informed bool   `json:"informed,omitempty"`
+	// KnownUpTo is the latest version that the source or an informant had (missed.go). It is 0 once the cloud has been counted, or the
+	// operator has confirmed the restore.
+	KnownUpTo uint64 `json:"known_up_to,omitempty"`
 	// The versions after SureUpTo, up to UnsureUpTo, ended a log that was restored, and may never have been saved.
 	SureUpTo   uint64 `json:"sure_up_to,omitempty"`
 	UnsureUpTo uint64 `json:"unsure_up_to,omitempty"`
@@ -128,6 +131,7 @@ func (s *State) Renumber(version, id uint64) error {
 		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
 		SureUpTo: s.Restoration.SureUpTo, UnsureUpTo: s.Restoration.UnsureUpTo, Fallback: s.Restoration.Fallback,
 		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "", Unconfirmed: s.newUnconfirmed(),
+		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number),
 	}
 	s.Debts = s.owed()
 	for i, r := range s.Requests {
