@@ -61,10 +61,13 @@ func (l *leader) vetKeepsake(addr string, data []byte) bool {
 	return false
 }
 
-// confirmRestart ends the wait of controllers that have restarted together, once most registrars have shown all that they know.
-func (l *leader) confirmRestart(d *store.Draft) {
-	if l.state.AwaitsRegistrars() && l.members.MostVetted() {
-		l.state.ConfirmRestart(d)
+// hearAnswers ends the waits for which any answer will do, once most registrars have shown all that they know.
+func (l *leader) hearAnswers(d *store.Draft) {
+	switch s := &l.state; {
+	case s.AwaitsRegistrars() && l.members.MostVetted():
+		s.ConfirmRestart(d)
+	case s.AwaitsAnyAnswer() && l.members.MostVetted():
+		s.NoteAnswers(d)
 	}
 }
 

@@ -151,7 +151,7 @@ func (l *leader) round() {
 		d.MendTypes(l.opts.Initial.Catalog.Types)
 		l.enrol(d)
 		l.stepMembers(d)
-		l.confirmRestart(d)
+		l.hearAnswers(d)
 		l.presence.Judge(&l.state.Membership, now)
 		l.fleet.ReviewTroubles(d, now)
 		l.fleet.ReplaceStrays(d)

@@ -240,7 +240,7 @@ func (r *rollCall) beginEpoch(d *store.Draft, silent []string) {
 	}
 	if s.Restoration.Unheard {
 		restoration := s.EditRestoration(d)
-		restoration.Unheard, restoration.Vouched = false, r.vouched
+		restoration.Unheard, restoration.Answered = false, r.vouched || r.trail.MostAnswered(s.Settings.MemberLists())
 	}
 }
 

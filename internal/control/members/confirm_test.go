@@ -55,23 +55,30 @@ func (c *disaster) restoreAndStart(backup []byte) {
 	c.start("c0", "c1", "c2", "d0")
 }
 
+// accepted returns the tenants whose tokens the dispatcher accepts.
+func (c *disaster) accepted() (names []string) {
+	v := c.dispatchers["d0"].snapshot
+	if v == nil {
+		return nil
+	}
+	if len(v.Tenants) == 0 {
+		return []string{config.DefaultTenant}
+	}
+	for _, t := range v.Tenants {
+		if t.TokenHash != "" || (t.Name == config.DefaultTenant && !t.Revoked) {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}
+
 // expectTokens runs for 10 s, and checks whose tokens the dispatcher accepts at the end, and that it never accepts another's.
 func (c *disaster) expectTokens(want ...string) {
 	c.t.Helper()
-	accepted := func() (names []string) {
-		if v := c.dispatchers["d0"].snapshot; v != nil {
-			for _, t := range v.Tenants {
-				if t.TokenHash != "" || (t.Name == config.DefaultTenant && !t.Revoked) {
-					names = append(names, t.Name)
-				}
-			}
-		}
-		return names
-	}
-	c.RunUntil(c.Now()+10*time.Second, func() bool { return len(accepted()) > 0 && !slices.Equal(accepted(), want) })
+	c.RunUntil(c.Now()+10*time.Second, func() bool { return len(c.accepted()) > 0 && !slices.Equal(c.accepted(), want) })
 	waits := c.controllers[c.leader()].Status().Unconfirmed
-	if c.dispatchers["d0"].snapshot == nil || !slices.Equal(accepted(), want) || (waits == "") != (len(want) > 0) {
-		c.t.Fatalf("at %v the dispatcher accepts %v, and not %v. The status says %q", c.Now(), accepted(), want, waits)
+	if c.dispatchers["d0"].snapshot == nil || !slices.Equal(c.accepted(), want) || (waits == "") != (len(want) > 0) {
+		c.t.Fatalf("at %v the dispatcher accepts %v, and not %v. The status says %q", c.Now(), c.accepted(), want, waits)
 	}
 }
 
@@ -167,6 +174,30 @@ func TestAPowerCutNeedsNoOperatorThoughTheRegistrarsComeLastAndBlank(t *testing.
 	c.expectUnconfirmed()
 	c.start("r1")
 	c.expectConfirmed()
+}
+
+// The backup has no tenants, so the cluster's client token is the only one that it admits.
+func TestARestoreWithholdsAClientTokenUntilTheRegistrarsHaveAnswered(t *testing.T) {
+	for folders, want := range map[string][]string{"kept": nil, "lost": {config.DefaultTenant}} {
+		t.Run(folders, func(t *testing.T) {
+			c := &disaster{cluster: newClusterWith(t, 1, 3, 1, newFolders(3))}
+			backup := c.controllers[c.leader()].Snapshot()
+			c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: strings.Repeat("a", 64)}}))
+			c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}}))
+			c.RunFor(time.Second)
+			c.kill(slices.Concat(firstRegistrars, []string{"d0"})...)
+			c.restoreAndStart(backup)
+			c.expectUnconfirmed()
+			if folders == "lost" {
+				c.folders = nil
+			}
+			c.start(firstRegistrars...)
+			c.RunFor(10 * time.Second)
+			if got := c.accepted(); !slices.Equal(got, want) || c.dispatchers["d0"].snapshot.Tenants.AnyWithheld() {
+				t.Errorf("the dispatcher accepts %v, of %+v", got, c.dispatchers["d0"].snapshot.Tenants)
+			}
+		})
+	}
 }
 
 // Queries with no ID need no registrar, so a cluster can do without.

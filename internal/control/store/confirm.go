@@ -108,13 +108,24 @@ func (s *State) admittedTenants() config.Tenants {
 	return tenants
 }
 
-// withholdsClientToken reports whether the wait covers the default tenant. A backup with no tenants may be from before the operator
-// added one and revoked the default. Such a cluster is spared only where callers lose more than the wait could gain: after a restart,
-// which is nearly always a power cut, and beside a dispatcher that has kept running, which would have told of that revocation.
+// withholdsClientToken reports whether the wait covers the default tenant.
 func (s *State) withholdsClientToken() bool {
-	r := &s.Restoration
-	_, hadTenants := r.Unconfirmed.Tokens[config.DefaultTenant]
-	return hadTenants || (!r.Unconfirmed.AfterRestart && !r.Vouched)
+	_, hadTenants := s.Restoration.Unconfirmed.Tokens[config.DefaultTenant]
+	return hadTenants || s.AwaitsAnyAnswer()
+}
+
+// AwaitsAnyAnswer reports whether a restore of a backup with no tenants withholds the client token. That token isn't in the backup,
+// but the operator may have added a tenant since, and revoked the default. So it waits for a running dispatcher or most registrars to
+// tell what they know, even if that is nothing.
+func (s *State) AwaitsAnyAnswer() bool {
+	u := s.Restoration.Unconfirmed
+	return u != nil && len(u.Tokens) == 0 && !u.AfterRestart && !s.Restoration.Answered
+}
+
+// NoteAnswers writes the end of that wait into a draft.
+func (s *State) NoteAnswers(d *Draft) {
+	s.EditRestoration(d).Answered = true
+	d.Note("most registrars have answered, so the client token no longer waits")
 }
 
 // IsNewWitness reports whether the version in a registrar's keepsake lets that registrar confirm the restore, and it has yet to.

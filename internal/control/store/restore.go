@@ -24,8 +24,8 @@ type restoration struct {
 	Unheard bool `json:"unheard,omitempty"`
 	// Unconfirmed is set until the registrars or the operator have confirmed the restore (confirm.go).
 	Unconfirmed *unconfirmed `json:"unconfirmed,omitempty"`
-	// Vouched says that a dispatcher which had kept running answered the roll call.
-	Vouched bool `json:"vouched,omitempty"`
+	// Answered says that a dispatcher which had kept running, or a majority of the registrars, has told the restore what it knows.
+	Answered bool `json:"answered,omitempty"`
 	// See consensus.Identity.
 	Restores []uint64 `json:"restores,omitempty"`
 	Replaces []string `json:"replaces,omitempty"` // once for each folder
