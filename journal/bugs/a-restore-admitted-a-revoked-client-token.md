@@ -11,7 +11,7 @@ A backup with one tenant did the same once the operator had repeated that tenant
 
 Two costs of that wait were found with it, and removed:
 
-- After a power cut, a good token got 401 until the registrars were up, and callers don't retry that. REST and gRPC now get `unavailable`.
+- After a power cut, a good token got 401 until the registrars were up, and callers don't retry that. It now gets `unavailable`, through a proxy too.
 - A cluster that sends no IDs, and has never started its registrars, waited for the operator after every power cut. Such registrars can know nothing, so it no longer waits.
 
 **Tests.** `TestARestoreWithholdsAClientTokenUntilTheRegistrarsHaveAnswered`, `controller/withheld_test.go`, `TestAWithheldTokenIsUnavailableAndNotWrong` and `TestAClusterWhoseRegistrarsHaveNeverRunComesBackFromAPowerCut`.

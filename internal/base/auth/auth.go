@@ -42,7 +42,7 @@ type Credentials struct {
 	token            string
 	hashes           map[node.Role]string
 	// tenants knows the hashes of the tenants' tokens. Only a dispatcher has it.
-	tenants atomic.Pointer[func(hash string) bool]
+	tenants atomic.Pointer[func(hash string) error]
 }
 
 // DefaultDir is the credentials folder to use when none is named.

@@ -33,10 +33,10 @@ func (c *Credentials) WithToken(token string) *Credentials {
 	return &Credentials{source: c.source, token: token}
 }
 
-// SetTenants makes CheckTenant accept the tokens whose hashes pass known. It is safe to call while handshakes run.
-func (c *Credentials) SetTenants(known func(hash string) bool) {
+// SetTenants makes CheckTenant accept the tokens for whose hashes check returns nil. It is safe to call while handshakes run.
+func (c *Credentials) SetTenants(check func(hash string) error) {
 	if c != nil {
-		c.tenants.Store(&known)
+		c.tenants.Store(&check)
 	}
 }
 
@@ -46,8 +46,8 @@ func (c *Credentials) CheckTenant(token string) (hash string, err error) {
 		return "", errors.New("this server knows no tenants yet")
 	}
 	hash = Hash(token)
-	if !(*c.tenants.Load())(hash) {
-		return "", ErrUnknownTenant
+	if err := (*c.tenants.Load())(hash); err != nil {
+		return "", err
 	}
 	return hash, nil
 }

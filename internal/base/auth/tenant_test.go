@@ -12,7 +12,7 @@ func TestATokenIsCalledWrongOnlyOnceTheTenantsAreKnown(t *testing.T) {
 	if _, err := c.CheckTenant(token); err == nil || errors.Is(err, auth.ErrUnknownTenant) {
 		t.Errorf("before: %v", err)
 	}
-	c.SetTenants(func(string) bool { return false })
+	c.SetTenants(func(string) error { return auth.ErrUnknownTenant })
 	if _, err := c.CheckTenant(token); !errors.Is(err, auth.ErrUnknownTenant) {
 		t.Errorf("after: %v", err)
 	}

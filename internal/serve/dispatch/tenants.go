@@ -99,7 +99,7 @@ func (d *Dispatcher) adoptTenants(list config.Tenants) {
 		t.accounts, t.bySender[tenant.Sender()], byHash[tenant.TokenHash] = append(t.accounts, p), p, p
 	}
 	if env, ok := d.env.(interface{ Credentials() *auth.Credentials }); ok {
-		env.Credentials().SetTenants(func(hash string) bool { return byHash[hash] != nil })
+		env.Credentials().SetTenants(tokenCheck(list, byHash))
 	}
 	for _, c := range slices.Clone(d.clients) {
 		if err := c.identify(c.tokenHash); err != nil {
@@ -107,6 +107,20 @@ func (d *Dispatcher) adoptTenants(list config.Tenants) {
 		}
 	}
 	d.reviewTenants(d.env.Now())
+}
+
+// tokenCheck judges the token in a client's handshake. A proxy answers `unauthenticated` for one that is refused as unknown, and
+// `unavailable` after any other error.
+func tokenCheck(list config.Tenants, byHash map[string]*share.Party) func(hash string) error {
+	return func(hash string) error {
+		switch {
+		case byHash[hash] != nil:
+			return nil
+		case list.AnyWithheld():
+			return errors.New(config.CauseWithheld)
+		}
+		return auth.ErrUnknownTenant
+	}
 }
 
 // identify finds the client's account, from the hash of its tenant's token or "".
