@@ -38,7 +38,7 @@ The restored leader leaves its own keepsake with each registrar, blank ones too.
 ## Old disks
 
 Controllers that return together on old disks had the same gap: with the registrars stopped and the dispatchers restarted, they led with old tokens until a registrar came up and halted them.
-They now wait too. But every power cut looks like that, and registrars without folders would then need the operator each time. So here any answer counts, and so does a dispatcher that has kept running.
+They now wait too. But every power cut looks like that, and registrars without folders would then need the operator each time. So here any answer counts, and so does a majority of dispatchers that have kept running. At first [one was enough](bugs/a-stale-dispatcher-vouched-for-old-disks.md).
 What is left is old disks beside registrars that know nothing, which no node can tell from a power cut.
 
 ## Costs

@@ -95,8 +95,8 @@ type rollCall struct {
 	c *Controller
 	// answered names the dispatchers that have joined, whether they were taken or turned away.
 	answered map[string]bool
-	// vouched says that some dispatcher was running before, and has a version of this history.
-	vouched bool
+	// vouching names the dispatchers that were running before, and have a version of this history.
+	vouching map[string]bool
 	// unproven is a dispatcher's word that would show a loss. It counts only if no dispatcher vouches for the controllers'
 	// history.
 	unproven *store.Loss
@@ -113,7 +113,10 @@ type rollCall struct {
 }
 
 func newRollCall(c *Controller) *rollCall {
-	r := &rollCall{c: c, answered: map[string]bool{}, informants: map[string]*uplink.Used{}, keepsakes: map[string]*uplink.Used{}, began: c.env.Now()}
+	r := &rollCall{
+		c: c, answered: map[string]bool{}, vouching: map[string]bool{}, informants: map[string]*uplink.Used{}, keepsakes: map[string]*uplink.Used{},
+		began: c.env.Now(),
+	}
 	r.timer = c.env.NewTimer(r.review)
 	r.timer.Set(r.began + minRollCall)
 	r.trail = members.NewTrail(c.env, c.state.KeepsakeName(), func() {
@@ -138,7 +141,9 @@ func (r *rollCall) followTrail() (end members.TrailEnd, ended bool) {
 // hear takes a dispatcher that has been vetted.
 func (r *rollCall) hear(k *link) {
 	r.answered[k.join.Name] = true
-	r.vouched = r.vouched || k.join.Used.Version > 0
+	if k.join.Used.Version > 0 {
+		r.vouching[k.join.Name] = true
+	}
 	r.joins = append(slices.DeleteFunc(r.joins, func(old *link) bool { return old.closed }), k)
 	r.review()
 }
@@ -161,7 +166,7 @@ func (r *rollCall) review() {
 	case !r.hearKeepsakes():
 	case len(silent) > 0 && !r.inEpoch && lasted < rollCallFor:
 		r.timer.Set(r.began + rollCallFor)
-	case r.unproven != nil && !r.vouched:
+	case r.unproven != nil && len(r.vouching) == 0:
 		c.halt(*r.unproven)
 	default:
 		r.conclude(silent)
@@ -178,6 +183,15 @@ func (r *rollCall) silent() (names []string) {
 	return names
 }
 
+// mayMissLoss reports whether too few have answered to show that the controllers are on old disks. One running dispatcher among several
+// isn't enough, since it may have been cut off before the lost versions. Registrars that have never run know of none, so a cluster that
+// does without them needn't wait.
+func (r *rollCall) mayMissLoss() bool {
+	s := &r.c.state
+	lists := s.Settings.MemberLists()
+	return 2*len(r.vouching) <= len(s.Membership.Dispatchers) && !lists.Unidentified && !r.trail.MostAnswered(lists)
+}
+
 // conclude saves a version that begins a new epoch and keeps what the informants know, and then starts to lead.
 func (r *rollCall) conclude(silent []string) {
 	c, s := r.c, &r.c.state
@@ -185,8 +199,7 @@ func (r *rollCall) conclude(silent []string) {
 	if !r.inEpoch && s.Version.Number > 0 {
 		r.beginEpoch(d, silent)
 		s.DoubtFirstVersion(d)
-		// Registrars that have never run know of no version, so a cluster that does without them needn't wait.
-		if lists := s.Settings.MemberLists(); !s.Restoration.Unheard && !r.vouched && !lists.Unidentified && !r.trail.MostAnswered(lists) {
+		if !s.Restoration.Unheard && r.mayMissLoss() {
 			s.AwaitRegistrars(d)
 		}
 	}
@@ -240,7 +253,7 @@ func (r *rollCall) beginEpoch(d *store.Draft, silent []string) {
 	}
 	if s.Restoration.Unheard {
 		restoration := s.EditRestoration(d)
-		restoration.Unheard, restoration.Answered = false, r.vouched || r.trail.MostAnswered(s.Settings.MemberLists())
+		restoration.Unheard, restoration.Answered = false, len(r.vouching) > 0 || r.trail.MostAnswered(s.Settings.MemberLists())
 	}
 }
 

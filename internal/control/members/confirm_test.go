@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/store"
+	"larkspur/lab/cut"
 )
 
 // disaster is a cluster whose nodes are all down. After its backup, the operator cut the budget from $10 to $3, and revoked one of two tenants.
@@ -165,6 +166,23 @@ func TestControllersOnOldDisksAcceptNoTokenBeforeTheRegistrarsAnswer(t *testing.
 	if tenants := c.dispatchers["d0"].snapshot.Tenants; tenants[tenants.Index("revoked")].TokenHash != "" {
 		t.Error("the revoked token is good again")
 	}
+}
+
+// d1 is cut off before the revocation, so the old disks have all that it knows.
+func TestOneStaleDispatcherDoesNotVouchForOldDisks(t *testing.T) {
+	c := &disaster{cluster: newClusterWith(t, 1, 3, 2, newFolders(3))}
+	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "revoked", Add: true, TokenHash: strings.Repeat("b", 64)}}))
+	c.RunFor(time.Second)
+	c.nodes["d1"].Cut(cut.Rule{})
+	c.RunFor(10 * time.Second)
+	putBackDisks := c.copyDisks(firstControllers...)
+	c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "revoked", Revoke: true}}))
+	c.RunFor(time.Second)
+	c.kill(slices.Concat(firstControllers, firstRegistrars, []string{"d0"})...)
+	putBackDisks()
+	c.nodes["d1"].Heal(0)
+	c.start("c0", "c1", "c2", "d0")
+	c.expectUnconfirmed()
 }
 
 func TestAPowerCutNeedsNoOperatorThoughTheRegistrarsComeLastAndBlank(t *testing.T) {

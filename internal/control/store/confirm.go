@@ -18,8 +18,8 @@ import (
 //   - A majority of the registrars has each shown its keepsake (keepsake.go), and the restore has taken over the limits in it.
 //   - The operator says so, with `restore --confirm` or `confirm-restore`.
 //
-// Controllers that have restarted together may be on old disks, which is a restore that nobody has announced. If neither a running
-// dispatcher nor most registrars can be asked, they wait in the same way, until most registrars have answered. Even a blank one counts
+// Controllers that have restarted together may be on old disks, which is a restore that nobody has announced. If neither most
+// dispatchers nor most registrars can be asked, they wait in the same way, until most registrars have answered. Even a blank one counts
 // then, since a power cut must need no operator. One that knows of a lost version halts the controllers.
 //
 // The wait is saved state, so it outlasts leaders and restarts. journal/confirming-a-restore.md has the options that lost.
