@@ -45,7 +45,7 @@ type unconfirmed struct {
 func (s *State) newUnconfirmed() *unconfirmed {
 	u := &unconfirmed{Since: s.Version.Number, Tokens: map[string]string{}}
 	if earlier := s.Restoration.Unconfirmed; earlier != nil {
-		u.Since = earlier.Since
+		u.Since, u.Needs = earlier.Since, earlier.Needs
 	}
 	for _, t := range s.Settings.Tenants {
 		u.Tokens[t.Name] = limits.Token(t.TokenHash)
