@@ -19,7 +19,7 @@ No number of calls can show how a program reads its arguments, so a fourth fix w
 
 - A stock request travels as the model's own tensors, under the model's name or under `ranker`.
 - The Go client's ranking query has no tensors to keep. It sends `shopper`, `products`, `features`, or what `--ranking-inputs` lists. A failure's text names the flag.
-- A gateway throws away a ranking query's result if it came from such a model. That closes the moment in which a version has joined, and the gateway hasn't heard of it.
+- Beside a version whose inputs are declared, a stock ranking query names the version that it was read for, so that [the other can't stand in](bugs/a-stand-in-got-the-other-versions-tensors.md).
 
 ## Options
 

@@ -13,11 +13,10 @@
 **Cause.** As the model's own tensors, the request lost the two things that a ranking query knows: which inputs are for the whole query, and that the worker picks the output. The gateway named one output for all versions.
 
 **Fix.** The gateway asks for `tensor.WorkersScores`, and each worker puts its own output in that place. Such a query is divided by the rules of a ranking query. A request for the model's own outputs keeps its single shopper and its request bytes whole.
-A version whose flags convert ranking queries never answers one that went unchanged for another version's sake.
 
 | option | why not |
 | --- | --- |
 | name the output of the shopper's version | A stand-in, or a cluster that has had no rollout, scores with another version |
 | ask for no output, and pick one from the answer | A model may give an output only when it is asked for |
 
-**Tests.** `TestEachVersionThatDeclaresNoInputsScoresByItsOwnOutput`, `TestPerRowCutsAndMergesOnlyTheProductsOfAStockRankingQuery`, `TestAStockRankingQueryIsDividedWhereverTheGoClientsIs`, `TestARequestThatWentUnchangedIsNotAnsweredByAVersionWhoseFlagsConvertIt`.
+**Tests.** `TestEachVersionThatDeclaresNoInputsScoresByItsOwnOutput`, `TestPerRowCutsAndMergesOnlyTheProductsOfAStockRankingQuery`, `TestAStockRankingQueryIsDividedWhereverTheGoClientsIs`.

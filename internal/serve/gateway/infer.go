@@ -79,7 +79,7 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	m := &j.request.meter
 	ids := payload.New(firstBufferBytes)
 	defer ids.Release()
-	j.Query, j.request.unchangedFor, f = s.readQuery(ids.Bytes(), r, deadline)
+	j.Query, f = s.readQuery(ids.Bytes(), r, deadline)
 	if f != nil {
 		return f
 	}
@@ -91,6 +91,9 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	j.rows = j.Query.Rows.Keep()
 	j.Query.Rows = j.rows.Rows
 	m.shrink(j.rows.Footprint() + maxHeaderBytes + 8*j.rows.Count) // with its names, and room for its scores
+	if s.listed.Open() && !j.Query.Rows.Format.IsColumnar() {
+		j.request.convertedFor = s.candidates(r.Version)
+	}
 	j.request.id, j.request.guessed, j.Query.Generated = r.ID, len(s.candidates(r.Version)) == 0, generated
 	return nil
 }

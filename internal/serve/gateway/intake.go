@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/tracing"
 )
 
@@ -39,7 +40,7 @@ type request struct {
 	inflation time.Duration // that its body took on its front
 	failure   *failure      // if set, the job never goes to the loop
 
-	unchangedFor string // the version that must get this ranking query as it was sent, if one must
+	convertedFor []wire.Model // the versions that were serving, if it became a ranking query of a model that has had no rollout
 }
 
 // spareJobs are empty. A flood's garbage would have the collector slow every loop several times a second.

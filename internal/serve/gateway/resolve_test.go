@@ -43,7 +43,7 @@ func TestARequestIsResolvedToOneModelOrRefused(t *testing.T) {
 		part, f := c.state.resolve(c.model, c.version)
 		if f == nil {
 			r := &oip.Request{Model: c.model, Version: c.version, Inputs: []oip.Tensor{{Name: Products, Datatype: tensor.Int8, Shape: []int64{1}, Raw: []byte{1}}}}
-			q, _, unread := part.readQuery(nil, r, time.Second)
+			q, unread := part.readQuery(nil, r, time.Second)
 			f = unread
 			if f == nil && q.ModelVersion != wire.Target(c.scorer, "") {
 				t.Errorf("%s: the query isn't for %q", name, c.scorer)

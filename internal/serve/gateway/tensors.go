@@ -55,20 +55,19 @@ func isOtherInput(t oip.Tensor) bool {
 }
 
 // readQuery returns a query that points at the request's tensors, and at ids. A request that could be of either kind is a ranking query if it names
-// "ranker", unless that is the model's own name. unchanged is as unchangedFor returns it.
-func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q route.Query, unchanged string, f *failure) {
-	served := s.candidates(r.Version)
-	scorers := s.scorers(r, served)
+// "ranker", unless that is the model's own name.
+func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q route.Query, f *failure) {
+	version := s.versionFor(r)
+	served := s.candidates(version)
 	ranks := len(served) == 0 || slices.ContainsFunc(served, takesRanking)
 	simulated := len(served) > 0 && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
-	choice := route.Choice{Model: s.model(), Version: r.Version, Listed: s.listed, Served: served}
+	choice := route.Choice{Model: s.model(), Version: version, Listed: s.listed, Served: served}
 	var err error
-	meantAsOwn := func() bool { return r.Model != Model || !isRanking(r) || s.goesAsSent(r, scorers) }
+	meantAsOwn := func() bool { return r.Model != Model || !isRanking(r) || s.goesAsSent(r, served) }
 	if !simulated && (!ranks || meantAsOwn()) {
-		unchanged = unchangedFor(r, scorers)
-		askForScores(r, scorers)
+		askForScores(r, served)
 		q, err = choice.Pack(&route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline})
-		ranks = ranks && err != nil && resemblesRanking(r) && !slices.ContainsFunc(scorers, takesAnyInputs)
+		ranks = ranks && err != nil && resemblesRanking(r) && !slices.ContainsFunc(served, takesAnyInputs)
 	}
 	if ranks {
 		mayBeOwn := len(served) == 0 || errors.Is(err, route.ErrNotServing)
@@ -80,11 +79,11 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	}
 	switch {
 	case errors.Is(err, route.ErrNotServing):
-		return q, unchanged, unavailable.because(err.Error())
+		return q, unavailable.because(err.Error())
 	case err != nil:
-		return q, unchanged, &failure{kind: invalid, cause: err.Error(), id: r.ID}
+		return q, &failure{kind: invalid, cause: err.Error(), id: r.ID}
 	}
-	return q, unchanged, nil
+	return q, nil
 }
 
 // resemblesRanking reports whether a request is a ranking query, or is for "ranker" and has one of such a query's inputs.
@@ -99,12 +98,11 @@ var causeUnknownModel = []byte("no machine had said what the model takes when th
 
 // misread reports whether a real model's result may be for other tensors than the caller meant. A request that is read before
 // any signature is known goes as a ranking query, so that it counts as demand, and a machine may have joined by then.
-// A ranking query may likewise reach a version that the gateway didn't expect, and that must get the request unchanged, or the reverse.
 func (j *Job) misread(r *route.Result) bool {
-	guessedForReal := j.request.guessed && r.Model.Real
-	remade := !j.Query.Rows.Format.IsColumnar() && takesAnyInputs(r.Model)
-	unconverted := j.request.unchangedFor != "" && j.request.unchangedFor != r.Model.Version && convertsByFlags(r.Model)
-	return (guessedForReal || remade || unconverted) && (r.Outcome == wire.Predicted || r.Outcome == wire.Invalid)
+	if !r.Model.Real || (r.Outcome != wire.Predicted && r.Outcome != wire.Invalid) {
+		return false
+	}
+	return j.request.guessed || j.convertedForOthers(&r.Model, func() *State { return j.conn.front.g.state.Load() })
 }
 
 // goesAsSent reports whether a request for "ranker" that has a ranking query's tensors is meant as the model's own: if the model
@@ -182,8 +180,9 @@ func (s *State) ownSignature(name, version string) *tensor.Signature {
 
 // described returns the version whose metadata a caller gets. Of several, that is the one which scores most of the queries, or
 // else the last in order of name. There must be a candidate.
-func (s *State) described(version string) *wire.Model {
-	served := s.candidates(version)
+func (s *State) described(version string) *wire.Model { return s.heaviest(s.candidates(version)) }
+
+func (s *State) heaviest(served []wire.Model) *wire.Model {
 	best, weight := &served[len(served)-1], 0
 	for _, v := range s.listed.Versions {
 		if i := slices.IndexFunc(served, func(m wire.Model) bool { return m.Version == v.Version }); i >= 0 && v.Weight > weight {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"larkspur/internal/base/shoppers"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
@@ -15,27 +16,42 @@ import (
 
 func takesAnyInputs(m wire.Model) bool { return tensor.SignatureOf(&m).TakesAnyInputs() }
 
-// scorers returns the served versions by whose signatures a request is read. If only some take any inputs, those are the ones of the
-// shopper's version, or else a canary of the other kind would get every query or none.
-func (s *State) scorers(r *oip.Request, served []wire.Model) []wire.Model {
-	declares := func(m wire.Model) bool { return !takesAnyInputs(m) }
-	if !slices.ContainsFunc(served, takesAnyInputs) || !slices.ContainsFunc(served, declares) || s.listed == nil || !isRanking(r) {
-		return served
+// versionFor returns the version that a request must name, which is usually the one that its caller named, or none.
+//
+// If some served versions take a ranking query unchanged and others convert it, the query is read for one of them and names it. No version
+// of the other kind may then stand in, since it would score tensors in a form that nobody chose for it. That version is the shopper's, or
+// else the heaviest. With no rollout there are no weights, so the versions get equal shares of the shoppers.
+func (s *State) versionFor(r *oip.Request) string {
+	served := s.candidates(r.Version)
+	if len(served) < 2 || r.Model != Model || !slices.ContainsFunc(served, takesAnyInputs) || !isRanking(r) {
+		return r.Version
 	}
-	shopper, err := tensor.Find(r.Inputs, Shopper).AppendUint64s(nil)
-	if err != nil {
-		return served
+	width := 0
+	if features := tensor.Find(r.Inputs, Features); features != nil {
+		width = features.Len() / max(1, tensor.Find(r.Inputs, Products).Len())
 	}
-	if v := s.listed.VersionFor(shopper[0]); v != nil {
-		if own := route.Candidates(served, nil, v.Version); len(own) > 0 {
-			return own
-		}
+	converts := func(m wire.Model) bool {
+		signature := tensor.SignatureOf(&m)
+		return signature != nil && !signature.TakesAnyInputs() && signature.Ranks(width)
 	}
-	return served
+	if !slices.ContainsFunc(served, converts) {
+		return r.Version
+	}
+	able := slices.DeleteFunc(slices.Clone(served), func(m wire.Model) bool { return !converts(m) && !takesAnyInputs(m) })
+	shopper := uint64(0)
+	if ids, err := tensor.Find(r.Inputs, Shopper).AppendUint64s(nil); err == nil {
+		shopper = ids[0]
+	}
+	if s.listed.Open() {
+		return able[shoppers.Place(shopper, 0)%len(able)].Version
+	} else if own := s.listed.VersionFor(shopper); own != nil && len(route.Candidates(able, nil, own.Version)) > 0 {
+		return own.Version
+	}
+	return s.heaviest(able).Version
 }
 
 // askForScores makes a request that goes as the model's own tensors ask for a ranking query's scores, if its caller expects those.
-func askForScores(r *oip.Request, scorers []wire.Model) {
+func askForScores(r *oip.Request, served []wire.Model) {
 	expectsScores := func(m wire.Model) bool {
 		s := tensor.SignatureOf(&m)
 		if !s.TakesAnyInputs() || !s.Ranker {
@@ -45,22 +61,20 @@ func askForScores(r *oip.Request, scorers []wire.Model) {
 		lacksAskedOutput := len(r.Outputs) > 0 && len(s.Outputs) > 0 && tensor.Lookup(s.Outputs, Scores) == nil
 		return isAlias || namedByOperator || lacksAskedOutput
 	}
-	if r.Model == Model && isRanking(r) && slices.ContainsFunc(scorers, expectsScores) {
+	if r.Model == Model && isRanking(r) && slices.ContainsFunc(served, expectsScores) {
 		r.Outputs = []string{tensor.WorkersScores}
 		r.SetOutputParameters(tensor.WorkersScores, r.OutputParameters[Scores])
 	}
 }
 
-// unchangedFor returns the version for whose sake a ranking query goes as the model's own tensors, or "" if there is none.
-func unchangedFor(r *oip.Request, scorers []wire.Model) string {
-	if i := slices.IndexFunc(scorers, takesAnyInputs); i >= 0 && r.Model == Model && isRanking(r) {
-		return scorers[i].Version
+// convertedForOthers reports whether a request that was read as a ranking query has been scored by a version that joined unforeseen, and
+// that may have to get it unchanged. That can happen only with no rollout, since a rollout gives a version no weight until it serves.
+// state returns what the gateway knows now.
+func (j *Job) convertedForOthers(by *wire.Model, state func() *State) bool {
+	isVersion := func(m wire.Model) bool { return m.Version == by.Version }
+	if j.request.convertedFor == nil || by.Version == wire.UnknownVersion || slices.ContainsFunc(j.request.convertedFor, isVersion) {
+		return false
 	}
-	return ""
-}
-
-// convertsByFlags reports whether the operator has declared what a ranking query sends a model that declares no inputs.
-func convertsByFlags(m wire.Model) bool {
-	s := tensor.SignatureOf(&m)
-	return s != nil && len(s.Inputs) == 0 && !s.TakesAnyInputs()
+	s, f := state().resolve(j.request.model, by.Version)
+	return f != nil || len(s.candidates(by.Version)) == 0 || slices.ContainsFunc(s.candidates(by.Version), takesAnyInputs)
 }

@@ -8,7 +8,6 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
-	"larkspur/internal/serve/route"
 )
 
 var (
@@ -26,36 +25,38 @@ func TestEachShopperKeepsItsVersionBesideOneThatDeclaresNoInputs(t *testing.T) {
 		id := func(name string) oip.Tensor {
 			return oip.Tensor{Name: name, Datatype: oip.Uint64, Shape: []int64{1}, Raw: tensor.AppendBits(nil, shopper, 8)}
 		}
-		q, _, f := s.readQuery(nil, &oip.Request{ID: "q", Model: Model, Inputs: []oip.Tensor{id(Products), id(Shopper)}}, time.Second)
-		if version := s.listed.VersionFor(shopper).Version; f != nil || q.Rows.Format.IsColumnar() != (version == undeclared.Version) {
+		q, f := s.readQuery(nil, &oip.Request{ID: "q", Model: Model, Inputs: []oip.Tensor{id(Products), id(Shopper)}}, time.Second)
+		version := s.listed.VersionFor(shopper).Version
+		if f != nil || q.Rows.Format.IsColumnar() != (version == undeclared.Version) {
 			t.Errorf("shopper %d, of version %s, has a query of the format %v: %v", shopper, version, q.Rows.Format, f)
 		}
-	}
-}
-
-func TestARankingQueryIsNotAnsweredByAVersionThatMustGetTheRequestUnchanged(t *testing.T) {
-	for m, want := range map[wire.Model]bool{declaring: false, undeclared: true} {
-		var r route.Result
-		r.Outcome, r.Model = wire.Predicted, m
-		if got := new(Job).misread(&r); got != want {
-			t.Errorf("version %s: misread is %v", m.Version, got)
+		if q.ModelVersion != wire.Target(s.model(), version) {
+			t.Errorf("shopper %d's query doesn't name version %s, so the other may stand in", shopper, version)
 		}
 	}
 }
 
-func TestARequestThatWentUnchangedIsNotAnsweredByAVersionWhoseFlagsConvertIt(t *testing.T) {
-	own := wire.Model{Name: Model, Version: "2", Real: true, Signature: undeclared.Signature}
-	flagged := wire.Model{Name: Model, Version: "1", Real: true, Signature: (&tensor.Signature{Ranker: true}).Encode()}
-	id := func(name string) oip.Tensor {
-		return oip.Tensor{Name: name, Datatype: oip.Uint64, Shape: []int64{1}, Raw: make([]byte, 8)}
-	}
-	s, j := &State{known: []wire.Model{own}, listed: &config.Model{Name: Model, Versions: []config.ModelVersion{{}}}}, new(Job)
-	j.Query, j.request.unchangedFor, _ = s.readQuery(nil, &oip.Request{ID: "q", Model: Model, Inputs: []oip.Tensor{id(Shopper), id(Products)}}, time.Second)
-	for m, want := range map[wire.Model]bool{own: false, flagged: true} {
-		var r route.Result
-		r.Outcome, r.Model = wire.Predicted, m
-		if got := j.misread(&r); got != want {
-			t.Errorf("version %s: misread is %v", m.Version, got)
+func TestAConvertedQueryIsNotAnsweredByANewVersionThatMayNeedItUnchanged(t *testing.T) {
+	another := declaring
+	another.Version = "2"
+	for what, c := range map[string]struct {
+		by    string
+		known []wire.Model
+		want  bool
+	}{
+		"the version that it was read for, which has left": {"1", []wire.Model{undeclared}, false},
+		"one that declares its inputs":                     {"2", []wire.Model{declaring, another}, false},
+		"one that declares none":                           {"2", []wire.Model{declaring, undeclared}, true},
+		"one that is still unheard of":                     {"2", []wire.Model{declaring}, true},
+	} {
+		s := &State{Models: map[string][]wire.Model{"d": c.known}}
+		s.remember(nil)
+		s.divide(nil)
+		j := new(Job)
+		j.request.model, j.request.convertedFor = Model, []wire.Model{declaring}
+		reply := wire.Model{Name: "shop", Version: c.by, Real: true} // which never has a signature
+		if got := j.convertedForOthers(&reply, func() *State { return s }); got != c.want {
+			t.Errorf("%s: got %v", what, got)
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
-	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
@@ -120,23 +119,46 @@ func TestARankerWithNoOutputOfThatNameIsAskedForScores(t *testing.T) {
 	}
 }
 
-func TestKnownIssueVersionsShareTheLoadThoughOnlyOneDeclaresItsInputs(t *testing.T) {
-	known.Issue(t, "with no rollout, a gateway must read a request by one version's signature before a dispatcher picks a machine")
-	declared, undeclared := scaled(1), predicting("m")
-	undeclared.version = "2"
-	f := newFront(t, serve(t, undeclared).url, serve(t, declared).url)
-	f.awaitGateway()
-	var byDeclared atomic.Bool
-	for round := 0; round < 100 && !byDeclared.Load(); round++ {
-		together(10, func(int) {
-			got, _ := f.post("ranker", stockRanking(42, 1)[0], client.NewTensor("products", []uint64{1001}, 1), features(1, 1))
-			if scores, _ := client.Values[float32](got, "scores"); round > 50 && slices.Equal(scores, []float32{1}) {
-				byDeclared.Store(true)
+func TestVersionsThatReadByPlaceEachGetTheirOwnOrderWithNoRollout(t *testing.T) {
+	for _, name := range []string{"ranker", "shop"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFront(t)
+			var scored [2]atomic.Int64
+			// The first version is told to get the features first. The second has no flag, and its callers send them second.
+			for place, order := range []string{"features,products,shopper", ""} {
+				s := script{name: name, version: fmt.Sprint(place + 1), model: func(in []oip.Tensor) []oip.Tensor {
+					values := make([]float32, len(firsts(in)))
+					if in[place].Name == "features" {
+						values = firsts(in)
+					}
+					if values[0] == 77 {
+						scored[place].Add(1)
+					}
+					return scoresOf(values)
+				}}
+				f.cluster.AddServerWith(serve(t, s).url, oipbackend.Names{Order: order})
+			}
+			f.awaitVersions("1", "2")
+			together(60, func(i int) {
+				request := stockRanking(uint64(i), 1)
+				got, err := f.post("ranker", request[0], features(77, 1), request[1])
+				f.expect("the answer", scoresOf([]float32{77}), got, err)
+			})
+			if a, b := scored[0].Load(), scored[1].Load(); a == 0 || b == 0 {
+				t.Errorf("the versions scored %d and %d queries", a, b)
 			}
 		})
 	}
-	if !byDeclared.Load() {
-		t.Error("the version that declares no inputs got every query")
+}
+
+// awaitVersions waits until the gateway knows what each of the default model's versions takes.
+func (f *front) awaitVersions(versions ...string) {
+	for _, version := range versions {
+		tiny.Eventually(f.T, "the gateway knows version "+version, func() bool {
+			_, err := f.post("ranker/versions/"+version, stockRanking(1, 1)...)
+			return err == nil
+		})
 	}
 }
 
