@@ -91,9 +91,7 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	j.rows = j.Query.Rows.Keep()
 	j.Query.Rows = j.rows.Rows
 	m.shrink(j.rows.Footprint() + maxHeaderBytes + 8*j.rows.Count) // with its names, and room for its scores
-	if s.listed.Open() && !j.Query.Rows.Format.IsColumnar() {
-		j.request.convertedFor = s.candidates(r.Version)
-	}
+	j.request.readFor, j.request.unchanged = s.readFor(r, &j.Query), j.Query.Rows.Format.IsColumnar()
 	j.request.id, j.request.guessed, j.Query.Generated = r.ID, len(s.candidates(r.Version)) == 0, generated
 	return nil
 }

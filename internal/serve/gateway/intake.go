@@ -40,7 +40,8 @@ type request struct {
 	inflation time.Duration // that its body took on its front
 	failure   *failure      // if set, the job never goes to the loop
 
-	convertedFor []wire.Model // the versions that were serving, if it became a ranking query of a model that has had no rollout
+	readFor   []wire.Model // see State.readFor
+	unchanged bool         // it goes as the model's own tensors
 }
 
 // spareJobs are empty. A flood's garbage would have the collector slow every loop several times a second.

@@ -102,7 +102,7 @@ func (j *Job) misread(r *route.Result) bool {
 	if !r.Model.Real || (r.Outcome != wire.Predicted && r.Outcome != wire.Invalid) {
 		return false
 	}
-	return j.request.guessed || j.convertedForOthers(&r.Model, func() *State { return j.conn.front.g.state.Load() })
+	return j.request.guessed || j.readForOthers(&r.Model, func() *State { return j.conn.front.g.state.Load() })
 }
 
 // goesAsSent reports whether a request for "ranker" that has a ranking query's tensors is meant as the model's own: if the model

@@ -67,14 +67,33 @@ func askForScores(r *oip.Request, served []wire.Model) {
 	}
 }
 
-// convertedForOthers reports whether a request that was read as a ranking query has been scored by a version that joined unforeseen, and
-// that may have to get it unchanged. That can happen only with no rollout, since a rollout gives a version no weight until it serves.
-// state returns what the gateway knows now.
-func (j *Job) convertedForOthers(by *wire.Model, state func() *State) bool {
-	isVersion := func(m wire.Model) bool { return m.Version == by.Version }
-	if j.request.convertedFor == nil || by.Version == wire.UnknownVersion || slices.ContainsFunc(j.request.convertedFor, isVersion) {
+// readFor returns the versions that were serving when a request was read, if a version of the other kind would have it read otherwise.
+func (s *State) readFor(r *oip.Request, q *route.Query) []wire.Model {
+	served := s.candidates(r.Version)
+	if !q.Rows.Format.IsColumnar() || (r.Model == Model && slices.ContainsFunc(served, takesAnyInputs)) {
+		return served
+	}
+	return nil
+}
+
+// readForOthers reports whether a request has been scored by a version that joined, or came back, after it was read, and that isn't
+// known to take it in that form. A reply has no signature, so that takes the gateway's present state.
+func (j *Job) readForOthers(by *wire.Model, state func() *State) bool {
+	expected := func(version string) bool {
+		return slices.ContainsFunc(j.request.readFor, func(m wire.Model) bool { return m.Version == version })
+	}
+	if j.request.readFor == nil || expected(by.Version) {
 		return false
 	}
-	s, f := state().resolve(j.request.model, by.Version)
-	return f != nil || len(s.candidates(by.Version)) == 0 || slices.ContainsFunc(s.candidates(by.Version), takesAnyInputs)
+	version := by.Version
+	if version == wire.UnknownVersion { // it may be any
+		version = ""
+	}
+	s, f := state().resolve(j.request.model, version)
+	if f != nil {
+		return true
+	}
+	isOtherKind := func(m wire.Model) bool { return !expected(m.Version) && takesAnyInputs(m) != j.request.unchanged }
+	served := s.candidates(version)
+	return len(served) == 0 || slices.ContainsFunc(served, isOtherKind)
 }

@@ -36,26 +36,30 @@ func TestEachShopperKeepsItsVersionBesideOneThatDeclaresNoInputs(t *testing.T) {
 	}
 }
 
-func TestAConvertedQueryIsNotAnsweredByANewVersionThatMayNeedItUnchanged(t *testing.T) {
+func TestAQueryIsNotAnsweredByAVersionOfTheOtherKindThatCameAfterItWasRead(t *testing.T) {
 	another := declaring
 	another.Version = "2"
 	for what, c := range map[string]struct {
-		by    string
-		known []wire.Model
-		want  bool
+		readFor wire.Model
+		by      string
+		known   []wire.Model
+		want    bool
 	}{
-		"the version that it was read for, which has left": {"1", []wire.Model{undeclared}, false},
-		"one that declares its inputs":                     {"2", []wire.Model{declaring, another}, false},
-		"one that declares none":                           {"2", []wire.Model{declaring, undeclared}, true},
-		"one that is still unheard of":                     {"2", []wire.Model{declaring}, true},
+		"its own version, which has left": {declaring, "1", []wire.Model{undeclared}, false},
+		"one of the same kind":            {declaring, "2", []wire.Model{declaring, another}, false},
+		"one that declares no inputs":     {declaring, "2", []wire.Model{declaring, undeclared}, true},
+		"one that declares its inputs":    {undeclared, "1", []wire.Model{declaring, undeclared}, true},
+		"one that is still unheard of":    {declaring, "2", []wire.Model{declaring}, true},
+		"no name, with no newcomer":       {declaring, wire.UnknownVersion, []wire.Model{declaring}, false},
+		"no name, beside a newcomer":      {declaring, wire.UnknownVersion, []wire.Model{declaring, undeclared}, true},
 	} {
 		s := &State{Models: map[string][]wire.Model{"d": c.known}}
 		s.remember(nil)
 		s.divide(nil)
 		j := new(Job)
-		j.request.model, j.request.convertedFor = Model, []wire.Model{declaring}
+		j.request.model, j.request.readFor, j.request.unchanged = Model, []wire.Model{c.readFor}, takesAnyInputs(c.readFor)
 		reply := wire.Model{Name: "shop", Version: c.by, Real: true} // which never has a signature
-		if got := j.convertedForOthers(&reply, func() *State { return s }); got != c.want {
+		if got := j.readForOthers(&reply, func() *State { return s }); got != c.want {
 			t.Errorf("%s: got %v", what, got)
 		}
 	}
