@@ -9,6 +9,8 @@ The gateway was meant to throw such an answer away, by the signature of the mode
 **Fix.** While both kinds of version serve, the query names the one that it was read for.
 That alone still gave 4 wrong answers: while a version was frozen the gateway knew only the other, and its queries went to the first when it woke. So the gateway also looks up any version that it didn't read the query for, and refuses the answer unless that one is known to be of the same kind.
 
+A router refuses an `(unknown)` answer to a query that names a version. It now does so only if the caller named it, and says why.
+
 | option | why not |
 | --- | --- |
 | only look the signature up, by the reply's version | An answer may name the version `(unknown)` |
@@ -18,4 +20,4 @@ That alone still gave 4 wrong answers: while a version was frozen the gateway kn
 
 **Left.** For that moment, an answer that names `(unknown)` can't be told from the other version's.
 
-**Tests.** `TestEachShopperKeepsItsVersionBesideOneThatDeclaresNoInputs`, `TestVersionsThatReadByPlaceEachGetTheirOwnOrderWithNoRollout`, `TestAQueryIsNotAnsweredByAVersionOfTheOtherKindThatCameAfterItWasRead`.
+**Tests.** `TestEachShopperKeepsItsVersionBesideOneThatDeclaresNoInputs`, `TestVersionsThatReadByPlaceEachGetTheirOwnOrderWithNoRollout`, `TestAQueryIsNotAnsweredByAVersionOfTheOtherKindThatCameAfterItWasRead`, `TestAServerWhoseVersionIsUnknownAnswersAllButThoseWhoNameOne`.

@@ -77,6 +77,9 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 		}
 		q.ModelVersion = choice.RankingTarget(&q.Rows)
 	}
+	if version != r.Version {
+		q.Narrow(s.model(), version)
+	}
 	switch {
 	case errors.Is(err, route.ErrNotServing):
 		return q, unavailable.because(err.Error())

@@ -34,6 +34,7 @@ type pending struct {
 	hold        *Hold         // nil unless the router has won the ID itself, and so renews it
 	counted     *link         // whose longBytes has its bytes, if any
 	bytes       int
+	narrowing   narrowing
 	failure     *Result // how an attempt ended, while the other went on
 }
 

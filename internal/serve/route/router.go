@@ -83,6 +83,7 @@ type Query struct {
 	generatedForm bool   // Pack found that the ID looks as if it did
 	ModelVersion  uint64 // the wire.Target of the model and the version that it names
 	Trace         wire.Trace
+	narrowing     narrowing
 }
 
 // Result is how a query ended. It is valid only during the call that delivers it.
@@ -272,7 +273,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 		Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Strike: q.Strike,
 		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Least: q.Least, Trace: q.Trace,
 	}
-	w.Spill = placed.spill
+	w.Spill, p.narrowing = placed.spill, q.narrowing
 	if r.versions.split && q.To == "" {
 		w.ModelVersion, p.preferred = r.versions.targetOf(q)
 	}

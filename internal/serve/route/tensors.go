@@ -56,7 +56,10 @@ func (c *Choice) Pack(t *Tensors) (Query, error) {
 	q, fitting, err := PackTensors(t, c.Served)
 	noChoice := c.Listed == nil || c.Listed.Open() || c.Version != ""
 	if noChoice || (err == nil && fitting == "") {
-		q.ModelVersion = wire.Target(c.Model, cmp.Or(c.Version, fitting))
+		q.ModelVersion = wire.Target(c.Model, c.Version)
+		if c.Version == "" && fitting != "" {
+			q.Narrow(c.Model, fitting)
+		}
 		return q, err
 	}
 	shopper := t.shopper(Identify(t.ID).Key)

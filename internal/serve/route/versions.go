@@ -39,6 +39,7 @@ const maxVetted = 1024
 
 var (
 	causeOtherModel = []byte("the cell that it reached has only another model")
+	causeUnnamed    = []byte("it names a version, and nobody has named that of the machine that scored it: give its worker --model-version")
 	causeGone       = []byte("the version that was chosen for it has just been withdrawn")
 	causeBehind     = []byte("the dispatcher that it reached has yet to hear of the latest models")
 )
@@ -136,9 +137,31 @@ func (v *versions) vet(p *pending, r *wire.Reply) {
 		tryAgain(causeBehind)
 	case turnedAway && p.preferred && bytes.HasPrefix(r.Body, []byte(wire.NoSuchModel)):
 		tryAgain(causeGone)
-	case r.Model.Name != "" && !v.answers(scoring{q.ModelVersion, r.Model}):
-		r.Outcome, r.Body, r.Model = wire.Overloaded, causeOtherModel, wire.Model{}
+	case r.Model.Name != "" && !v.answers(scoring{p.callersTarget(), r.Model}):
+		cause := causeOtherModel
+		if r.Model.Version == wire.UnknownVersion && v.routes.RunBy(r.Model) != nil {
+			cause = causeUnnamed
+		}
+		r.Outcome, r.Body, r.Model = wire.Overloaded, cause, wire.Model{}
 	}
+}
+
+// Narrow keeps a query that names no version of a model to one version. Its answer may still say wire.UnknownVersion.
+func (q *Query) Narrow(model, version string) {
+	q.ModelVersion, q.narrowing = wire.Target(model, version), narrowing{true, wire.Target(model, "")}
+}
+
+// narrowing says whether Narrow has replaced a query's ModelVersion, and what that was.
+type narrowing struct {
+	done bool
+	from uint64
+}
+
+func (p *pending) callersTarget() uint64 {
+	if p.narrowing.done {
+		return p.narrowing.from
+	}
+	return p.query.ModelVersion
 }
 
 func (v *versions) answers(s scoring) bool {

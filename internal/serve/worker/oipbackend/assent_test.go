@@ -193,3 +193,24 @@ func TestAStockRankingQueryThatTheModelRejectsNamesTheFlag(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAServerWhoseVersionIsUnknownAnswersAllButThoseWhoNameOne(t *testing.T) {
+	t.Parallel()
+	f, undeclared := newFront(t), predicting("m")
+	undeclared.version = ""
+	f.cluster.AddServerWith(serve(t, unnamed(1)).url, oipbackend.Names{Version: "1", Basis: oipbackend.Unproven})
+	f.cluster.AddServerWith(serve(t, undeclared).url, oipbackend.Names{Version: "2", Basis: oipbackend.Unproven})
+	for _, version := range []string{"1", "2"} {
+		tiny.Eventually(t, "a request for version "+version+" is told why it is refused", func() bool {
+			_, err := f.post("m/versions/"+version, features(1, 1))
+			return strings.Contains(fmt.Sprint(err), "--model-version")
+		})
+	}
+	together(20, func(i int) { // the gateway picks a version for each of these
+		got, err := f.post("ranker", stockRanking(uint64(i), 1)...)
+		f.expect("a ranking query", scoresOf([]float32{1}), got, err)
+		if _, err := f.post("m", stockRanking(uint64(i), 1)...); err != nil {
+			t.Errorf("tensors that only one version takes got %v", err)
+		}
+	})
+}
