@@ -8,7 +8,7 @@ type Identity struct {
 	Generation
 	// First says that it was given at a founding, when no earlier process can have voted.
 	First bool `json:"first,omitempty"`
-	// AfterLoss says that it was given on the operator's word while some registrar was silent, or none had kept its folder. Its holder
+	// AfterLoss says that the operator gave the word for it while some registrar was silent, or none had kept its folder. Its holder
 	// then has no full copy of the IDs to wait for.
 	AfterLoss bool `json:"after_loss,omitempty"`
 }

@@ -189,3 +189,30 @@ func TestAMoveTakesNoRefusedConnectionForProofThatARegistrarHasStopped(t *testin
 	c.awaitEnd()
 	c.expect("d0", 8, won)
 }
+
+// The IDs that the replaced registrar shared with the dead one are nowhere in reach.
+func TestTheLeaderNamesTheWaitWhenARegistrarDiesBeforeAReplacementHasCopiedIt(t *testing.T) {
+	for name, replace := range map[string]func(*cluster){
+		"one is replaced": func(c *cluster) {
+			maps.Copy(c.folders, newFolders(1))
+			c.start("r0")
+		},
+		"two are, on the word": func(c *cluster) {
+			maps.Copy(c.folders, newFolders(2))
+			c.start("r0", "r1")
+			c.RunFor(3 * time.Second)
+			c.must(c.edit(members.Edit{Forget: true}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWith(t, 1, 3, 1, newFolders(3))
+			replace(c)
+			c.RunFor(3 * time.Second)
+			if change := c.underWay(); change != nil {
+				t.Fatalf("while they only copy, the leader shows %+v", change)
+			}
+			c.kill("r2")
+			c.expectNamedWait("d0", "or until r2 answers", 7)
+		})
+	}
+}

@@ -72,9 +72,24 @@ func (d *Driver) candidates(l Lists) (asked []config.Identity, silent []string) 
 	return asked, silent
 }
 
-// stranded is like candidates, but returns none unless only the operator's word, or the return of the silent ones, can give them.
+// stillCopying returns the identities of the replacements that hold one, and wait for a full copy of the IDs.
+func (d *Driver) stillCopying(l Lists) (held []config.Identity) {
+	for _, addr := range l.lineup().Voters() {
+		saved := l.Handover.IdentityAt(addr)
+		if a := d.accountAt(addr); a != nil && a.Blank && !a.Unproven && a.Identity.ID == saved.ID && saved.ID != 0 && !saved.AfterLoss {
+			held = append(held, saved)
+		}
+	}
+	return held
+}
+
+// stranded returns the identities of the replacements whose votes can count only on the operator's word, or once the silent voters are
+// back. A replacement needs those to accept it, and then to give it their IDs.
 func (d *Driver) stranded(l Lists) (asked []config.Identity, silent []string) {
 	asked, silent = d.candidates(l)
+	if len(silent) > 0 {
+		asked = append(asked, d.stillCopying(l)...)
+	}
 	voters := len(l.lineup().Voters())
 	hasAskedAll := d.env.Now() >= d.began+askEvery
 	if l.Unidentified || !hasAskedAll || registrar.AreEnough(voters-len(asked)-len(silent), voters) {
@@ -92,8 +107,9 @@ func (d *Driver) replacementWaitsFor(l Lists) string {
 	}
 	text := fmt.Sprintf("your word that %s have stopped for good, and aren't merely cut off. Give it with %s. "+
 		"No query with an ID is answered until then", replaced, forget)
-	if voters := len(l.lineup().Voters()); len(l.Handover.Awaited) == 0 && registrar.AreEnough(voters-len(asked), voters) {
-		text += ", or until " + strings.Join(silent, ", ") + " answers with its own folder"
+	candidates, _ := d.candidates(l)
+	if voters := len(l.lineup().Voters()); len(l.Handover.Awaited) == 0 && registrar.AreEnough(voters-len(candidates), voters) {
+		text += ", or until " + strings.Join(silent, ", ") + " answers with its own folder. The word gives up the IDs that only it has"
 	}
 	if unheard := d.silentDispatchers(); len(unheard) > 0 {
 		text += ". The leader doesn't hear " + strings.Join(unheard, ", ") + ", which must have stopped too"

@@ -184,6 +184,8 @@ type Account struct {
 	// Identity is the one that it holds, or has in its folder. Candidate is the new one that it asks for, if it needs one.
 	Identity  config.Identity `json:"identity,omitzero"`
 	Candidate config.Identity `json:"candidate,omitzero"`
+	// Blank says that it is a replacement, and has yet to copy the others' IDs.
+	Blank bool `json:"blank,omitempty"`
 	// Remembers is how far back its memory reaches. Stranded says that no copies can make that whole.
 	Remembers time.Duration `json:"remembers,omitempty"`
 	Stranded  bool          `json:"stranded,omitempty"`
@@ -229,7 +231,7 @@ func (n *session) account(q Inquiry) Account {
 		Run: s.run, Room: s.quota.rate, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, leadsOwn),
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 		Voting: s.Voting() && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
-		Identity: cmp.Or(s.tenure.held, s.claim()), Candidate: s.tenure.candidate,
+		Identity: cmp.Or(s.tenure.held, s.claim()), Candidate: s.tenure.candidate, Blank: s.isBlank(),
 	}
 }
 

@@ -106,6 +106,9 @@ func (t *tenure) hearSaved(lineup config.Lineup) {
 		if i.ID == t.candidate.ID {
 			t.candidate, t.given = i, true
 		}
+		if i.ID == t.held.ID && i.AfterLoss {
+			t.replaces = false
+		}
 	}
 }
 
@@ -132,6 +135,9 @@ func (s *Server) hasTenure() bool {
 func (s *Server) awaitsIdentity() bool {
 	return !s.hasTenure() && s.tenure.candidate.ID != 0 && s.briefing.briefed && s.env.Now()-s.recovery.started > LookBack
 }
+
+// isBlank reports whether the registrar is a replacement that has yet to copy the others' IDs.
+func (s *Server) isBlank() bool { return s.tenure.replaces && !s.recovery.caughtUp() }
 
 // isAstray reports whether the address in the registrar's folder has long led nowhere. It has then been given a dead peer's.
 func (s *Server) isAstray() bool {

@@ -167,7 +167,7 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 		uptime: now - s.started, remembers: s.recovery.remembers(), tick: s.keys.now, excess: uint16(s.strain.excess * wholeShare),
 		stranded: s.recovery.stranded(), ready: s.Voting(), briefed: s.counts() && s.hasTenure(), survey: s.overall, oldest: s.oldest(now),
 		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(), seemsDeep: s.archive.older == nil && s.hasKeysFor() >= Keep,
-		blank: s.tenure.replaces && !caughtUp,
+		blank: s.isBlank(),
 		seat:  s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
 		sinceLastRun: n.member.sinceLastRun(now), sinceNewcomer: now - s.roster.lastNewcomer, wallClock: s.env.WallClock(),
 	}
