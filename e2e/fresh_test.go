@@ -68,7 +68,7 @@ func TestARegistrarVotesThoughItsOutputIsFull(t *testing.T) {
 	var log output
 	addr := freeAddr(t)
 	u.clusterOn(addr)("d")
-	cmd := exec.CommandContext(ctx, binary, "registrar", "--listen", addr, "--log-level=debug")
+	cmd := exec.CommandContext(ctx, binary, "registrar", "--listen", addr, "--dir", u.path("ids"), "--log-level=debug")
 	cmd.Env, cmd.Stdout, cmd.Stderr = []string{"HOME=" + u.home, "TMPDIR=" + u.home}, full, &log
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)

@@ -99,7 +99,7 @@ func (u user) start(args ...string) *command {
 	c := &command{user: u, mark: rand.Uint64N(1 << 62), done: make(chan struct{})}
 	// A shell has its background jobs ignore SIGINT. A command would inherit that, and miss one that came before its handler.
 	launch := []string{"--default-signal=INT", "prlimit", fmt.Sprintf("--locks=%d:", c.mark), "--", cmp.Or(u.release, binary)}
-	c.cmd = exec.Command("env", append(launch, args...)...)
+	c.cmd = exec.Command("env", append(launch, u.withFolder(args)...)...)
 	c.cmd.Env = append([]string{"HOME=" + u.home, "TMPDIR=" + u.home, "LARKSPUR_SIMULATE=true"}, u.env...)
 	c.cmd.Stdout, c.cmd.Stderr = &c.stdout, &c.stderr
 	if err := c.cmd.Start(); err != nil {

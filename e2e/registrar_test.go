@@ -1,14 +1,30 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"larkspur/internal/base/container"
 	"larkspur/internal/serve/registrar"
 )
+
+// withFolder adds --dir to a registrar's command if the tests run in a container, where it has no default. Like the default, the
+// folder goes with the registrar's address.
+func (u user) withFolder(args []string) []string {
+	isDir := func(arg string) bool { return strings.HasPrefix(arg, "--dir") }
+	if len(args) == 0 || args[0] != "registrar" || container.Sign() == "" || slices.ContainsFunc(args, isDir) {
+		return args
+	}
+	name := rand.Text() // for one that takes any port
+	if i := slices.Index(args, "--listen"); i >= 0 && !strings.HasSuffix(args[i+1], ":0") {
+		name = args[i+1]
+	}
+	return append(slices.Clip(args), "--dir", u.path("registrar-"+name))
+}
 
 func TestARestartedRegistrarWaitsBeforeItVotes(t *testing.T) {
 	u := newUser(t)
@@ -57,7 +73,7 @@ func TestInAContainerARegistrarNeedsAFolder(t *testing.T) {
 	u := newUser(t)
 	u.start("certs").succeed()
 	u.env = append(u.env, "container=podman")
-	u.expectExit(1, "needs --dir", "registrar")
+	u.expectExit(1, "needs --dir", "registrar", "--dir=")
 	u.start("registrar", "--dir", u.path("ids")).addr("addr")
 }
 

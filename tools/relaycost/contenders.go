@@ -123,7 +123,7 @@ func modelAddr() string { return fmt.Sprint("127.0.0.1:", modelPort) }
 func (r *rig) startCluster(p pool) (*cluster, error) {
 	ms := p.callTime.Seconds() * 1000
 	err := cmp.Or(
-		os.RemoveAll(r.path("controller")),
+		os.RemoveAll(r.path("controller")), os.RemoveAll(r.path("registrars")),
 		os.WriteFile(r.path("catalog.yaml"), fmt.Appendf(nil, catalogFile, p.features, p.slots, ms, ms+0.2), 0o600),
 		os.WriteFile(r.path("settings.yaml"), fmt.Appendf(nil, settingsFile, p.machines, deadline, r.Products), 0o600))
 	if err != nil {
@@ -134,7 +134,7 @@ func (r *rig) startCluster(p pool) (*cluster, error) {
 		"--controllers", r.addr(controllerPort), "--index=0", "--new-cluster", "--dir", r.path("controller"), "--settings", r.path("settings.yaml"),
 	}
 	for i := range 3 {
-		c.startRole("registrar", "--fresh", "--listen", r.addr(registrarPort+i))
+		c.startRole("registrar", "--fresh", "--listen", r.addr(registrarPort+i), "--dir", r.path(fmt.Sprint("registrars/", i)))
 		controller = append(controller, "--registrars", r.addr(registrarPort+i))
 	}
 	c.startRole("controller", controller...)
