@@ -9,28 +9,31 @@ const (
 	anchored = bare | shared | renewed
 	// anchoredAge stands for the age of an anchored key in a copy.
 	anchoredAge = 1<<16 - 1
-	// At most one part in anchorDivisor of a shard's room is anchored. That is half of what the quota of new keys leaves unused.
+	// One part in anchorDivisor of a shard's room is set aside for anchors. That is half of what the quota of new keys leaves unused.
+	// A gateway's keys are anchored beyond that too, at the cost of room for new keys. A proxy's aren't, since any client can say that it
+	// is one, and could otherwise fill the table for every tenant.
 	anchorDivisor = 32
 )
 
 func (h holder) isAnchored() bool { return h&anchored == anchored }
 
-// anchor reports whether the table has the key, and it is now anchored.
-func (t *table) anchor(key Key) bool {
+// anchor reports whether the table has the key, and it is now anchored. It isn't if its shard already has the most anchors.
+func (t *table) anchor(key Key, most int) bool {
 	s, slot, found := t.find(key)
 	if !found {
 		return false
 	}
 	s.liftsAnchors = false // or the next sweep would take this anchor too
-	switch h := s.slots[slot].holder(); {
-	case h.isAnchored():
-	case s.anchors >= t.limit/anchorDivisor:
-		t.refusedAnchors = true
-		return false
-	default:
-		s.anchors++
-		t.regrant(&s.slots[slot], h|anchored|byClient*holder(flag(h&bare == 0)))
+	h := s.slots[slot].holder()
+	if h.isAnchored() {
+		return true
 	}
+	t.isCrowded = t.isCrowded || s.anchors >= t.limit/anchorDivisor
+	if s.anchors >= most {
+		return false
+	}
+	s.anchors++
+	t.regrant(&s.slots[slot], h|anchored|byClient*holder(flag(h&bare == 0)))
 	return true
 }
 
@@ -52,7 +55,7 @@ func (t *table) liftAnchors() {
 // adoptAnchored takes an anchored key from the disk or from another registrar, and reports whether there was room for the key.
 func (t *table) adoptAnchored(key Key) bool {
 	fit, _ := t.merge(key, bare|shared, 0)
-	t.anchor(key)
+	t.anchor(key, t.limit)
 	return fit
 }
 

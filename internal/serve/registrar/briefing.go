@@ -87,8 +87,7 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 	s.tenure.hearSaved(lineup)
 	s.followRenaming(lineup, addr)
 	if !isFirst && lineup.Released > b.lineup.Released {
-		s.silent = nil
-		s.keys.liftAnchors()
+		s.release()
 	}
 	votes := slices.Contains(lineup.Voters(), addr)
 	lacksKeys := isOthers || (votes && s.wasHandedNothing(lineup))

@@ -58,6 +58,7 @@ func TestNoCopyWinsAsItsKeyExpires(t *testing.T) {
 		expiry := c.Now() + Keep
 		seen := expiry - MaxProvedAge
 		c.winWithout(2)
+		c.RunFor(ms) // the registrars see the winner's connections close, or they would keep its key for good
 		upset(c)
 		c.Run(expiry - 3*time.Second)
 		for c.Now() < expiry+3*time.Second {

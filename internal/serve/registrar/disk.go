@@ -50,6 +50,8 @@ type archive struct {
 	unloaded  []block       // of one file, newest first
 	expected  time.Duration // the stamp of the block that should be loaded next
 	givenBack map[Key]bool  // the keys whose next grant to be loaded was returned
+	// trails has the earlier runs' trails, by dispatcher's run, until they are resumed.
+	trails map[uint64]*storedTrail
 
 	// last is the stamp of the newest block. Nothing is written until that is known.
 	last    time.Duration
@@ -64,7 +66,7 @@ type archive struct {
 
 // useDisk starts to load and keep the keys of the registrar's cluster, and returns the identity that it had there.
 func (s *Server) useDisk(cluster uint64) (identity []byte) {
-	a := &archive{server: s, from: node.Never, until: node.Never, givenBack: map[Key]bool{}}
+	a := &archive{server: s, from: node.Never, until: node.Never, givenBack: map[Key]bool{}, trails: map[uint64]*storedTrail{}}
 	s.archive = a
 	if s.opts.Disk != nil {
 		identity, a.older = s.opts.Disk.Use(cluster)
@@ -94,7 +96,7 @@ func (a *archive) load() {
 		k := &a.unloaded[0]
 		age := max(s.env.WallClock()-k.stamp, 0)
 		a.follow(k, now-age)
-		a.restore(k.changes, int(min(age, 2*LongestMemory)/tickLength))
+		a.restore(k, int(min(age, 2*LongestMemory)/tickLength))
 		work += 1 + len(k.changes)/changeBytes
 	}
 	var blocks []block
@@ -134,8 +136,8 @@ func (a *archive) noteGap(stamp time.Duration) {
 }
 
 // restore takes a block's changes, which are so many ticks old.
-func (a *archive) restore(changes []byte, ticks int) {
-	s := a.server
+func (a *archive) restore(k *block, ticks int) {
+	s, changes := a.server, k.changes
 	for i := range len(changes) / changeBytes {
 		end := len(changes) - i*changeBytes
 		if i%warmKeys == 0 {
@@ -144,6 +146,8 @@ func (a *archive) restore(changes []byte, ticks int) {
 		b := changes[end-changeBytes:]
 		key, h, age := readKey(b), holder(le.Uint32(b[keyBytes:])), max(ticks+int(le.Uint16(b[keyBytes+numberBytes:]))-1, 0)
 		switch {
+		case le.Uint16(b[keyBytes+numberBytes:]) == markAge:
+			a.restoreMark(key, h != 0, changes[:end-changeBytes], k.stamp)
 		case h == givenBack:
 			a.givenBack[key] = true
 		case len(a.givenBack) > 0 && a.givenBack[key]:

@@ -156,7 +156,9 @@ func TestAKeyFromTheDiskKeepsItsAge(t *testing.T) {
 	for down, want := range map[time.Duration]Verdict{Keep - time.Minute: Duplicate, Keep: Won} {
 		c := newDiskCluster(t, 1, 3, 1)
 		c.expect(0, 7, Won, ms)
-		for _, n := range slices.Concat(c.registrars, c.nodes) {
+		c.nodes[0].Kill()
+		c.RunFor(ms) // the registrars see its connections close, or they would keep its key for good
+		for _, n := range c.registrars {
 			n.Kill()
 		}
 		c.RunFor(down)

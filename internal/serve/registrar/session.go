@@ -37,11 +37,15 @@ type session struct {
 func (*session) Opened(node.Conn) {}
 
 func (n *session) Closed(node.Conn, error) {
+	s := n.server
 	if n.member.number != 0 {
-		n.server.roster.leave(&n.member)
-		n.server.closed = append(n.server.closed, n)
+		s.roster.leave(&n.member)
+		s.closed = append(s.closed, n)
+		if s.sessionOf(n.run) == nil {
+			s.keys.noteEmptyTrail(n.run)
+		}
 	}
-	n.server.sessions = slices.DeleteFunc(n.server.sessions, func(o *session) bool { return o == n })
+	s.sessions = slices.DeleteFunc(s.sessions, func(o *session) bool { return o == n })
 }
 
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
@@ -144,10 +148,8 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	waited := now - n.skew.Local(sent)
 	s.noteLag(now, min(waited, Patience), len(reservations)/reservationBytes)
 	s.takeReport(n, r, now)
-	if n.trail.Heard(now) {
-		s.hearBack(n.run)
-	}
-	refusals := s.scratch[:0]
+	n.noteHeard(now)
+	refusals, noted := s.scratch[:0], len(s.keys.changes)
 	s.keys.each(reservations, reservationBytes, func(i int, key Key, rest []byte) {
 		v, rival := passed, holder(0)
 		// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
@@ -161,6 +163,9 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 		}
 	})
 	s.scratch = refusals
+	if grants := (len(s.keys.changes) - noted) / changeBytes; grants > 0 {
+		s.keys.noteTrail(n.run, grants)
+	}
 	b := n.conn.Reserve(kindVotes, votesHeader+len(refusals), 0)
 	caughtUp := s.recovery.caughtUp()
 	own := standing{

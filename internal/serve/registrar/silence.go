@@ -40,6 +40,8 @@ func (t *Trail) Heard(now time.Duration) (hasLasted bool) {
 	return true
 }
 
+func (t *Trail) isEmpty() bool { return len(t.older)+len(t.newer) == 0 }
+
 // take empties the trail, and returns its keys.
 func (t *Trail) take() []Key {
 	keys := slices.Concat(t.older, t.newer)
@@ -53,13 +55,35 @@ type silentHolder struct {
 	keys   []Key
 	next   int
 	isBack bool
+	most   int // as in table.anchor
 }
 
 // hearSilent takes the trail of a holder that has fallen silent.
-func (s *Server) hearSilent(run uint64, keys []Key) {
+func (s *Server) hearSilent(run uint64, keys []Key, most int) {
 	if len(keys) > 0 {
-		s.silent = append(s.silent, &silentHolder{run: run, keys: keys})
+		s.silent = append(s.silent, &silentHolder{run: run, keys: keys, most: most})
 	}
+}
+
+// noteHeard is told of each batch from a dispatcher.
+func (n *session) noteHeard(now time.Duration) {
+	if wasEmpty := n.trail.isEmpty(); n.trail.Heard(now) {
+		n.server.hearBack(n.run)
+		if !wasEmpty && n.trail.isEmpty() {
+			n.server.keys.noteEmptyTrail(n.run)
+		}
+	}
+}
+
+// release lets the keys of every silent holder expire, on the operator's word.
+func (s *Server) release() {
+	for _, h := range s.silent {
+		if n := s.sessionOf(h.run); n == nil || n.trail.isEmpty() {
+			s.keys.noteEmptyTrail(h.run)
+		}
+	}
+	s.silent = nil
+	s.keys.liftAnchors()
 }
 
 // hearBack takes a holder that has been heard for a whole trailSpan.
@@ -74,10 +98,11 @@ func (s *Server) hearBack(run uint64) {
 // reviewSilence finds the dispatchers that have fallen silent, and anchors or frees some more keys. Silence is counted in reviews, so
 // no pause of the registrar itself adds to it.
 func (s *Server) reviewSilence(now time.Duration) {
+	s.resumeTrails(now)
 	for _, n := range s.sessions {
 		n.silence += heartbeatEvery
 		if n.silence == Window {
-			s.hearSilent(n.run, n.trail.take())
+			s.hearSilent(n.run, n.trail.take(), s.keys.limit)
 		}
 	}
 	s.closed = slices.DeleteFunc(s.closed, func(n *session) bool { return now-n.heard > trailSpan })
@@ -98,17 +123,17 @@ func (s *Server) stepSilent(i int) {
 		}
 		h.next = end
 	} else {
-		// Only anchored keys are remembered, so the bound on anchors is one on this memory too.
-		anchored := slices.DeleteFunc(h.keys[h.next:end], func(k Key) bool { return !s.keys.anchor(k) })
+		// Only anchored keys are remembered, so the bounds on anchors are ones on this memory too.
+		anchored := slices.DeleteFunc(h.keys[h.next:end], func(k Key) bool { return !s.keys.anchor(k, h.most) })
 		h.keys, h.next = slices.Delete(h.keys, h.next+len(anchored), end), h.next+len(anchored)
 		if h.next == len(h.keys) && len(h.keys) < cap(h.keys)/2 {
 			h.keys = slices.Clone(h.keys)
 		}
 	}
-	if s.keys.refusedAnchors && h.next == len(h.keys) {
-		s.keys.refusedAnchors = false
-		s.env.Log().Warn("this registrar has no room for more IDs of silent gateways and proxies, so these will expire as usual. " +
-			"Once the earlier ones have stopped for good, run 'larkspur members release-ids'")
+	if s.keys.isCrowded && h.next == len(h.keys) {
+		s.keys.isCrowded = false
+		s.env.Log().Warn("the IDs of silent gateways and proxies take over a 32nd of this registrar's memory. More of a gateway's now leave " +
+			"less room for new IDs, and more of a proxy's expire as usual. Once the earlier ones have stopped for good, run 'larkspur members release-ids'")
 	}
 	if len(h.keys) == 0 || (h.isBack && h.next == len(h.keys)) {
 		s.silent = slices.Delete(s.silent, i, i+1)
@@ -125,6 +150,9 @@ func (n *session) inheritTrail() {
 	for _, old := range n.server.closed {
 		if old.run == n.run {
 			n.trail.newer = append(n.trail.newer, old.trail.take()...)
+			if !n.trail.isEmpty() {
+				n.server.keys.noteTrail(n.run, 0)
+			}
 		}
 	}
 }
@@ -139,7 +167,7 @@ func (s *Server) hearOfProxy(run uint64, records []byte) {
 	for b := range slices.Chunk(records, keyBytes) {
 		keys = append(keys, readKey(b))
 	}
-	s.hearSilent(run, keys)
+	s.hearSilent(run, keys, s.keys.limit/anchorDivisor)
 }
 
 // ProxyIsSilent has the registrars anchor the trail of a proxy that has fallen silent. run tells its process from others.

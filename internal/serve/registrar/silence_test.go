@@ -14,7 +14,7 @@ func (c *cluster) outwait() {
 	c.busy()
 }
 
-// leaveNoRoomForAnchors lets a silent reserver's keys expire, as they do once too many others have been silent.
+// leaveNoRoomForAnchors lets a silent reserver's keys expire, as they would if it had closed its connections.
 func (c *cluster) leaveNoRoomForAnchors() {
 	for _, s := range c.servers {
 		for i := range s.keys.shards {
@@ -70,6 +70,64 @@ func TestASilentGatewaysIDsOutlastChangesOfEveryRegistrar(t *testing.T) {
 	}
 }
 
+func TestASilentGatewaysIDsAreKeptThoughEveryRegistrarStopsAsItIsPaused(t *testing.T) {
+	long.Unraced(t)
+	for name, crashes := range map[string]int{"once": 1, "again before it has anchored them": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newDiskCluster(t, 1, 3, 2)
+			c.expect(0, 6, Won, ms)
+			c.RunFor(trailSpan + time.Second)
+			c.expect(0, 7, Won, ms)
+			c.expect(1, 8, Won, ms)
+			c.nodes[0].Pause()
+			for range crashes {
+				for i := range c.registrars {
+					c.restart(i)
+				}
+				c.RunFor(2 * time.Second)
+			}
+			c.outwait()
+			c.expect(1, 7, Duplicate, ms)
+			c.expect(1, 6, Won, ms) // whose answer can't have been on its way
+			c.expect(1, 8, Won, ms) // whose gateway was heard
+			c.nodes[0].Resume()
+			c.RunFor(3 * trailSpan)
+			c.outwait()
+			c.expect(1, 7, Won, ms)
+		})
+	}
+}
+
+func TestARestartLeavesNoAnchorsForGatewaysThatHadClosedOrWereIdle(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 2)
+	c.expect(0, 7, Won, ms)
+	c.RunFor(3 * trailSpan)
+	c.expect(1, 8, Won, ms)
+	c.nodes[1].Kill()
+	c.RunFor(time.Second)
+	c.nodes[0].Pause()
+	c.restartAll()
+	if anchors := c.servers[0].keys.countAnchors(); anchors != 0 {
+		t.Errorf("%d keys are anchored", anchors)
+	}
+}
+
+func TestASilentGatewaysIDsAreKeptThoughEarlierOnesHaveTakenTheRoomForThat(t *testing.T) {
+	long.Unraced(t)
+	t.Parallel()
+	c := newDiskCluster(t, 1, 3, 2)
+	for _, s := range c.servers {
+		for i := range s.keys.shards {
+			s.keys.shards[i].anchors = s.keys.limit / anchorDivisor
+		}
+	}
+	c.expect(0, 7, Won, ms)
+	c.nodes[0].Pause()
+	c.outwait()
+	c.expect(1, 7, Duplicate, ms)
+}
+
 func TestASilentGatewaysIDsExpireOnTheOperatorsWord(t *testing.T) {
 	c := pausedWithAnAnswer(t)
 	c.tell(config.Lineup{Addrs: c.addrs, Handover: config.Handover{Number: 1, Released: 1}})
@@ -106,14 +164,14 @@ func TestAKeyStaysAnchoredWhileAnyHolderThatAskedForItIsSilent(t *testing.T) {
 	}
 }
 
-func TestAnchorsTakeABoundedPartOfTheRoom(t *testing.T) {
+func TestProxiesAnchorsTakeABoundedPartOfTheRoom(t *testing.T) {
 	c := newDiskCluster(t, 1, 1, 1)
 	c.maxKeys = smallShard
 	s := c.restart(0)
 	c.RunFor(2 * LookBack)
 	for key := range uint64(smallShard / 2) {
 		s.keys.adopt(Key{Hash: key}, 0)
-		s.hearSilent(key/100, []Key{{Hash: key}})
+		s.hearOfProxy(key/100, le.AppendUint32(le.AppendUint64(nil, key), 0))
 	}
 	c.RunFor(smallShard * heartbeatEvery)
 	if anchors, most := s.keys.countAnchors(), smallShard/anchorDivisor; anchors != most || len(s.silent) != most {

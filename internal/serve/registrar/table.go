@@ -45,9 +45,9 @@ type table struct {
 	// No key whose last grant was in the tick completeFrom, or later, has been dropped for want of room.
 	completeFrom int64
 	// changes has what the disk has yet to be given, in order, if the table notesChanges.
-	changes        []byte
-	notesChanges   bool
-	refusedAnchors bool // for want of room, since the server last looked
+	changes      []byte
+	notesChanges bool
+	isCrowded    bool // a shard has been asked for more anchors than anchorDivisor allows for, since the server last looked
 }
 
 type shard struct {
