@@ -247,3 +247,39 @@ func TestFoldersOfTheLastReleaseAreRestarts(t *testing.T) {
 	c.expect(0, 7, Duplicate, ms)
 	c.expect(0, 8, Won, ms)
 }
+
+// The replacements never hear of the old processes' last grants, so after the word they act as if they had only just started.
+func TestReplacementsThatHaveWaitedVouchForNothingFromThatTime(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	heal := c.replaceBehindAPartition(2, 2)
+	c.RunFor(time.Minute)
+	sent := c.Now()
+	c.expect(0, 7, Won, ms)
+	c.registrars[0].Kill()
+	c.registrars[1].Kill()
+	heal()
+	c.giveIdentities(false)
+	for range 100 {
+		again := c.request(1, Request{Key: Key{Hash: 7}}, c.Now()-sent, 100*ms)
+		c.RunFor(150 * ms)
+		if again.verdicts[0] == Won {
+			t.Fatalf("a copy won the key again after %v", c.Now()-sent)
+		}
+	}
+	c.expect(1, 8, Won, ms)
+}
+
+func TestARegistrarThatHasMovedStillWaitsAfterARestart(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 2)
+	c.RunFor(time.Second)
+	c.registrars[1].Pause()
+	c.disks[0].host = "another"
+	for range 2 {
+		s := c.restart(0)
+		c.expectWait(2 * LookBack)
+		if why := s.Obstacle(); !strings.Contains(why, "members forget") {
+			t.Fatalf("it says %q", why)
+		}
+	}
+}
