@@ -39,7 +39,8 @@ func (a *archive) restoreMark(mark Key, isEmpty bool, before []byte, stamp time.
 	if t.isEmpty || mark.Rest == 0 {
 		return
 	}
-	if t.latest = max(t.latest, stamp); t.latest-stamp > trailSpan {
+	t.latest = max(t.latest, stamp)
+	if t.latest-stamp > trailSpan {
 		return
 	}
 	for b := range slices.Chunk(before[max(0, len(before)-int(mark.Rest)*changeBytes):], changeBytes) {
