@@ -74,6 +74,7 @@ So a stock caller sends a hollow query at full size, as zeros. TCP stores a run 
 
 Hollowing the rows again behind the gateway would need two hooks in the product. A profile of `market-short` put copying and clearing at 19% of the time, so that wasn't built.
 15 s of it at a twentieth of its scale took 35 s by gRPC and 16 s by the Go client, on one busy core. The rest of the profile is flat.
+Wide rows are the exception: 40 s of `wide-rows` at a tenth took 330 s on a crowded host. If such scenarios are needed for many seeds, those hooks are the next step.
 
 Real bytes exposed [a use of memory](bugs/simulator-keeps-large-buffers.md) that hollow rows had hidden.
 
@@ -82,7 +83,7 @@ Real bytes exposed [a use of memory](bugs/simulator-keeps-large-buffers.md) that
 Rewriting each test as events would have replaced its client, and with it half of what the test shows.
 Package `bubble` instead runs a virtual world on `testing/synctest`'s clock, and gives the test `net.Conn`s into it. A test keeps its real net/http or grpc-go client, its sleeps and its assertions, and gains one line.
 
-83 of the gateway's 203 tests now run that way, in about 5 s together. The two longest took 124 s and 121 s, and nine more took over 13 s each.
+82 of the gateway's 203 tests now run that way, in about 20 s of CPU together. The two longest took 124 s and 121 s, and nine more took over 13 s each.
 Those that stay on real sockets judge order and counts, but for these:
 
 | test | why it needs real time |
