@@ -36,8 +36,8 @@ type loader struct {
 	worker   *worker.Worker
 	poll     node.Timer
 	replicas map[catalog.ModelID]*replica // from Load to Unload
-	// hasBroken says that a version has broken since the last that loaded.
-	hasBroken bool
+	// doubtedAt is when the server first came into doubt since a version last loaded, or node.Never. See loadsNothing.
+	doubtedAt time.Duration
 	// over says that the source has gone, or the stay has ended. The worker's calls then get no answer, so no version fails for it.
 	over bool
 
@@ -71,6 +71,10 @@ func newLoader(stay context.Context, machine *Shared, from source) *loader {
 	l := &loader{machine: machine, env: machine.env, stay: stay, source: from, slots: newSlots(machine.Type.Slots)}
 	l.replicas, l.turns = map[catalog.ModelID]*replica{}, map[string]chan struct{}{}
 	l.ownConfig = hasOwnConfig(from.template())
+	l.doubtedAt = node.Never
+	if machine.uncured == 1 { // it has just been restarted
+		l.doubtedAt = l.env.Now()
+	}
 	l.poll = l.env.NewTimer(l.watchNext)
 	options := machine.Worker
 	options.Backend, options.Loader, options.OneServer = l, l, l.hasOneServer()
@@ -112,7 +116,7 @@ func (l *loader) Load(v wire.Wanted, done func(wire.Model, error)) {
 			endCall()
 			overdue.Set(node.Never)
 			l.resumeSiblings(&task)
-			l.loadEnded(r, result, done)
+			l.loadEnded(r, v, result, done)
 			task.turn.give()
 		})
 	})
@@ -135,7 +139,7 @@ func (l *loader) ifAlive(next func()) {
 	})
 }
 
-func (l *loader) loadEnded(r *replica, result loadResult, done func(wire.Model, error)) {
+func (l *loader) loadEnded(r *replica, v wire.Wanted, result loadResult, done func(wire.Model, error)) {
 	b, err := result.backend, result.err
 	l.ownConfig = l.ownConfig || (b != nil && b.model.client.OwnConfig)
 	if b != nil && (err != nil || l.over) {
@@ -148,15 +152,14 @@ func (l *loader) loadEnded(r *replica, result loadResult, done func(wire.Model, 
 		l.ifAlive(func() {
 			l.env.Log().Warn("a version didn't load", "version", r.id, "cause", err)
 			if l.loadsNothing(r) {
-				r.calling = false // it is the server that has failed
-				l.giveUpServer(nil, fmt.Errorf("it no longer loads the versions that it served: %w", err))
+				l.retryOrGiveUp(r, err, func() { l.Load(v, done) })
 				return
 			}
 			l.Unload(r.model(), func() { done(wire.Model{}, err) })
 		})
 		return
 	}
-	l.hasBroken, l.machine.uncured = false, 0
+	l.doubtedAt, l.machine.uncured = node.Never, 0
 	r.backend, r.calling, r.watchedAt = b, false, l.env.Now()
 	b.begin(l.env, &r.lineage)
 	b.ended = func(j *worker.Job, took time.Duration, err error) { l.jobEnded(r, j, took, err) }
@@ -290,7 +293,7 @@ func (l *loader) broke(r *replica, cause error) {
 	if errors.Is(cause, errReweighed) {
 		r.lineage.noteChange(l.env.Now())
 	}
-	l.hasBroken = true
+	l.doubtedAt = min(l.doubtedAt, l.env.Now())
 	l.ifScoring(r, cause, func() {
 		l.caught = nil
 		l.startUntested()

@@ -101,13 +101,30 @@ func (l *loader) ifScoring(r *replica, cause error, next func()) {
 	})
 }
 
-// loadsNothing reports whether a failed load shows that a server which the machine has started is broken. The version is known to be
+// loadsNothing reports whether a failed load suggests that a server which the machine has started is broken. The version is known to be
 // sound, no other serves or loads, and either one has just broken or the server has just been restarted for that.
 func (l *loader) loadsNothing(r *replica) bool {
 	mayServe := func(other *replica) bool { return other != r && (other.backend == nil || other.backend.cause == nil) }
 	restartable := l.hasOneServer() && len(l.machine.Type.Start) > 0
-	suspected := l.hasBroken || l.machine.uncured == 1
+	suspected := l.doubtedAt != node.Never
 	return restartable && suspected && l.isTested(r) && !slices.ContainsFunc(slices.Collect(maps.Values(l.replicas)), mayServe)
+}
+
+// retryOrGiveUp follows a failed load of which loadsNothing holds. The server gets firstRestart to come round, as for failed calls.
+func (l *loader) retryOrGiveUp(r *replica, cause error, retry func()) {
+	r.calling = false // it is the server that has failed
+	if l.env.Now()-l.doubtedAt >= firstRestart {
+		l.giveUpServer(nil, fmt.Errorf("it no longer loads the versions that it served: %w", cause))
+		return
+	}
+	retryAt := l.doubtedAt + firstRestart
+	l.Unload(r.model(), func() {
+		l.env.NewTimer(func() {
+			if !l.over {
+				retry()
+			}
+		}).Set(retryAt)
+	})
 }
 
 // giveUpServer ends the stay because its server is broken. The next one waits for as long as those versions still fail.

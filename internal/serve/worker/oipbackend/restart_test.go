@@ -17,6 +17,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/calm"
 	"larkspur/lab/known"
 	"larkspur/lab/mocktriton"
 	"larkspur/lab/tiny"
@@ -162,6 +163,30 @@ func TestASharedServerIsRestartedHoweverItFailsEveryCall(t *testing.T) {
 			b.awaitAnswers("a/1", "b/1")
 		})
 	}
+}
+
+func TestASharedServerThatIsUnreadyForAMomentIsNotRestarted(t *testing.T) {
+	t.Parallel()
+	calm.Replay(t, func(t *testing.T) {
+		var broken *atomic.Bool
+		b, broken, starts := breakable(t, func(w http.ResponseWriter, r *http.Request) {
+			if path.Base(r.URL.Path) == "load" {
+				broken.Store(false)
+			}
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
+		}, "ready", "load")
+		b.order("a/1")
+		tiny.Eventually(t, "only one version is held", func() bool { return len(b.report.Load().Held) == 1 })
+		calm.Await()
+		span := calm.Begin()
+		broken.Store(true)
+		tiny.Eventually(t, "it is ready again", func() bool { return !broken.Load() })
+		span.Allow(t, time.Second)
+		b.awaitAnswers("a/1")
+		if starts() > 1 {
+			t.Error("the server has been restarted")
+		}
+	})
 }
 
 func TestASharedMachineWhoseRestartedServerLoadsNothingStaysOut(t *testing.T) {
