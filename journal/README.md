@@ -211,7 +211,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | entry | decision | status |
 | --- | --- | --- |
 | [simulator](simulator.md) | The simulator runs the product's own code in virtual time | stands |
-| [simulated-cpu](simulated-cpu.md) | The simulator can charge for CPU | stands |
+| [simulated-cpu](simulated-cpu.md) | The simulator charges each loop for its CPU time, at prices fitted to real runs | stands |
+| [gateway-in-virtual-time](gateway-in-virtual-time.md) | The simulator runs the real gateway and xDS server, on a virtual kernel, with a model of grpc-go | stands |
 | [noise](noise.md) | Scenarios can play stalls and delay | stands |
 | [honest-benchmark](honest-benchmark.md) | Simulated scores depend on every byte, and the peers are tuned | stands |
 | [witness](witness.md) | A witness measures the hosts' own stalls | stands |
