@@ -113,6 +113,7 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	holds(old, 4)
 
 	old.start("backup", u.path("backup"), operator).succeed()
+	remembersItsFile := old.start("export", operator).exit() == 0 // releases that have export do
 	stopAll := func() {
 		for _, m := range members {
 			m.signal(syscall.SIGTERM)
@@ -141,7 +142,12 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	if got := decoded[telemetry.Status](u, "status", operator).Dispatchers; len(got) != len(dispatchers) {
 		t.Errorf("the dispatchers are %+v", got)
 	}
-	u.expectExit(3, "the cluster has 4, and this file has 5: no file has been applied yet", "apply", settings, operator)
+	if remembersItsFile {
+		u.expectExit(0, "Nothing to change", "apply", settings, operator)
+	} else {
+		u.expectExit(3, "the cluster has 4, and this file has 5: no file has been applied yet", "apply", settings, operator)
+	}
+	holds(u, 4)
 	export := u.start("export", operator).succeed()
 	u.expectExit(3, "it has been revoked", "apply", u.writeFile("gone.yaml", strings.Replace(export, "name: web", "name: gone", 1)), operator)
 	u.expectExit(0, "a file applied", "apply", u.writeFile("export.yaml", export), operator)
