@@ -77,6 +77,6 @@ An untrue word. A clone of a running host with its name and machine ID. Two copi
 
 ## A second look
 
-An independent reader attacked the invariant on paper and on real processes, with partitions. Copies of two folders were started beside the running originals, after an orderly stop and after a kill, and no ID of 100 got two responses in either case. One [wait had no name](bugs/a-wait-for-a-dead-registrars-ids-had-no-name.md).
+An independent reader attacked the invariant on paper and on real processes, with partitions. Copies of two folders were started beside the running originals, after an orderly stop and after a kill, and no ID of 100 got two responses in either case. Six random runs then replaced, restarted and restored one side about 200 times, and none of 15,029 IDs that went to both sides got two. One [wait had no name](bugs/a-wait-for-a-dead-registrars-ids-had-no-name.md).
 
 Two copies of a stopped folder remain a hole, and it is a choice. Both must be started behind one partition, with the leader on one side and most dispatchers on the other. To close it, every start after an orderly stop would have to be recorded first, by the leader or by both peers, since the original can't know that it was copied. With no leader, IDs would then stop whenever two registrars are restarted, or one while another is down. That wasn't built. `TestKnownIssueTwoCopiesOfAStoppedFolderMakeNoSecondMajority` shows the hole.
