@@ -95,6 +95,26 @@ Those that stay on real sockets judge order and counts, but for these:
 | those on the listener's backlog | They test the adapter to Linux, and sleep only to make a connection old |
 | `PredictionsThatCannotBeEncodedAreTakenOffLaterSummaries` | It needs a real model server. It is the last that replays itself after a stall |
 
+### Checking the move
+
+Each moved test was compared with its text at `ad381864`. None lost an assertion, or had a limit or a sleep relaxed.
+Then the same faults were planted in both versions of the product, one at a time, and both versions of the tests were run.
+
+| planted fault | caught in real time | in virtual time |
+| --- | --- | --- |
+| any answer to a ping makes a connection new; an HTTP/1.1 request is dated by its arrival; a date overrides its connection | all three | all three |
+| an ID is released once its answer is written; a lapsed answer is never dropped; or not on waking | all three | all three |
+| a shed query's date is ignored; a flood is never turned away | both | both |
+| no answer on a stream waits; none passes a longer deadline | both | both |
+| a stop doesn't wait for balancers | yes | yes |
+| a stop doesn't retire HTTP/1.1 connections early | no | no, until its test got an upper bound |
+| failed calls aren't reported to xDS | yes | yes |
+| cancelled calls aren't | not in its one run, on a busy host | yes |
+
+What the move did lose was the gateway on top of Linux's sockets. With `netloop.Raw` taking a half-closed connection for a broken one, the old tests failed, and none of
+`httploop`'s or the kernel's did. Nor did those notice a `Closed` that is always true, which releases every ID at once, or a lost `ResetOnClose` or `Unread`.
+`delivery_test.go` and `linux_test.go` now catch all four, on both kernels. They judge only the order of events.
+
 ## What the first runs showed
 
 These were made while CPU was still free.

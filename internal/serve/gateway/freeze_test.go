@@ -1,6 +1,10 @@
 package gateway
 
-import "sync"
+import (
+	"sync"
+
+	"larkspur/internal/base/process"
+)
 
 // FreezeFronts has no socket read until thaw is called.
 func (g *Gateway) FreezeFronts() (thaw func()) {
@@ -34,4 +38,17 @@ func (g *Gateway) FreezeFronts() (thaw func()) {
 	}
 	frozen.Wait()
 	return func() { close(thawed) }
+}
+
+// CloseAndWait returns once the fronts have ended, and so have closed their sockets.
+func (g *Gateway) CloseAndWait() {
+	ended := make(chan struct{})
+	g.process.Go(func() {
+		g.Close()
+		for _, f := range g.fronts {
+			f.loop.NewSignal().Wait(process.Forever) // only the loop's end wakes it
+		}
+		close(ended)
+	})
+	<-ended
 }

@@ -18,7 +18,6 @@ import (
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/registrar"
 	"larkspur/lab/tiny"
-	"larkspur/lab/virtual/bubble"
 )
 
 func TestAProxyHoldsAnIDWhileItsAnswerWaitsForItsReader(t *testing.T) {
@@ -49,12 +48,7 @@ func readyProxy(t *testing.T, c *tiny.Cluster) (rest, grpc string) {
 // askAndLeaveInTheKernel sends a query whose answer fits in the server's socket, and not in the caller's. As in a partition, the
 // server has then written all of it, and the caller's host has yet to take it.
 func askAndLeaveInTheKernel(t *testing.T, addr, id string, deadline time.Duration) net.Conn {
-	const leastBuffer = 1152 // Linux's least window
-	conn, err := bubble.Of(t).Callers().Dial(t.Context(), addr, leastBuffer)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = conn.Close() })
+	conn := dialNarrow(t, addr)
 	const count = wire.MaxProducts / 10
 	many := fmt.Sprintf(`{"name":"products","datatype":"UINT64","shape":[%d],"data":[%s1]}`, count, strings.Repeat("1,", count-1))
 	_, _ = io.WriteString(conn, post(body(id, deadline, shopper, many)))

@@ -34,8 +34,11 @@ func TestAStoppingGatewayEndsAConnectionInUseByAnAnswer(t *testing.T) {
 			_ = answer.Body.Close()
 			last = answer.Close
 		}
-		if early := time.Since(began); early < notice*2/3 {
-			t.Errorf("the connection ended after %v, when a balancer may still send the next one here", early)
+		switch took := time.Since(began); {
+		case took < notice*2/3:
+			t.Errorf("the connection ended after %v, when a balancer may still send the next one here", took)
+		case took >= notice:
+			t.Errorf("the connection ended after %v, when the gateway was already closing idle ones", took)
 		}
 	})
 }

@@ -116,6 +116,30 @@ func TestACloseDeliversWhatTheSocketHasTaken(t *testing.T) {
 	})
 }
 
+func TestASocketTellsOfUnreadBytesAndOfItsEnd(t *testing.T) {
+	asOnLinux(t, func(t *testing.T, p *pair) {
+		s, _ := p.send(t, 1)
+		must(p.client.Read(make([]byte, 1)))
+		await(p.loop.Post, func() {
+			if _, timed := s.QuickestTrip(); !timed || s.Unread() || s.Closed() {
+				t.Errorf("it is open and idle, yet timed is %v, unread %v and closed %v", timed, s.Unread(), s.Closed())
+			}
+			s.StopReading()
+		})
+		_, _ = io.WriteString(p.client, "a request")
+		tiny.Eventually(t, "bytes wait", func() (unread bool) {
+			await(p.loop.Post, func() { unread = s.Unread() })
+			return unread
+		})
+		await(p.loop.Post, s.Close)
+		await(p.loop.Post, func() {
+			if _, timed := s.QuickestTrip(); timed || !s.Closed() {
+				t.Errorf("it is closed, yet timed is %v and closed %v", timed, s.Closed())
+			}
+		})
+	})
+}
+
 // awaitEnded closes the client's half, and returns once the server's kernel knows. What was written before has then arrived.
 func (p *pair) awaitEnded(t *testing.T) (state process.State) {
 	_ = p.client.(interface{ CloseWrite() error }).CloseWrite()
