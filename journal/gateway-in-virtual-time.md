@@ -134,7 +134,10 @@ One gRPC schedule showed something new. An xDS server that had lost its only cel
 They opened a new connection to it, and all their calls waited for that. grpc-go does the same: `KnownIssueAServerThatIsNotReadySendsNoCallerToAFrozenGateway`.
 
 **`market-short` at a tenth, by gRPC,** answered 99.01% in its worst 10 s, and broke only `2.shorten-first`, in the surge. Its worst model had 77.6%.
-So the gateway's rules alone don't explain why real processes answer 46 to 65% there. That needs [CPU](simulated-cpu.md).
+With [CPU charged](simulated-cpu.md) on cores of each process's own, it answered 99.04%, and its worst model 83.5%. Those runs took 10 and 23 minutes on four busy cores.
+So the gateway's rules alone don't explain why real processes, which share a host's cores, answer 46 to 65% there.
+
+**`market` at a tenth** played 648 of its 660 s, and was then stopped for its memory. It has no verdict yet.
 
 ## Wrong guesses
 
