@@ -158,7 +158,12 @@ func TestASharedServerIsRestartedHoweverItFailsEveryCall(t *testing.T) {
 			t.Parallel()
 			b, broken, starts := breakable(t, fail, "infer")
 			broken.Store(true)
-			tiny.Eventually(t, "the server is started again", func() bool { return starts() > 1 })
+			first := float32(200)
+			tiny.Eventually(t, "the server is started again", func() bool { // a version that seems slow gets no routine trial
+				first++
+				_, _ = b.client.Client.Score(b.Context(), client.Query{Model: "a", Products: []uint64{1}, Features: []float32{-first, 0}})
+				return starts() > 1
+			})
 			broken.Store(false)
 			b.awaitAnswers("a/1", "b/1")
 		})
