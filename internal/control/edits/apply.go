@@ -171,4 +171,27 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 			refuse(versionField(id.Model), "it has been rolled back", 0)
 		}
 	}
+	if s.Unconfirmed() {
+		refuseUntilConfirmed(s, r, e, inFile)
+	}
+}
+
+// refuseUntilConfirmed refuses to raise the budget or any version's weight. A restore that is unconfirmed has yet to hear what was cut or
+// rolled back, and of later files' revisions. The change would also count as the operator's latest word, and so outlast what it then hears.
+func refuseUntilConfirmed(s *store.State, r *manifest.Report, e *ApplyEdit, inFile map[string]*manifest.Model) {
+	const why = "the controllers' state has yet to be confirmed, so this may undo a cut or a rollback (see 'larkspur status')"
+	if e.File.Budget > s.Limits.Budget.Amount {
+		r.Refuse([]string{"budget_usd_per_hour"}, why, e.Overwrite)
+	}
+	for _, name := range slices.Sorted(maps.Keys(inFile)) {
+		var aims map[string]int
+		if m := s.Settings.Model(name); m != nil {
+			aims = m.Aims()
+		}
+		for version, weight := range inFile[name].Weights {
+			if weight > aims[version] {
+				r.Refuse(versionField(inFile[name].Name), why, e.Overwrite)
+			}
+		}
+	}
 }
