@@ -8,6 +8,6 @@
 
 **Cause.** `apply` refuses an old file by what the cluster remembers, and the restore had yet to hear that. The file's change was then newer than the cut, so it counted as the operator's latest word.
 
-**Fix.** Until the wait ends, `apply` refuses to raise the budget or any version's weight, unless `--overwrite` names the field. A higher `revision` doesn't help, since the restore hasn't heard of the later revisions either. Nothing is rented during the wait, so the refusal costs little.
+**Fix.** Until the wait ends, `apply` refuses to change the budget or raise any version's weight, unless `--overwrite` names the field. The first fix refused only a raise, but a file's $0.25 is under the backup's budget and still undoes the cut. A higher `revision` doesn't help, since the restore hasn't heard of the later revisions either. Nothing is rented during the wait, and `larkspur budget` still cuts, so the refusal costs little.
 
 **Test.** `TestAFileBringsNothingBackWhileARestoreIsUnconfirmed`.

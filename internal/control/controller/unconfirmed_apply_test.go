@@ -19,6 +19,7 @@ func TestAFileBringsNothingBackWhileARestoreIsUnconfirmed(t *testing.T) {
 	for _, f := range []settingsFile{
 		generous,
 		generous + "revision: 7\n",
+		modelsFile.with("hour: 100\n", "hour: 90\n"), // which would undo a cut to 80
 		modelsFile.with("version: v1", "version: v2"),
 		modelsFile.with("version: v1", "version: {v1: 0.9, v2: 0.1}"),
 		modelsFile + "  - {name: retired}\n",
@@ -26,7 +27,7 @@ func TestAFileBringsNothingBackWhileARestoreIsUnconfirmed(t *testing.T) {
 		r.refuses(f, edits.ErrConflict, "has yet to be confirmed")
 	}
 	r.apply(modelsFile)
-	r.apply(modelsFile.with("hour: 100\n", "hour: 90\n", "qps: 500", "qps: 400"))
+	r.apply(modelsFile.with("qps: 500", "qps: 400"))
 	_, err := r.try(r.applying(generous, "budget_usd_per_hour"), true)
 	r.expect(err == nil, "a raise with --overwrite: %v", err)
 

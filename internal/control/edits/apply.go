@@ -176,13 +176,11 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 	}
 }
 
-// refuseUntilConfirmed refuses to raise the budget or any version's weight. A restore that is unconfirmed has yet to hear what was cut or
-// rolled back, and of later files' revisions. The change would also count as the operator's latest word, and so outlast what it then hears.
+// refuseUntilConfirmed refuses to change the budget, or to raise any version's weight. An unconfirmed restore has yet to hear of later
+// cuts, rollbacks and revisions. The file's change would count as the operator's latest word, and so outlast what the restore then hears.
 func refuseUntilConfirmed(s *store.State, r *manifest.Report, e *ApplyEdit, inFile map[string]*manifest.Model) {
 	const why = "the controllers' state has yet to be confirmed, so this may undo a cut or a rollback (see 'larkspur status')"
-	if e.File.Budget > s.Limits.Budget.Amount {
-		r.Refuse([]string{"budget_usd_per_hour"}, why, e.Overwrite)
-	}
+	r.Refuse([]string{"budget_usd_per_hour"}, why, e.Overwrite) // even a lower one than the backup's may be above a later cut
 	for _, name := range slices.Sorted(maps.Keys(inFile)) {
 		var aims map[string]int
 		if m := s.Settings.Model(name); m != nil {
