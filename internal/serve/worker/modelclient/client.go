@@ -24,6 +24,8 @@ type serverInfo struct {
 
 // Config is what Triton's model configuration adds to the metadata.
 type Config struct {
+	// Offered says that the server has a call for the configuration, whether or not it has answered it.
+	Offered  bool
 	MaxBatch int        // the most rows in one call, or 0 for any number
 	Optional []string   // the inputs that a request may leave out
 	Stated   oip.Config // all of it
@@ -115,10 +117,11 @@ func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 	}
 	if slices.Contains(server.Extensions, "model_configuration") {
 		// Triton can reserve the configuration for its administrators. Then only the URL can give the limit.
-		config, err = c.protocol.config(ctx)
+		config, err = reread(func() (Config, error) { return c.protocol.config(ctx) })
 		if err != nil && !isRefusal(err) {
 			return config, fmt.Errorf("reading the model's configuration: %w", err)
 		}
+		config.Offered = true
 	}
 	config.Server = server.Name
 	if stated := c.target.maxBatch; config.MaxBatch <= 0 || (stated > 0 && stated < config.MaxBatch) {

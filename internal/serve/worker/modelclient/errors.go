@@ -37,10 +37,13 @@ func unreadable(err error) error {
 	return answered(http.StatusOK, "its answer can't be read: "+err.Error())
 }
 
-// isRefusal reports whether the server will never answer such a call.
+// isRefusal reports whether the server will never answer such a call. One that is only busy may answer the next.
 func isRefusal(err error) bool {
 	answer, ok := errors.AsType[*AnswerError](err)
-	return ok && (answer.Status/100 == 4 || answer.Status == http.StatusNotImplemented)
+	if !ok || answer.Status == http.StatusRequestTimeout || answer.Status == http.StatusTooManyRequests {
+		return false
+	}
+	return answer.Status/100 == 4 || answer.Status == http.StatusNotImplemented
 }
 
 // isUnknownCall reports whether the server said that it has no such call.

@@ -68,17 +68,38 @@ var tensorFields = map[string]protowire.Number{"input": 5, "output": 6}
 const orderedBackend = "pytorch"
 
 // Setup reads the configuration of the client's version.
-func (c *Client) Setup(ctx context.Context) (Setup, error) { return c.setupOf(ctx, c.Name, c.Version) }
+func (c *Client) Setup(ctx context.Context) (Setup, error) {
+	return reread(func() (Setup, error) { return c.setupOf(ctx, c.Name, c.Version) })
+}
+
+// reread repeats a read of the configuration that the server fails but doesn't refuse. A failure would cost a batch its scores, take
+// the version out of service, or end a worker that is starting.
+func reread[T any](read func() (T, error)) (value T, err error) {
+	const tries = 3
+	for range tries {
+		value, err = read()
+		if _, answered := errors.AsType[*AnswerError](err); !answered || isRefusal(err) {
+			break
+		}
+	}
+	return value, err
+}
 
 // ownSetupOf reads a configuration whose digest leaves out an ensemble's steps. It returns zero for a model that isn't loaded, and
 // for a server that has no such call.
 func (c *Client) ownSetupOf(ctx context.Context, model, version string) (Setup, error) {
 	s, err := c.protocol.setup(ctx, model, version)
 	_, answered := errors.AsType[*AnswerError](err)
-	if err == nil || isRefusal(err) || (answered && !c.hasExtension(ctx, configExtension)) {
+	if err == nil || isRefusal(err) || (answered && c.statesNoConfig(ctx)) {
 		return s, nil
 	}
 	return s, fmt.Errorf("reading the model's configuration: %w", err)
+}
+
+// statesNoConfig is false for a server that can't say just now which extensions it has.
+func (c *Client) statesNoConfig(ctx context.Context) bool {
+	server, err := c.protocol.greet(ctx)
+	return (err == nil || isUnknownCall(err)) && !slices.Contains(server.Extensions, configExtension)
 }
 
 func (c *Client) hasExtension(ctx context.Context, name string) bool {

@@ -113,13 +113,20 @@ func (b *backend) soleConfig() wire.SoleConfig {
 // checkConfig returns nil if the model still has the configuration that it was described with. Triton changes that at any time if it
 // polls its repository, or if someone else loads the model or one of its steps, and no answer shows it. So a batch's scores count
 // only once this has passed after the batch.
+//
+// Triton also refuses the configuration of a model that is being reloaded. So a refusal is final only if it is repeated once the
+// model has scored a batch, which is a trial batch before the worker joins.
 func (m *Model) checkConfig(ctx context.Context) error {
-	if m.setup.Digest == "" {
+	unread := m.unread != nil && m.unread.Load()
+	if m.setup.Digest == "" && !unread {
 		return nil
 	}
 	now, err := m.client.Setup(ctx)
 	if err == nil && now.Digest != m.setup.Digest {
 		return fmt.Errorf("%w: %w", errChanged, modelclient.ErrOtherConfig)
+	}
+	if err == nil && unread {
+		m.unread.Store(false)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"reflect"
+	"sync/atomic"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/tensor"
@@ -42,6 +43,8 @@ type Model struct {
 	metadata oip.Metadata
 	config   oip.Config
 	setup    modelclient.Setup // see checkConfig
+	// unread is set if the server has refused the configuration that it offers. It holds true until the server has refused again.
+	unread *atomic.Bool
 	// weights is nil unless the server names no version, its rows are declared, and its answers show its weights.
 	weights  *codec.Weights
 	unnamed  bool // nothing but its namesake ties the version's name to the server's weights
@@ -98,6 +101,10 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 		if err != nil {
 			return nil, err
 		}
+	}
+	if config.Offered && m.setup.Digest == "" {
+		m.unread = new(atomic.Bool)
+		m.unread.Store(true)
 	}
 	m.config, options.Habits = config.Stated, tensor.HabitsOf(config.Server)
 	options.MaxRows, options.Optional = config.MaxBatch, config.Optional

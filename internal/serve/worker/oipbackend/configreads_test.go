@@ -1,0 +1,121 @@
+package oipbackend
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"larkspur/internal/serve/worker/modelclient"
+	"larkspur/lab/mocktriton"
+)
+
+// hiccupingServer is a Triton that has loaded the model "a", behind a proxy that can fail calls.
+type hiccupingServer struct {
+	*mocktriton.Server
+	status int
+	// The proxy passes so many reads of a configuration. From the next one on, it fails so many calls of any kind.
+	passes, failures atomic.Int32
+}
+
+func startHiccupingServer(t *testing.T, status int) *hiccupingServer {
+	s := &hiccupingServer{status: status}
+	repository := mocktriton.Repository(t.TempDir())
+	var err error
+	s.Server, err = mocktriton.Start(mocktriton.Options{Repository: repository, Wrap: s.proxy})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	if err := errors.Join(repository.Put("a", 1, mocktriton.Weights{}), s.Load("a", "")); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func (s *hiccupingServer) proxy(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/config") {
+			s.passes.Add(-1)
+		}
+		if s.passes.Load() < 0 && s.failures.Add(-1) >= 0 {
+			http.Error(w, "try again", s.status)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *hiccupingServer) fail(after, calls int32) {
+	s.passes.Store(after)
+	s.failures.Store(calls)
+}
+
+func (s *hiccupingServer) url() string { return "http://" + s.HTTP + "/v2/models/a" }
+
+var hiccups = []int{http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusServiceUnavailable}
+
+func TestAServerThatFailedAReadAtTheJoinIsNotTakenToStateNoConfiguration(t *testing.T) {
+	for _, status := range append([]int{http.StatusBadRequest, http.StatusNotFound}, hiccups...) {
+		for passes := range int32(2) {
+			t.Run(fmt.Sprint(status, " after ", passes), func(t *testing.T) {
+				s := startHiccupingServer(t, status)
+				s.fail(passes, 2)
+				m, err := Connect(t.Context(), s.url(), Names{})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer m.Close()
+				s.fail(0, 0)
+				if err := errors.Join(s.Repository.Configure("a", mocktriton.Config{Bias: 1}), s.Load("a", "")); err != nil {
+					t.Fatal(err)
+				}
+				if err := m.checkConfig(t.Context()); !errors.Is(err, modelclient.ErrOtherConfig) {
+					t.Errorf("after a change, the check gave %v", err)
+				}
+			})
+		}
+	}
+}
+
+func TestAFailedReadOfTheConfigurationIsRepeatedAndIsNoChange(t *testing.T) {
+	for _, status := range hiccups {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			s := startHiccupingServer(t, status)
+			m, err := Connect(t.Context(), s.url(), Names{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer m.Close()
+			s.fail(0, 2)
+			if err := m.checkConfig(t.Context()); err != nil {
+				t.Errorf("with two failed calls, the check gave %v", err)
+			}
+			s.fail(0, 1000)
+			if err := m.checkConfig(t.Context()); err == nil || errors.Is(err, errChanged) {
+				t.Errorf("with every call failing, the check gave %v", err)
+			}
+		})
+	}
+}
+
+func TestAServerThatRefusesItsConfigurationTwiceIsNotAskedAgain(t *testing.T) {
+	s := startHiccupingServer(t, http.StatusForbidden)
+	s.fail(0, 1)
+	m, err := Connect(t.Context(), s.url(), Names{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	s.fail(0, 1000)
+	for range 3 {
+		if err := m.checkConfig(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if reads := -s.passes.Load(); reads != 1 {
+		t.Errorf("three checks made %d reads", reads)
+	}
+}
