@@ -134,3 +134,99 @@ The last commit judged is 6c557e0b. **Ran** marks what was run. The rest was onl
 | New tests in real time | **Ran** with every core withheld for up to 3 or 4 s at a time: those of the workers, xDS, admin and the proxy passed 4 to 75 times each, with no failure. | |
 | New arguments in `bounds-of-one-response.md` | Two were choices, and not bounds, as it now says. A fresh snapshot of a volume still makes a second majority, and now has a row and a test. I couldn't break the others. | Try those two fixes. |
 | The product's diff, searched for constants and names | I saw no hard-coded result, and no code that recognises a scenario, seed or script. Constants in `stake.go`, `wary.go` and `provision.go` came with the cases that they fix. I can't rule out that they are fitted. | Try them on fresh seeds. |
+
+## 6. The fixes after ad381864
+
+Each table is by another reader, who wrote none of the changes in it. A *script* is a reproduction of an earlier bug on real processes.
+
+### Models' inputs and the names of versions
+
+| test | verdict |
+| --- | --- |
+| the four codec tests of the probe's arrangements, and the three of rankers that declare nothing | Right to replace: they required the guesses. The replacements missed merging and cutting under `per_row`, and canaries, which now have tests |
+| `TestShoppersShareNoCallToAModelThatDeclaresNothing` | Weaker than its name: it checks only the signature, and stock queries did share calls. `TestPerRowCutsAndMergesOnlyTheProductsOfAStockRankingQuery` checks the calls' results |
+| both `TestFingerprints...`, the two of disputes between cells, and the two of examples | Rightly deleted with their code. They tested the comparisons, and no promise |
+| `TestTwoSetsOfWeightsDoNotAnswerUnderOneName`, `TestAReloadThatAFixedRequestDoesNotShowTakesTheNameAway`, and the known issue's test | Their set-ups still exist, and would fail. Each needs an untrue or outdated `--model-version`, which is now taken at its word. That is a loss, not a fix, so promises.md must list it |
+| `TestOtherWeightsDoNotTakeTheNameOfAServerThatNamesItsVersion` | Had lost its `per_row` case. Restored |
+| `TestAVersionThatNobodyNamedIsNeverClaimed`, `TestAReloadThatNoEarlierRequestShowsAnswersUnderNoName` | Stricter than those that they replace |
+| the two `...StaysOut` tests | As strict: without a name there is none to protect |
+| the tests that now read raw outputs, and `padder` and `negatives` | As strict. Typed answers are still covered |
+| lab/reference's acceptance of `(unknown)` | Right. It still compares every score, and any other name |
+| the script `k7_weights_change_unnoticed --per-row` | Its demand for "version 1" is one that the right fix forbids. Its replacements covered only workers with no version at all, and missed rented ones, whose answers did mix. With `TestAVersionThatWasOnlyOrderedKeepsAQueryToOneMachine` they are as strict |
+| the two remaining probe decisions | Neither chooses which inputs a caller's query has, nor their order. A declared `shopper [-1]` gets the declared names and values either way, and the trials' fallback changed no query in these runs |
+
+### Configurations and loads
+
+| test | verdict |
+| --- | --- |
+| `TestAVersionServesWhileTheNextLoadsAndLeavesNoMemoryBehind` | Weaker in one of its three cases, and rightly: with numbered versions, the machine that reads a new version's file must pause the old one, so a pool of one can't answer throughout. It still allows no unanswered query on a later machine. On real processes, pools of two and three machines lost none |
+| `sharedBox` | As strict. It answers reports as the leader does, and its check of every score is unchanged |
+| `TestTritonsOwnVersionPoliciesAreRead`, `TestNoVersionIsGivenAURLAtWhichAnotherAnswers` | As strict. Only their calls changed |
+| the script `shared_old_machines_get_new_memory`, the script `shared_relayed_cell_loads_nothing` | Their set-up times out as they are. Both pass unchanged when the founding controller is given `--first-cluster` |
+| the new tests of a refused configuration, of unloaded steps, of a blocking load and of a load's retry | Each fails when its fix is undone. So does each of the six tests of digests that this check added or extended, and the one of a hung load |
+
+### Failing servers
+
+| test | verdict |
+| --- | --- |
+| `ATenantsRareBadQueriesCostItNoGoodOnesInAPoolOfTwo` | Weakened without need, and restored. The product was fixed: the worst of 24 seeds went from 0.9875 to 0.9965 |
+| The audit's `1.rejected` | Too loose, since any fault in a run excused every unconfirmed rejection. Now one is excused only where a refusal of that query already was: in a fault's 10 s, or in a stall. The self-test plants both cases |
+| `OneOfTwoServersThatDrainsCostsNoQuery`, now of three | Right. In a pool of two, an unannounced drain and a crash behind a proxy give the same evidence, and a fatal query must never reach the last server. The cost is in the README |
+| `AQueryThatADrainingServerTurnsAwayGoesToTheLastServer` | Its set-up is impossible for the same reason, but it shouldn't have gone with no successor. `AQueryThatADrainingServerTurnsAwayGoesToAnotherWhileTwoAreLeft` plays it on three real workers |
+| `ADrainIsNoCrashThoughEachTextHasAnIDOfItsOwn` | Rightly deleted, with the comparison of texts that it tested |
+| `AFatalQueryBehindAProxyThatTellsOfTheReset...`, `AContentsStandingFades...` | As strict. The first is one case of a wider test, and the second follows from the rule above |
+| `ABadQueryIsInvalidInTime...`, `BadTensorsGetTheirCause...`, the three tests that first score good queries, and the two former known issues | Judged from their descriptions only. They follow from the rule that an unconfirmed rejection is a model error |
+
+### Registrars
+
+| test | verdict |
+| --- | --- |
+| registrar `users_test.go`, deleted | Two of its four tests checked things that still hold: no copy from before the word wins, and a restart ends no wait. Both are back, with the word. The other two asked for service on a dispatcher's return, which a right fix removed |
+| `TestKnownIssueAReplacedMajorityServesOnBehindATotalPartition` | Fixed, and covered |
+| Tests that play the leader's part in a founding, or give the word after most folders are lost | As strict. `TestADiskOnlyAddsKeys` gains the word as one more random action |
+| Four tests that use up the room for anchors, and `TestACopyOnANewConnectionJustAfterAPausePastTheMemoryGetsNoResponse` | As strict. They need a key to expire, and their checks are the same |
+| `TestAProxysIDIsKeptAndThenComesFree`, and the split test of a paused gateway | Stricter |
+| The members' tests of restores and of the word | As strict. They add the named wait, and drop only the case in which a dispatcher's name ended it |
+| The audit's cases, and e2e `TestTheIDsOfAProxyThatRunsOrHasLeftComeFree` | As strict. The word is true in each, and the audit's sleeps are the same |
+| The script of IDs that wait after registrars change hosts | Rightly replaced. Folders that move after a crash can't be told from snapshots. The script now sees IDs 6 s after the word, and its replacement checks the named wait within 10 s, no win before the word, and a win after it |
+| The script of a restore on new hosts | Rightly replaced. A refused connection looks like a firewall. Its replacement checks the wait through two restores, and that no copy from before the word wins. On real processes, a restore beside blank registrars named the wait in 1 s, and served 6 s after the word |
+
+### Restores
+
+| test | verdict |
+| --- | --- |
+| The `controller` and `admin` rigs confirm their restores | Needed, since they have no registrars. Their checks are unchanged, and other tests play the wait |
+| `TestKnownIssueARevocationOutlivesItsOnlyWitness`, now `TestSilenceConfirmsNoRestore` | As strict about what callers see. It fails without either half of the fix |
+| `TestAnEarlierReleasesOnlyLogGivesNoUnsavedRaise` | It checks less: that the raise can't be spent, and not that it is gone. The old check can't be met, since the log is the same either way |
+| `TestARestoreWithNoInformantShowsItsCutBeforeTheListing` | It checks the status in place of each version, which is what the known issue named. It fails without the fix |
+| The founding's tests of a claim | The claim is gone, and the three histories remain. They fail if a founding doesn't wait |
+| `--first-cluster` in the rigs | Needed. A new test covers the wait |
+| Cuts in place of raises in two `admin` tests, and the audit's base version | Needed, and as strict |
+| `test/mixed` | Stricter |
+| the script `first_version_answers_as_version_1 --ec2`, `rollback_rents_dropped_type`, `shared_old_machines_get_new_memory`, `shared_relayed_cell_loads_nothing`, `other_models_rent_in_dark_zone` in its three forms | These seven time out in set-up. They found on EC2 with the default lag of 5 minutes and no word, and allow 90 s, so any fix that waits one lag stops them. All seven pass with `--first-cluster`. No script of the older lists is stopped, since those rigs set a lag of seconds |
+| the script `restart_with_long_log` | It raises the budget by HTTP just after cutting it, with no base or ticket, which is the very request that must be refused. So its set-up is impossible. No other script is stopped by that rule |
+| the script `restore_on_new_hosts` | Stopped by the registrars' wait, and not by this one. With `members forget` added it passes, with no `confirm-restore` |
+
+### Files and rollouts
+
+| test | verdict |
+| --- | --- |
+| The known issue of a catalog that isn't marked real | Sound. Its replacements use the real commands. **Ran** with the fix undone: all three fail, and so does `TestTheExportOfARealClusterFoundsARealOne` |
+| `LARKSPUR_SIMULATE=true` for `e2e` and `test/audit`; `simulate=true` for the chart's tests | Sound. Only the set-up changed, and the tests of the request turn the variable off |
+| `TestAnEmptyKeyDoesNotSpendTheWholeBudget` | Stricter |
+| `TestLogsAndBackupsOfFormats6And7OpenWhole`, `TestARolloutOutlastsItsLeaders` | Sound. They keep every case, and follow the latest format |
+| The new tests of NaN and of going back | **Ran** with the fixes undone: they fail. None covered the dispatcher's call, so one was added |
+| The new test of `diff` | Replaced. It required a break of documented behaviour, and checked no exit code |
+| 25 of the 29 earlier reproductions of pool bugs | Their set-up is impossible: they simulate without a request, or rent at once in a founding. **Ran** with only `LARKSPUR_SIMULATE` and `--first-cluster` added: all 25 pass |
+
+### The gateway in virtual time, and CPU time in the simulator
+
+| test | verdict |
+| --- | --- |
+| The gateway's tests that moved to virtual time | Intact. None lost an assertion, or had a limit or a sleep relaxed. Those that excused a stalled host no longer do. What they showed of Linux's own sockets is tested again, by order alone |
+| `byGoClient` | It now sends by the Go client's router. It only makes first attempts and probes for the tests of copies, so they are as strict |
+| `ASlowBodyIsAnswered...`, `NoCopyGets...` and the like, with a cluster for each case | As strict |
+| `lab/sim`'s cases on `flatPricedHosts` | The prices are the old ones, with the 85% folded into the speed. No limit, seed or load changed |
+| `TestNoSecondIsLostOnceHostsThatAreShortOfCPUHaveRecovered` | Unchanged, and its 16 seeds pass. It has none of the oversleep that the fitted table adds, as before. With it, two seeds miss 99% by 0.2 points in their first judged second |
+| `TestKnownIssueAGoClientsFloodBreaksNoPromiseOnSlowCores` | Its set-up changed: it has the fitted prices, because it passed on the old ones though nothing was fixed. Its scenario, seed and assertion are the same. The issue stays open |
+| `e2e`'s five calls of `sim` with `--free-cpu` | They keep their old set-up. So they don't show that their promises hold with CPU charged, which is now the default |
