@@ -7,7 +7,7 @@ A backup with one tenant did the same once the operator had repeated that tenant
 
 **Cause.** The wait for [confirmation](../confirming-a-restore.md) blanked the tokens in the list of tenants. An empty list admits the client token, and has nothing to blank.
 
-**Fix.** The wait publishes a withheld default tenant even if the settings list none. If the backup lists none, that ends as soon as a running dispatcher or most registrars have answered, since nothing else could tell of a revocation. So such a cluster needs no operator to serve.
+**Fix.** The wait publishes a withheld default tenant even if the settings list none. If the backup lists none, that ends as soon as most running dispatchers or most registrars have answered, since nothing else could tell of a revocation. So such a cluster needs no operator to serve.
 
 Two costs of that wait were found with it, and removed:
 

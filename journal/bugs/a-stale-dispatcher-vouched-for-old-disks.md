@@ -9,4 +9,6 @@ They led at once, and the restarted dispatcher accepted the revoked token.
 
 **Fix.** It takes a majority of the dispatchers. The cost is a wait for most registrars where half of the dispatchers went down with them and with the controllers.
 
-**Test.** `TestOneStaleDispatcherDoesNotVouchForOldDisks`.
+The first fix missed a restore of a backup with no tenants, where one such dispatcher still let a revoked client token in. Both now follow one rule.
+
+**Tests.** `TestOneStaleDispatcherDoesNotVouchForOldDisks`, `TestOneStaleDispatcherDoesNotEndARestoresWaitForTheClientToken`.

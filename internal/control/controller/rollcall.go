@@ -183,13 +183,17 @@ func (r *rollCall) silent() (names []string) {
 	return names
 }
 
-// mayMissLoss reports whether too few have answered to show that the controllers are on old disks. One running dispatcher among several
-// isn't enough, since it may have been cut off before the lost versions. Registrars that have never run know of none, so a cluster that
-// does without them needn't wait.
-func (r *rollCall) mayMissLoss() bool {
+// mostAnswered reports whether most dispatchers have kept running, or most registrars have answered. One running dispatcher among several
+// isn't enough, since it may have been cut off before the lost versions.
+func (r *rollCall) mostAnswered() bool {
 	s := &r.c.state
-	lists := s.Settings.MemberLists()
-	return 2*len(r.vouching) <= len(s.Membership.Dispatchers) && !lists.Unidentified && !r.trail.MostAnswered(lists)
+	return 2*len(r.vouching) > len(s.Membership.Dispatchers) || r.trail.MostAnswered(s.Settings.MemberLists())
+}
+
+// mayMissLoss reports whether too few have answered to show that the controllers are on old disks. Registrars that have never run know
+// of no version, so a cluster that does without them needn't wait.
+func (r *rollCall) mayMissLoss() bool {
+	return !r.mostAnswered() && !r.c.state.Settings.MemberLists().Unidentified
 }
 
 // conclude saves a version that begins a new epoch and keeps what the informants know, and then starts to lead.
@@ -253,7 +257,7 @@ func (r *rollCall) beginEpoch(d *store.Draft, silent []string) {
 	}
 	if s.Restoration.Unheard {
 		restoration := s.EditRestoration(d)
-		restoration.Unheard, restoration.Answered = false, len(r.vouching) > 0 || r.trail.MostAnswered(s.Settings.MemberLists())
+		restoration.Unheard, restoration.Answered = false, r.mostAnswered()
 	}
 }
 

@@ -115,7 +115,7 @@ func (s *State) withholdsClientToken() bool {
 }
 
 // AwaitsAnyAnswer reports whether a restore of a backup with no tenants withholds the client token. That token isn't in the backup,
-// but the operator may have added a tenant since, and revoked the default. So it waits for a running dispatcher or most registrars to
+// but the operator may have added a tenant since, and revoked the default. So it waits for most dispatchers or most registrars to
 // tell what they know, even if that is nothing.
 func (s *State) AwaitsAnyAnswer() bool {
 	u := s.Restoration.Unconfirmed
