@@ -72,6 +72,17 @@ The worker first read the configuration twice a second, on the guess that a read
 
 `profile` makes the same read, so a new profile includes it. A server that states no configuration pays nothing. The read can't see a change that is made and undone within one batch, which takes two loads.
 
+The read's cost grows with the configuration. These are the worker's milliseconds of CPU time for each query of one batch, on real processes, with one run each on a busy host:
+
+| configuration | by REST, without the read | with it | by gRPC, without the read | with it |
+| --- | --- | --- | --- | --- |
+| under 1 kB | 0.37 | 0.61 | 0.49 | 0.68 |
+| an ensemble of two such steps | 0.32 | 0.86 | 0.41 | 1.33 |
+| 100 kB, in 1,000 parameters | 0.42 | 0.92 | 0.51 | 13.9 |
+| 1 MB, in five parameters | 0.41 | 1.66 | 0.50 | 33.8 |
+
+By REST the worker keeps the digest of the last text that it read. By gRPC it computes the digest each time. A read that fails is [made again](bugs/a-failed-read-of-the-configuration.md). While every read fails or hangs, the model is out of service, and a shared machine restarts a server that it has started.
+
 ### Steps
 
 The digest of an ensemble now covers each step's digest, and the version that answers for a step with `model_version: -1`. The second matters as much: a new version of a step gave 135 wrong answers of 307. The cost is up to two more reads for each step, after each batch.
@@ -97,7 +108,7 @@ An unshared machine first served at once, so that a pool could start while no le
 
 ## What is left
 
-**KServe and MLServer show no settings.** Their calls give a model's name, versions, platform and tensors, and none gives the arguments or the settings file that it was loaded with. That is from their source: neither was run. The worker can't read the file itself, since the URL doesn't say where it is, and it may be in another container. What remains is to judge the settings by the answers. A prototype took the hash of the answer to a fixed request as the digest, on unshared machines:
+**KServe and MLServer show no settings.** Their calls give a model's name, versions, platform and tensors, and MLServer's also its content type, but none gives the arguments or the settings file that it was loaded with. That is from their source: neither was run. The worker can't read the file itself, since the URL doesn't say where it is, and it may be in another container. What remains is to judge the settings by the answers. A prototype took the hash of the answer to a fixed request as the digest, on unshared machines:
 
 | the later machine has | outcome |
 | --- | --- |
@@ -108,3 +119,14 @@ An unshared machine first served at once, so that a pool could start while no le
 So it misses thresholds, which are what such settings often hold, and refuses sound machines for good. It was dropped. To the worker this is the same as other weights under one name, and the manual's rule is the same: roll a change out as a new version. `TestKnownIssueAVersionKeepsItsSettingsOnAServerThatStatesNone` shows it.
 
 **A type with a digest of its own takes the file that its first machine reads.** That is a type with another backend, platform, optimization or protocol, or with `own_config=true`. No machine has read its file before, so there is nothing to compare it with: an edit looks the same as a file that was written that way. Comparing only `parameters` across backends would refuse sound pools, since each backend has its own. Only starting a machine of every type for each version would close it, at the price of renting types that the plan doesn't want. `TestKnownIssueATypeWithAnotherBackendTakesNoChangedFile` shows it.
+
+### Where those arguments fall short
+
+A second check tried to break both, on real processes. Each holds for its main case, and is too wide.
+
+| argument | it holds for | it doesn't hold for | what would close that, and isn't built |
+| --- | --- | --- | --- |
+| the settings can't be seen | a settings file, or a server that something else starts | Arguments in the catalog's `start` command, which the worker itself passes. After a changed argument and a restart of the host, 121 of 121 answers had the new scores under the old version | A digest of the command. It would also refuse harmless changes, such as a number of processes |
+| there is nothing to compare with | a type whose file is written for another backend | The protocol. A machine of the *same* type, with a changed file and a `grpc://` URL, gave 137 wrong answers of 321 beside one that used REST, and shared machines 110. The file had been read before. Only the two digests can't be compared | One digest for both protocols. That needs Triton's whole schema, or a second digest of just the fields that the worker knows |
+
+A third case remains. An unshared machine whose server always refuses `/config` has no digest, so it isn't compared, even if the version has a saved one: 118 of 261 answers were wrong. Naming its answers `(unknown)` would close that. A shared machine already refuses such a copy.
