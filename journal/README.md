@@ -223,6 +223,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [edges-and-known-issues](edges-and-known-issues.md) | A miss is an edge only if no design removes it | stands |
 | [chance-failures](chance-failures.md) | Scenarios meet short deadlines in the simulator, and long ones on real processes | stands |
 | [any-order](any-order.md) | A whole cluster gets its real messages in any order, to find panics | stands |
+| [quicker-ci](quicker-ci.md) | Steps in real time run side by side, each on cores and a network of its own | stands |
+| [record-check-of-the-fixes](record-check-of-the-fixes.md) | An independent record of requests under faults, with the fixes after 0.6.0 in use together | history |
 | [audit](audit.md) | A second, independent checker plays faults on real processes | stands |
 | [changed-tests](changed-tests.md) | An independent reader judges the tests that were changed, and the claims that a bug has no fix | history |
 | [contradictions](contradictions.md) | The verdict on each of 34 contradictions in the manual of 0.5.0 | stands |

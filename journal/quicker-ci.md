@@ -1,0 +1,30 @@
+# A quicker CI
+
+**Problem.** A whole run of `.ci/run` took 41 minutes on 32 cores. The aim is 25, with no test dropped.
+
+## Where the time went
+
+These are single runs on a host that had other work, so they overstate the time.
+
+| part | cost |
+| --- | --- |
+| seeds 4 to 100 of eleven kinds of fault schedule | over 300 core-minutes, where the script's comment implied 65 |
+| the other tests in virtual time | 98 core-minutes. `lab/sim` had 57 of them, and `controller` 19 |
+| `controller` by the clock | 12.6 minutes, since 435 of its tests ran one after another |
+| the steps in real time | 0.5 to 7 minutes each, mostly waiting. They ran two at a time, in two rounds, and each round waited for its slower half |
+
+The planner's rehearsals take 60% of the schedules' CPU, and 71% of that of `controller`. One function of admission, `plan.holds`, takes 30% of either.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Run the slow tests of `controller` and `consensus` side by side | Done, for 180 tests and one test's seeds. A first try called `t.Parallel` twice in five tests whose rigs call it |
+| Give each step in real time a network namespace and 8 cores, from one queue | Done. The default ports no longer force an order, and no lane waits for another |
+| Move most seeds to a nightly run | Rejected: it drops tests. Only the new storms with stock callers keep to three seeds |
+| Run the steps in real time beside the schedules | Rejected. Beside a full host, six Kubernetes tests and one of `e2e` missed their deadlines |
+| Collect garbage less often in the schedules | No gain to be had: the profile has about 2% outside the simulator and the planner |
+| Keep rehearsals on disk between runs | Not built. The key would have to cover the policy's code, and most changes touch that |
+| Make `plan.holds` cheaper | Not tried yet. It is the largest gain left, and the dispatcher would have it too |
+
+The two changes were made together, and weren't timed apart. CPU time bounds the first phase at about 12 minutes, so a whole run of 12 needs cheaper rehearsals.
