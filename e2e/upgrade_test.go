@@ -113,7 +113,8 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	holds(old, 4)
 
 	old.start("backup", u.path("backup"), operator).succeed()
-	remembersItsFile := old.start("export", operator).exit() == 0 // releases that have export do
+	// The release that brought export also remembers its settings file, and has its registrars keep cuts in their folders.
+	hasExport := old.start("export", operator).exit() == 0
 	stopAll := func() {
 		for _, m := range members {
 			m.signal(syscall.SIGTERM)
@@ -142,7 +143,7 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	if got := decoded[telemetry.Status](u, "status", operator).Dispatchers; len(got) != len(dispatchers) {
 		t.Errorf("the dispatchers are %+v", got)
 	}
-	if remembersItsFile {
+	if hasExport {
 		u.expectExit(0, "Nothing to change", "apply", settings, operator)
 	} else {
 		u.expectExit(3, "the cluster has 4, and this file has 5: no file has been applied yet", "apply", settings, operator)
@@ -165,5 +166,9 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	}
 	old.start("restore", u.path("backup"), "--dir", u.path("log0")).succeed()
 	startAll(old)
-	holds(old, 4) // so the later cut has to be made again
+	if hasExport {
+		holds(old, 3)
+	} else {
+		holds(old, 4) // so the later cut has to be made again
+	}
 }
