@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -15,11 +13,6 @@ import (
 	"larkspur/internal/serve/route"
 )
 
-// maxTurnWork is about the most that one turn of the loop sends on, by workOf. A burst of thousands of queries would
-// otherwise hold the loop, and the dispatcher that shares it, for longer than other clients' deadlines. And a refusal waits
-// for three turns, which must fit in a quarter of its deadline.
-const maxTurnWork = time.Millisecond
-
 // registrarsStartWithin is about the longest that a new cluster's registrars take to vote.
 const registrarsStartWithin = 16 * time.Second
 
@@ -28,7 +21,6 @@ var (
 	causeNoVerdict    = []byte("too few registrars answered in time to tell whether the ID is new")
 	causeNoRoomForID  = []byte(registrar.CauseNoRoom)
 	causeNoDispatcher = []byte("no dispatcher can be reached")
-	causeNoCPU        = []byte("this server is short of CPU")
 )
 
 // pool is the Backend of a gateway inside a dispatcher. It wins each query's ID itself, and has the query scored by
@@ -48,9 +40,7 @@ type pool struct {
 	// jobs are the accepted ones that haven't ended, by handle. The router and the reserver both know a job by that.
 	jobs       map[uint64]*pooled
 	lastHandle uint64
-	unsent     []*pooled     // by deadline
-	turnWork   time.Duration // that this turn has sent on
-	nextTurn   node.Timer
+	pacing
 }
 
 // pooled is a job that the pool has accepted.
@@ -66,8 +56,8 @@ type pooled struct {
 var spareEntries = sync.Pool{New: func() any { return new(pooled) }}
 
 func newPool(env node.Env, d Dispatcher) *pool {
-	p := &pool{env: env, dispatcher: d, jobs: map[uint64]*pooled{}, nextTurn: env.NewTimer(func() {})}
-	env.EachTurn(p.sendSome)
+	p := &pool{env: env, dispatcher: d, jobs: map[uint64]*pooled{}}
+	p.startPacing()
 	if d.Accept != nil {
 		env = pipe.New(env, d.Addr, d.Accept)
 	}
@@ -173,52 +163,10 @@ func (p *pool) Start(job *Job) {
 	}
 }
 
-// send gives the query to the router. If this turn has sent enough, it waits behind those with earlier deadlines.
-func (p *pool) send(j *pooled) {
-	if len(p.unsent) == 0 && p.turnWork < maxTurnWork && !j.forwarder.isOverdue(j.Job, j.started) {
-		p.sendNow(j)
-		return
-	}
-	j.waiting = true
-	i := len(p.unsent)
-	if i > 0 && p.unsent[i-1].due > j.due {
-		i = sort.Search(i, func(i int) bool { return p.unsent[i].due > j.due })
-	}
-	p.unsent = slices.Insert(p.unsent, i, j)
-}
-
+// sendNow gives the query to the router.
 func (p *pool) sendNow(j *pooled) {
 	p.router.Send(&j.Query)
-	p.turnWork += workOf(&j.Query.Rows)
 	j.Sent()
-}
-
-// sendSome runs at the end of each turn.
-func (p *pool) sendSome() {
-	for now := p.env.Now(); len(p.unsent) > 0; p.unsent = p.unsent[1:] {
-		if len(p.unsent) > 1 && p.unsent[1].Job != nil {
-			prefetch.Value(p.unsent[1].Job)
-		}
-		if j := p.unsent[0]; j.Job != nil { // or else its reservation has failed
-			overdue := j.forwarder.isOverdue(j.Job, now)
-			if !overdue && p.turnWork >= maxTurnWork {
-				break
-			}
-			j.waiting = false
-			if overdue {
-				j.tenant.refused.Add(1)
-				p.shed(j, causeNoCPU)
-			} else {
-				p.sendNow(j)
-			}
-		}
-		p.unsent[0] = nil
-	}
-	p.turnWork = 0
-	if len(p.unsent) > 0 {
-		p.nextTurn.Set(p.env.Now())
-		hurry(p.env)
-	}
 }
 
 // decided takes the registrars' verdict. A job whose ID is won ends only once it has its result too. Any other verdict
