@@ -20,6 +20,7 @@ type Query struct {
 	Sent time.Duration
 	// Deadline is a length of time, which runs from Due.
 	Deadline time.Duration
+	Back     WayBack
 	Reserved bool   // the sender, which must be a dispatcher, reserves the ID itself
 	Strike   Strike // only a Reserved query has one
 	// Generated says that the sender made the ID up. No other attempt can exist, so the ID needs no reservation.
@@ -50,6 +51,8 @@ const (
 	queryGenerated = 1 << iota
 	queryHasSent   // Sent follows the header
 	queryUnpacked
+	queryHasBack // Back follows that
+	queryFlags   = 1<<iota - 1
 )
 
 // Send writes the query, which may wait up to hold to share a write.
@@ -57,6 +60,10 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	header, hasSent := queryHeader, q.Sent != 0 && q.Sent != q.Due
 	if hasSent {
 		header += 8
+	}
+	hasBack := q.Back != WayBack{}
+	if hasBack {
+		header += wayBackBytes
 	}
 	d := node.Begin(c, KindQuery, header+q.Rows.size()+q.Trace.size(), hold)
 	b := d.Append(header)
@@ -78,6 +85,11 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 		b[37] |= queryHasSent
 		putTime(b[queryHeader:], q.Sent)
 	}
+	if hasBack {
+		b[37] |= queryHasBack
+		putTime(b[header-wayBackBytes:], q.Back.Usual)
+		putTime(b[header-wayBackBytes/2:], q.Back.Margin)
+	}
 	appendParts(&d, []Rows{q.Rows})
 	if size := q.Trace.size(); size > 0 {
 		q.Trace.put(d.Append(size))
@@ -90,7 +102,7 @@ func (q *Query) Parse(b []byte, later ...[]byte) error {
 	if len(b) >= 8 {
 		q.Tag = le.Uint64(b)
 	}
-	if len(b) < queryHeader || b[32] > 1+byte(StrikeRejectedBySome) || b[37] > queryGenerated|queryHasSent|queryUnpacked {
+	if len(b) < queryHeader || b[32] > 1+byte(StrikeRejectedBySome) || b[37] > queryFlags {
 		return ErrMalformed
 	}
 	q.Key, q.Due, q.Deadline, q.Reserved = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
@@ -111,6 +123,15 @@ func (q *Query) Parse(b []byte, later ...[]byte) error {
 			return ErrMalformed
 		}
 		q.Sent, rest = getTime(rest), rest[8:]
+	}
+	q.Back = WayBack{}
+	if b[37]&queryHasBack != 0 {
+		if len(rest) >= wayBackBytes {
+			q.Back, rest = WayBack{getTime(rest), getTime(rest[wayBackBytes/2:])}, rest[wayBackBytes:]
+		}
+		if q.Back == (WayBack{}) {
+			return ErrMalformed
+		}
 	}
 	from := reader{piece: rest, later: later}
 	q.Trace = Trace{}

@@ -27,6 +27,8 @@ func FuzzParse(f *testing.F) {
 	var c capture
 	(&wire.Query{Tag: 1, Key: 2, Due: 3, Deadline: time.Second, Rows: rows}).Send(&c, 0)
 	f.Add(c.body)
+	(&wire.Query{Due: 3, Sent: 2, Deadline: time.Second, Back: wire.WayBack{Usual: 4, Margin: 5}, Rows: rows}).Send(&c, 0)
+	f.Add(c.body)
 	(&wire.Batch{ID: 1, Sent: 2, StartBy: 3, Parts: []wire.Rows{rows, rows.Slice(1, 1)}}).Send(&c)
 	f.Add(c.body)
 	(&wire.Result{ID: 1, Arrived: 2, Started: 3, Finished: 4, Body: []byte("abcd")}).Send(&c)

@@ -30,7 +30,7 @@ func (q *query) place(now time.Duration, rows *wire.Rows, passedHere bool) bool 
 	return false
 }
 
-func (q *query) placeBy() time.Duration { return q.Arrived + min(q.limit/2, maxPlacingWait) }
+func (q *query) placeBy() time.Duration { return q.by(min(q.limit/2, maxPlacingWait)) }
 
 func (q *query) awaitsMachines(now time.Duration) bool {
 	d := q.d

@@ -31,6 +31,7 @@ type query struct {
 	// tag is the client's, and goes back in the reply.
 	tag     uint64
 	limit   time.Duration // the deadline as the client gave it
+	back    wire.WayBack  // from the client to the caller
 	wanted  uint64        // the wire.Target of the model and the version that it names
 	version *version      // the model version that it is admitted to
 	scores  []byte        // nil until the first arrive. If the model rejects the query, they give way to its reason.
@@ -111,7 +112,8 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	// A client's clock and round trip are only its word. Unbounded, they could overflow into a deadline centuries away, and that
 	// query would stay in the queue and have all others refused.
 	due = max(due, now-4*wire.MaxDeadline)
-	margin := min(max(c.margin(in.Deadline), 0), in.Deadline)
+	back := in.Back.Within(in.Deadline)
+	margin := min(max(c.margin(in.Deadline), 0), in.Deadline) + back.Margin
 	full := !d.hasMemory(party)
 	q := d.queries.get(d)
 	c.open++
@@ -124,7 +126,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	if c.gateway {
 		d.recent.stock++
 	}
-	q.client, q.tag, q.limit, q.Way = c, in.Tag, in.Deadline, c.hop
+	q.client, q.tag, q.limit, q.Way, q.back = c, in.Tag, in.Deadline, c.hop, back
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-margin, in.Rows.Count, false
 	q.Cut, q.Least, q.Tenant, q.overdrawn, q.surplus = 0, in.Least, party.Sender(), false, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
@@ -160,6 +162,9 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 		q.setExpiry()
 	}
 }
+
+// by is as wire.Query.By, on this dispatcher's clock.
+func (q *query) by(span time.Duration) time.Duration { return q.Arrived + span - q.back.Margin }
 
 // setExpiry sets when the query is given up: just after its deadline, or sooner if it is still waiting for a machine.
 func (q *query) setExpiry() {

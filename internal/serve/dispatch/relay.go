@@ -83,10 +83,10 @@ func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.
 		q.setExpiry()
 	}
 	// The way back to the client comes out of the other cell's time.
-	due := q.Arrived - q.client.hop - wakeUp
+	back := wire.WayBack{Usual: q.back.Usual + q.client.hop, Margin: q.back.Margin + q.client.hop + wakeUp}
 	q.d.relay.router.Send(&route.Query{
 		To:     to,
-		Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: target, Rows: *rows, Reserved: true, Strike: strike,
+		Handle: q.handle, Key: q.trace.key, Due: q.Arrived, Deadline: q.limit, Back: back, ModelVersion: target, Rows: *rows, Reserved: true, Strike: strike,
 		Least: q.Least, Spilled: q.refusal != undecided || q.guest, Sender: q.party.Sender(), Trace: q.parent,
 	})
 }

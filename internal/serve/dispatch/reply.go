@@ -136,7 +136,7 @@ func (d *Dispatcher) writeReplies() {
 // itself and closes the connection, and the ID would have two responses. Closing ends the connection's other queries too,
 // so none of them may get a response from here either (journal/hang-ups.md).
 func (q *query) tooLateToRespond(now time.Duration) bool {
-	return now+q.client.hop > q.Arrived+wire.RespondWithin(q.limit) && causes[q.cause].outcome.IsResponse()
+	return now+q.client.hop > q.by(wire.RespondWithin(q.limit)) && causes[q.cause].outcome.IsResponse()
 }
 
 // write counts a query's outcome, sends its reply unless the connection has closed, and lets go of its ID.
@@ -145,7 +145,7 @@ func (q *query) write(now time.Duration) {
 		q.cause = unread
 	}
 	d, c, why := q.d, q.client, &causes[q.cause]
-	took := now + c.hop - q.Arrived
+	took := now + c.hop + q.back.Usual - q.Arrived
 	q.timing.inTime = q.cause == scored && took <= q.limit
 	owedAnswer := q.cause != seenBefore && q.cause != rejected
 	missed := owedAnswer && (!q.timing.inTime || q.isShort())

@@ -72,7 +72,7 @@ func (q *query) pinID(now time.Duration) bool {
 	if q.grant.OnRenewal == nil || q.pinning || !causes[q.cause].outcome.IsResponse() {
 		return false
 	}
-	till, by := q.Arrived+2*q.limit, min(q.Deadline, q.grant.Until())-pinMargin
+	till, by := q.by(2*q.limit), min(q.Deadline, q.grant.Until())-pinMargin
 	q.pinning = true
 	q.grant.Confirm(till, by, func(pinned bool) {
 		q.held--
@@ -122,8 +122,8 @@ func (q *query) mayBeRepeat() bool {
 // ID itself, which would make its retry a duplicate. A query that came too late for that still gets a short try,
 // but not so long that the client would hang up first.
 func (q *query) reserveBy(now time.Duration) time.Duration {
-	usual, try := q.Arrived+wire.ReserveWithin(q.limit)-q.client.hop, now+wire.ReserveTry(q.limit, q.Arrived+q.limit-now)
-	return min(max(usual, try), q.Arrived+q.limit+q.limit/2)
+	usual, try := q.by(wire.ReserveWithin(q.limit))-q.client.hop, now+wire.ReserveTry(q.limit, q.by(q.limit)-now)
+	return min(max(usual, try), q.by(q.limit+q.limit/2))
 }
 
 // verdict takes the registrars' word on a query's ID. Any but Won overrules the cause that the query has ended with,

@@ -86,7 +86,7 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 	j.started = now
 	f.lag.took(j)
 	f.review(now)
-	j.forwarder, q.Due = f, now-age-j.trip.addTo(f.lag.margin(q.Deadline), q.Deadline)
+	j.forwarder, q.Due, q.Back = f, now-age, j.trip.wayBack(f.lag.margin(q.Deadline), q.Deadline)
 	q.Sent = now - age - max(j.arrived.Sub(j.sentAfter), 0)
 	if !dated {
 		q.Sent = f.pauses.earliest(min(q.Sent, now-age-registrar.LeastCover))

@@ -140,14 +140,14 @@ func (p *pool) Start(job *Job) {
 	p.lastHandle = (p.lastHandle + 1) & route.MaxHandle
 	q.Handle, q.Reserved = p.lastHandle, true
 	j := spareEntries.Get().(*pooled)
-	*j = pooled{Job: job, due: q.Due + q.Deadline, won: q.Generated}
+	*j = pooled{Job: job, due: q.By(q.Deadline), won: q.Generated}
 	p.jobs[q.Handle] = j
 	if !j.won {
 		// A query that is late already still gets a short try, so that it can be refused.
-		wait := max(route.GiveUpReservedAfter(q.Deadline), p.env.Now()-q.Due+q.Deadline/4)
+		by := max(q.By(route.GiveUpReservedAfter(q.Deadline)), p.env.Now()+q.Deadline/4)
 		request := registrar.Request{
 			Key: registrar.KeyOf(j.tenant.declared(), q.Key, q.Digest), Attempt: p.env.Rand().Uint32(), Sender: q.Sender,
-			SentAfter: q.Sent, By: q.Due + wait, Stock: true,
+			SentAfter: q.Sent, By: by, Stock: true,
 		}
 		p.reserver.WritesAtOnce = len(p.jobs) > 1 // a lone query's batch goes first, since it has the longer way
 		p.reserver.Reserve(request, &j.hold, q.Handle)
@@ -231,7 +231,7 @@ func (p *pool) confirm(j *pooled) bool {
 	if q.Generated || !j.result.Outcome.IsResponse() || !j.outlastsWindow() {
 		return false
 	}
-	j.hold.Confirm(q.Due+2*q.Deadline, q.Due+wire.RespondWithin(q.Deadline), func(held bool) {
+	j.hold.Confirm(q.Due+2*q.Deadline, q.By(wire.RespondWithin(q.Deadline)), func(held bool) {
 		if !held {
 			j.result = route.LocalResult(0, wire.Unavailable, causeLapsed)
 		}

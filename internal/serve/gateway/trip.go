@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"larkspur/internal/base/wire"
+)
 
 // A stock request carries no time, but its caller's clock has run since it was sent, and runs until the answer is read.
 // So the gateway times each connection's round trip, and answers that much sooner. HTTP/2's pings pass through the
@@ -36,7 +40,8 @@ func (c *conn) trip(now time.Time) trip {
 	return trip{c.trips.Median(), c.trips.Spread()}
 }
 
-// addTo returns the gateway's own margin for a deadline, with the trip added.
-func (t trip) addTo(margin, deadline time.Duration) time.Duration {
-	return max(margin, min(margin+t.median+min(spreadGain*t.spread, deadline/spreadDivisor), deadline/tripDivisor))
+// wayBack adds the trip to the gateway's own margin for a deadline.
+func (t trip) wayBack(own, deadline time.Duration) wire.WayBack {
+	margin := max(own, min(own+t.median+min(spreadGain*t.spread, deadline/spreadDivisor), deadline/tripDivisor))
+	return wire.WayBack{Usual: min(t.median, margin), Margin: margin}
 }

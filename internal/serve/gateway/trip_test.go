@@ -24,7 +24,7 @@ func (a ager) State() gateway.State {
 }
 
 func (a ager) Start(j *gateway.Job) {
-	a.ages <- a.loop.Now() - j.Query.Due
+	a.ages <- j.Query.Deadline - (j.Query.By(j.Query.Deadline) - a.loop.Now())
 	j.Refuse(wire.Overloaded, nil)
 }
 

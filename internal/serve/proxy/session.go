@@ -107,7 +107,7 @@ func (s *session) review(now time.Duration) {
 	s.settled = caughtUp || refusedByAll || waitedEnough
 	s.waiting = nil
 	for _, j := range waiting {
-		if !s.settled && now > j.Query.Due+j.Query.Deadline {
+		if !s.settled && now > j.Query.By(j.Query.Deadline) {
 			j.Refuse(wire.Unavailable, causeNotConnected)
 		} else {
 			s.start(j)

@@ -24,9 +24,9 @@ func askEvery(deadline time.Duration) time.Duration { return wire.ReserveWithin(
 func (p *pending) doubtAt() time.Duration {
 	q := &p.query
 	within := wire.ReserveWithin(q.Deadline)
-	twoTrips, soonest := 2*p.link.slowTrip(), p.sent+wire.ReserveTry(q.Deadline, q.Due+q.Deadline-p.sent)
+	twoTrips, soonest := 2*p.link.slowTrip(), p.sent+wire.ReserveTry(q.Deadline, q.By(q.Deadline)-p.sent)
 	onALongPath := max(p.giveUp()-twoTrips-q.Deadline/2, soonest+twoTrips)
-	return max(min(q.Due+within+askEvery(q.Deadline), onALongPath), soonest)
+	return max(min(q.By(within+askEvery(q.Deadline)), onALongPath), soonest)
 }
 
 // askBy is when a verdict is of no more use. The registrars may have forgotten an earlier attempt once the query is

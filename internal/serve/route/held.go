@@ -78,10 +78,10 @@ func (r *Router) hold(q *Query, now time.Duration) bool {
 // holdBy is until when a query may wait for a dispatcher. One whose time ran out while the router stood still waits a little, since
 // only a dispatcher can get it a response.
 func (r *Router) holdBy(q *Query) time.Duration {
-	if r.woke != 0 && q.Due+q.Deadline/2 < r.woke {
+	if r.woke != 0 && q.By(q.Deadline/2) < r.woke {
 		return r.woke + q.Deadline/2
 	}
-	return q.Due + q.Deadline
+	return q.By(q.Deadline)
 }
 
 // goesAnywhere reports whether the query names no dispatcher.
@@ -115,7 +115,7 @@ func (r *Router) awaitsRestart(q *Query, now time.Duration) bool {
 }
 
 // restartBy is until when the query waits for a dispatcher to restart.
-func (q *Query) restartBy() time.Duration { return q.Due + min(q.Deadline/2, 1500*time.Millisecond) }
+func (q *Query) restartBy() time.Duration { return q.By(min(q.Deadline/2, 1500*time.Millisecond)) }
 
 // joining reports whether the dispatcher is a new member or a last resort, whose first answer is yet to come and isn't overdue.
 func (l *link) joining() bool {

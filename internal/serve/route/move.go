@@ -28,7 +28,7 @@ func (r *Router) noteMovable(p *pending, q *Query) {
 // move reports whether it has sent a second attempt. That takes a third of the deadline, besides the round trip.
 func (r *Router) move(p *pending, now time.Duration) bool {
 	w, from := p.query, p.link.main
-	useful := p.holder == wire.UnknownHolder && w.Due+w.Deadline-now > w.Deadline/3+from.slowTrip()
+	useful := p.holder == wire.UnknownHolder && w.By(w.Deadline)-now > w.Deadline/3+from.slowTrip()
 	if !p.movable || !useful {
 		return false
 	}

@@ -69,9 +69,9 @@ func (p *pending) grant() grant {
 // giveUp is when the router ends the query itself.
 func (p *pending) giveUp() time.Duration {
 	if p.query.Reserved {
-		return p.query.Due + GiveUpReservedAfter(p.query.Deadline)
+		return p.query.By(GiveUpReservedAfter(p.query.Deadline))
 	}
-	return p.query.Due + wire.GiveUpAfter(p.query.Deadline)
+	return p.query.By(wire.GiveUpAfter(p.query.Deadline))
 }
 
 // GiveUpReservedAfter is wire.GiveUpAfter for a sender that reserves the ID itself. That needs no hang-up, so it waits only

@@ -61,10 +61,11 @@ type Query struct {
 	Key    uint64        // wire.Key of its ID
 	Digest wire.Digest   // of its ID
 	Due    time.Duration // when its deadline started to run, on the Env's clock
-	// Sent is the earliest that the caller may have sent it, on the same clock. Its ID is judged by this, so margins and
+	// Sent is the earliest that the caller may have sent it, on the same clock. Its ID is judged by this, so
 	// clamps move only Due. 0 stands for Due.
 	Sent     time.Duration
 	Deadline time.Duration
+	Back     wire.WayBack
 	Rows     wire.Rows // only lent to Send
 	Least    int       // as in wire.Query
 	// To is a dispatcher's name, or Random. If it is empty, the router chooses.
@@ -85,6 +86,9 @@ type Query struct {
 	Trace         wire.Trace
 	narrowing     narrowing
 }
+
+// By is as in wire.Query.
+func (q *Query) By(span time.Duration) time.Duration { return q.Due + span - q.Back.Margin }
 
 // Result is how a query ended. It is valid only during the call that delivers it.
 type Result struct {
@@ -258,7 +262,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	due := q.Due
 	if !q.Reserved {
 		// A client that was stalled would otherwise hang up on a healthy dispatcher before it could refuse the query.
-		due = max(due, now-oldestSent(q.Deadline))
+		due = max(due, now-oldestSent(q.Deadline)+q.Back.Margin)
 	}
 	r.attempts += 2 * wire.SecondAttempt
 	p := r.open.add(l)
@@ -270,7 +274,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	w := &p.query
 	*w = wire.Query{
 		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Digest: q.Digest, Attempt: r.attempts,
-		Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Strike: q.Strike,
+		Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Back: q.Back, Reserved: q.Reserved, Strike: q.Strike,
 		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Least: q.Least, Trace: q.Trace,
 	}
 	w.Spill, p.narrowing = placed.spill, q.narrowing

@@ -113,7 +113,7 @@ func (l *link) sendWaiting(now time.Duration) {
 	l.waitingBytes = 0
 	for _, p := range waiting {
 		switch {
-		case now-p.query.Due > oldestSent(p.query.Deadline) || !l.knowsAge(p.dated):
+		case now > p.query.By(oldestSent(p.query.Deadline)) || !l.knowsAge(p.dated):
 			p.lose(l)
 			r.lookAt(p, now)
 		case l.band.bulk && l.backedUp():
