@@ -115,7 +115,7 @@ func (b *Backend) Start(j *worker.Job) {
 	r := run{job: j}
 	b.batches++
 	b.box.Slow = b.slow * b.memory.slowdown()
-	j.Started, r.finish = b.box.Batch(j.Started, j.Products)
+	j.Started, r.finish = b.box.Batch(j.Started, j.Products, len(j.Parts))
 	j.Expected = r.finish
 	model := b.model
 	if b.memory.sizes != nil {

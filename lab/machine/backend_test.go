@@ -51,6 +51,14 @@ func TestNoiseHasMeanOneAndItsCV(t *testing.T) {
 	}
 }
 
+func TestEachPartAddsTheQueryTime(t *testing.T) {
+	b := boot("m", catalog.Type{QueryTime: 2 * time.Millisecond})
+	b.Slow(2)
+	if took := b.runBatch(&worker.Job{Parts: make([]wire.Rows, 3)}); took != 32 {
+		t.Fatalf("three parts took %v ms, and 2 × (10 + 3 × 2) is 32", took)
+	}
+}
+
 func TestEachMachineDrawsOneSpeed(t *testing.T) {
 	times := make([]float64, 1000)
 	for i := range times {

@@ -66,6 +66,8 @@ func (s *Spec) check() error {
 		return errors.New("the type needs 1 slot or more")
 	case len(s.Type.Curve) == 0:
 		return errors.New("the type needs a curve")
+	case s.Type.QueryTime < 0:
+		return errors.New("the type's time for each query can't be negative")
 	}
 	last := 0
 	for i, p := range s.Type.Curve {

@@ -43,9 +43,12 @@ type Habits struct {
 	Version       int
 	Named, Listed bool
 
-	Delay       time.Duration // of every batch
-	Cold        time.Duration // of the next batch only
-	MaxProducts int           // in a batch, if it has a limit
+	Delay time.Duration // of every batch
+	Cold  time.Duration // of the next batch only
+	// ProductTime and QueryTime are added for each product and each query of a batch. With a QueryTime the model declares the inputs
+	// request_bytes and request_index, and counts a batch's queries by the entries of the first.
+	ProductTime, QueryTime time.Duration
+	MaxProducts            int // in a batch, if it has a limit
 	// OnMissing is its status for a batch that holds a NaN. With 0 it gives a score of NaN.
 	OnMissing int
 	// OnFatal is what a batch with a first feature of Fatal does to the server, after Dying. With HangUp the server exits.
@@ -133,6 +136,19 @@ func (s *Server) crash(how int) {
 	}
 }
 
+const requestBytes = "request_bytes"
+
+// timeOf returns how long a batch takes. The features come first.
+func (h *Habits) timeOf(inputs []oip.Tensor) time.Duration {
+	takes := h.Delay + h.Cold + h.ProductTime*time.Duration(inputs[0].Shape[0])
+	for _, in := range inputs {
+		if in.Name == requestBytes {
+			takes += h.QueryTime * time.Duration(in.Shape[0])
+		}
+	}
+	return takes
+}
+
 func (h *Habits) version() string { return string(rune('0' + h.Version)) }
 
 func (s *Server) describe(w http.ResponseWriter, _ *http.Request) {
@@ -145,6 +161,9 @@ func (s *Server) describe(w http.ResponseWriter, _ *http.Request) {
 	inputs := []any{tensor("features", oip.Float(h.Precision), -1, Features)}
 	if h.IDs != "" {
 		inputs = append(inputs, tensor("products", h.IDs, -1))
+	}
+	if h.QueryTime > 0 {
+		inputs = append(inputs, tensor(requestBytes, "BYTES", -1), tensor("request_index", "INT32", -1))
 	}
 	metadata := map[string]any{"inputs": inputs, "outputs": []any{tensor("scores", oip.Float(h.Precision), -1)}}
 	if h.Listed {
@@ -199,7 +218,7 @@ func (s *Server) infer(w http.ResponseWriter, r *http.Request) {
 	default:
 		select {
 		case <-r.Context().Done():
-		case <-time.After(h.Delay + h.Cold):
+		case <-time.After(h.timeOf(request.Inputs)):
 		}
 		response := oip.Response{Model: "m", Outputs: []oip.Tensor{scores}}
 		if h.Named {

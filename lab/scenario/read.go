@@ -93,7 +93,8 @@ func (s *Scenario) readActual(actual input.Value) {
 			actual.Failf("its type %q must be in the catalog too, with as many slots, and take batches as large", t.Name)
 			return
 		}
-		known.Curve, known.NoiseCV, known.SpeedSpread, known.Burst = t.Curve, t.NoiseCV, t.SpeedSpread, t.Burst
+		known.TakeProfile(&t)
+		known.SpeedSpread = t.SpeedSpread
 	}
 }
 

@@ -22,7 +22,7 @@ func (z *zoneMeter) watch(s *stage, r *rented) {
 		return
 	}
 	t := &r.spec.Type
-	weight := int64(t.Limit(s.opts.Scenario.Workload.ShortestDeadline()))
+	weight := int64(t.Limit(s.opts.Scenario.Workload.ShortestDeadline(), s.opts.Scenario.Workload.MeanSize()))
 	node.Every(r.process.Node, time.Second, func() {
 		if name := r.Dispatcher(); name != "" {
 			z.all.Add(weight)

@@ -48,7 +48,7 @@ type state struct {
 
 func newBatcher(t *trial, index int) *batcher {
 	box := t.machines[index]
-	b := &batcher{trial: t, box: box, index: index, limit: box.profile.Limit(t.deadline), predict: match.NewMachine(box.profile, &match.Link{}, 0)}
+	b := &batcher{trial: t, box: box, index: index, limit: box.profile.Limit(t.deadline, t.querySize), predict: match.NewMachine(box.profile, &match.Link{}, 0)}
 	curve, usable := box.profile.Curve, t.deadline-4*hop-replyMargin
 	if best := curve.Best(usable); best > 0 {
 		const step = 500 * time.Microsecond
@@ -134,8 +134,8 @@ func (b *batcher) start() {
 // seal books the open batch.
 func (b *batcher) seal() {
 	parts, at := b.parts, max(b.now(), b.predict.CooldownUntil())
-	ticket := b.predict.Book(at, b.products)
-	start, finish := b.runBatch(b.box, at, b.products)
+	ticket := b.predict.Book(at, b.products, len(parts))
+	start, finish := b.runBatch(b.box, at, b.products, len(parts))
 	b.parts, b.products = nil, 0
 	b.world.At(finish, func() {
 		b.touch()

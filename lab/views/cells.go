@@ -53,7 +53,7 @@ func emptyCells(t *trial, n int) (cells []*cell, dispatchers []dispatcher) {
 }
 
 func newHolding(t *trial, box *machine, m *match.Machine) *holding {
-	h := &holding{Machine: m, box: box, limit: m.Type.Limit(t.deadline)}
+	h := &holding{Machine: m, box: box, limit: m.Type.Limit(t.deadline, t.querySize)}
 	m.Owner = h
 	return h
 }
@@ -113,8 +113,8 @@ func (c *cell) Send(m *match.Machine, parts []match.Part) {
 	for _, p := range parts {
 		products += p.Count
 	}
-	ticket, kept := m.Book(c.now(), products), slices.Clone(parts)
-	start, finish := c.runBatch(h.box, c.now()+hop, products)
+	ticket, kept := m.Book(c.now(), products, len(parts)), slices.Clone(parts)
+	start, finish := c.runBatch(h.box, c.now()+hop, products, len(parts))
 	c.sent = append(c.sent, h)
 	c.count(2)
 	c.world.At(finish+hop, func() {

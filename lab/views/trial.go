@@ -36,6 +36,7 @@ type trial struct {
 	machines   []*machine
 	membership config.Membership
 	deadline   time.Duration // the shortest
+	querySize  float64       // the mean
 
 	from, to                     time.Duration // the measured part
 	offered, answered            tally
@@ -55,6 +56,7 @@ func newTrial(s Setup) *trial {
 	sc := s.Scenario
 	t := &trial{Setup: s, world: virtual.NewWorld(sc.Seed), rand: rand.New(rand.NewPCG(sc.Seed, 0)), from: node.Never}
 	t.deadline, _ = s.deadlines()
+	t.querySize = sc.Workload.MeanSize()
 	for i := range sc.Catalog.Types {
 		actual := &sc.Actual.Types[i]
 		for seat := range s.Pool[actual.Name] {
@@ -125,8 +127,8 @@ func (t *trial) count(n int) {
 }
 
 // runBatch runs a batch that reaches the machine at that time.
-func (t *trial) runBatch(m *machine, at time.Duration, products int) (start, finish time.Duration) {
-	start, finish = m.actual.Batch(at, products)
+func (t *trial) runBatch(m *machine, at time.Duration, products, queries int) (start, finish time.Duration) {
+	start, finish = m.actual.Batch(at, products, queries)
 	if t.measures(start) {
 		t.batches++
 		if m.actual.Throttled() {

@@ -64,6 +64,8 @@ type Type struct {
 	Boot        time.Duration `json:"boot,omitempty"`
 	Slots       int           `json:"slots"`
 	Curve       Curve         `json:"curve"`
+	// QueryTime is what a batch takes, beyond its Curve, for each query or part of one that it holds. See querytime.go.
+	QueryTime   time.Duration `json:"query_time,omitempty"`
 	NoiseCV     float64       `json:"noise_cv,omitempty"`
 	SpeedSpread float64       `json:"speed_spread,omitempty"`
 	Burst       *Burst        `json:"burst,omitempty"`
@@ -96,7 +98,17 @@ type Burst struct {
 
 // SameProfile reports whether two types serve alike, whatever their prices and quotas.
 func (t *Type) SameProfile(other *Type) bool {
-	return t.Slots == other.Slots && slices.Equal(t.Curve, other.Curve) && reflect.DeepEqual(t.Burst, other.Burst)
+	return t.Slots == other.Slots && t.SameTimes(other) && reflect.DeepEqual(t.Burst, other.Burst)
+}
+
+// SameTimes reports whether two types take the same time for any batch.
+func (t *Type) SameTimes(other *Type) bool {
+	return t.QueryTime == other.QueryTime && slices.Equal(t.Curve, other.Curve)
+}
+
+// TakeProfile copies from another type what depends on the model that it runs.
+func (t *Type) TakeProfile(p *Type) {
+	t.Slots, t.Curve, t.QueryTime, t.NoiseCV, t.Burst = p.Slots, p.Curve, p.QueryTime, p.NoiseCV, p.Burst
 }
 
 // SustainedShare is the share of time that a slot can stay busy for ever.
@@ -105,13 +117,4 @@ func (t *Type) SustainedShare() float64 {
 		return 1
 	}
 	return t.Burst.SustainedShare
-}
-
-// Limit is the most products a second that one machine can serve in batches that take at most longest.
-func (t *Type) Limit(longest time.Duration) float64 {
-	n := t.Curve.Best(longest)
-	if n == 0 {
-		return 0
-	}
-	return float64(t.Slots) * t.SustainedShare() * t.Curve.Rate(n)
 }

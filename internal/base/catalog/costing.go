@@ -9,6 +9,13 @@ import (
 // A model that shares machines has the catalog's curve, stretched by two figures. Its largest batch takes cost times as long, and
 // its smallest cost times tilt. Between them it rises as the catalog's does.
 
+// Costing returns the profile of a model with a cost and a tilt. Its time for each query grows with the cost.
+func (t *Type) Costing(cost, tilt float64) *Type {
+	own := *t
+	own.Curve, own.QueryTime = t.Curve.Costing(cost, tilt), time.Duration(cmp.Or(cost, 1)*float64(t.QueryTime))
+	return &own
+}
+
 // Costing returns the curve of a model with a cost and a tilt, for either of which 0 stands for 1.
 func (c Curve) Costing(cost, tilt float64) Curve {
 	cost, tilt = cmp.Or(cost, 1), cmp.Or(tilt, 1)

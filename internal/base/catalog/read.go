@@ -151,8 +151,8 @@ func (c *Catalog) readFirst(v input.Value) {
 }
 
 func readType(v input.Value) Type {
-	v.Keys("name", "usd_per_hour", "preemptible", "max_count", "boot", "slots", "curve", "noise_cv", "speed_spread", "burst", "whole",
-		"memory_gb", "network_gbit_s", "instance_types", "start", "model_url", "load_timeout", "zones")
+	v.Keys("name", "usd_per_hour", "preemptible", "max_count", "boot", "slots", "curve", "query_time", "noise_cv", "speed_spread", "burst",
+		"whole", "memory_gb", "network_gbit_s", "instance_types", "start", "model_url", "load_timeout", "zones")
 	t := Type{
 		Name:        v.Get("name").Name(),
 		Price:       ReadPrice(v.Get("usd_per_hour")),
@@ -160,6 +160,7 @@ func readType(v input.Value) Type {
 		Boot:        v.Get("boot").Or("0s").Duration(0, 24*time.Hour),
 		Slots:       v.Get("slots").Or("1").Int(1, maxSlots),
 		Curve:       readCurve(v.Get("curve")),
+		QueryTime:   v.Get("query_time").Or("0s").Duration(0, time.Hour),
 		NoiseCV:     v.Get("noise_cv").Or("0").Float(0, 10),
 		SpeedSpread: v.Get("speed_spread").Or("0").Float(0, 0.99),
 		Network:     readGbits(v.Get("network_gbit_s")),

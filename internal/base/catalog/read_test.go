@@ -24,6 +24,7 @@ types:
     noise_cv: 0.01
     speed_spread: 0.1
     burst: {sustained_share: 0.8, credit: 200ms, throttled_speed: 0.5}
+    query_time: 1.9ms
 `
 
 func TestEveryKeyAndDefault(t *testing.T) {
@@ -32,6 +33,7 @@ func TestEveryKeyAndDefault(t *testing.T) {
 		{
 			Name: "full", Price: 57_000, Preemptible: true, MaxCount: 30, Boot: 30 * time.Second, Slots: 4,
 			Curve: Curve{{10, 3 * time.Millisecond}}, NoiseCV: 0.01, SpeedSpread: 0.1, Burst: &Burst{0.8, 200 * time.Millisecond, 0.5},
+			QueryTime: 1900 * time.Microsecond,
 		},
 	}}
 	for _, text := range []string{sample, "\ufeff" + strings.ReplaceAll(sample, "\n", "\r\n")} {
@@ -44,6 +46,8 @@ func TestEveryKeyAndDefault(t *testing.T) {
 func TestMistakesNameTheirPlaceAndCause(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"boot:", "bot:", `c.yaml:10: types[1]: unknown key "bot"`},
+		{"1.9ms", "-1ms", "c.yaml:16: types[1].query_time: "},
+		{"1.9ms", "1.9", "c.yaml:16: types[1].query_time: "},
 		{"0.057", "-0.057", "c.yaml:7: types[1].usd_per_hour: can't be negative"},
 		{"0.057", "0", "c.yaml:7: types[1].usd_per_hour: must be from 0.000001"},
 		{"0.057", "$0.057", "c.yaml:7: types[1].usd_per_hour: must be a plain number"},
@@ -83,7 +87,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		for i := range c.Types {
-			if limit := c.Types[i].Limit(2 * time.Hour); !(limit > 0) || c.Types[i].Price <= 0 {
+			if limit := c.Types[i].Limit(2*time.Hour, 1); !(limit > 0) || c.Types[i].Price <= 0 {
 				t.Errorf("accepted %+v, whose limit is %v", c.Types[i], limit)
 			}
 		}

@@ -33,10 +33,10 @@ func (c Curve) withUnshared(share float64, query int) Curve {
 }
 
 // MustSplit reports whether one batch of some query of a workload would take over half of its deadline.
-func (c Curve) MustSplit(w *Workload) bool {
+func (t *Type) MustSplit(w *Workload) bool {
 	for _, class := range w.Classes {
 		for _, size := range class.Sizes {
-			if c.Time(size.Products) > class.Deadline/2 {
+			if t.Time(size.Products, 1) > class.Deadline/2 {
 				return true
 			}
 		}

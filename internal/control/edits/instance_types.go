@@ -53,5 +53,5 @@ func mayBeQuicker(is, was *catalog.Type) bool {
 	}
 	otherBurst := is.Burst != nil && was.Burst != nil && !reflect.DeepEqual(is.Burst, was.Burst)
 	return is.Slots > was.Slots || is.Curve.Max() > was.Curve.Max() || (is.Burst == nil && was.Burst != nil) || otherBurst ||
-		slices.ContainsFunc(slices.Concat(is.Curve, was.Curve), quickerAt)
+		is.QueryTime < was.QueryTime || slices.ContainsFunc(slices.Concat(is.Curve, was.Curve), quickerAt)
 }

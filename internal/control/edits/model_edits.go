@@ -258,7 +258,8 @@ func withProfiles(known []catalog.Type, given *catalog.Catalog) (c catalog.Catal
 			}
 			found = true
 			if c.Type(t.Name) == nil {
-				t.Slots, t.Curve, t.NoiseCV, t.Burst, t.Whole, t.Boot = p.Slots, p.Curve, p.NoiseCV, p.Burst, p.Whole, cmp.Or(p.Boot, t.Boot)
+				t.TakeProfile(&p)
+				t.Whole, t.Boot = p.Whole, cmp.Or(p.Boot, t.Boot)
 				if len(p.InstanceTypes) > 0 && (!slices.Equal(t.InstanceTypes, p.InstanceTypes) || t.Preemptible != p.Preemptible) {
 					t.Price, t.Preemptible, t.InstanceTypes = p.Price, p.Preemptible, p.InstanceTypes
 				}

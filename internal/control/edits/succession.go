@@ -58,7 +58,7 @@ func (ed Editor) spreadCatalog(d *store.Draft, id catalog.ModelID) {
 func (c succession) wasCopiedTo(types []catalog.Type) bool {
 	return slices.ContainsFunc(types, func(t catalog.Type) bool {
 		old := c.find(&t)
-		return old != nil && slices.Equal(old.Curve, t.Curve)
+		return old != nil && old.SameTimes(&t)
 	})
 }
 

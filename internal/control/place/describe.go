@@ -31,18 +31,19 @@ func (q Queries) Costing(times float64) Queries {
 
 // BatchesOf describes how a type scores a workload.
 func BatchesOf(t *catalog.Type, w *catalog.Workload) Batches {
+	curve := t.CurveFor(w.MeanSize())
 	within := func(share float64) int {
-		return max(t.Curve.Largest(time.Duration(share*float64(w.ShortestDeadline()))), t.Curve.Quickest().Products)
+		return max(curve.Largest(time.Duration(share*float64(w.ShortestDeadline()))), curve.Quickest().Products)
 	}
 	full := within(batchShare)
-	if long := within(longBatchShare); t.Curve.Rate(long) > longBatchGain*t.Curve.Rate(full) {
+	if long := within(longBatchShare); curve.Rate(long) > longBatchGain*curve.Rate(full) {
 		full = long
 	}
 	b := Batches{Slots: t.Slots, Full: float64(full)}
 	// The overhead is read off the line through a full batch and a much shorter one.
 	short := max(1, full/8)
-	if each := (t.Curve.Time(full) - t.Curve.Time(short)).Seconds() / float64(max(1, full-short)); each > 0 {
-		b.Overhead = max(0, t.Curve.Time(full).Seconds()/each-b.Full)
+	if each := (curve.Time(full) - curve.Time(short)).Seconds() / float64(max(1, full-short)); each > 0 {
+		b.Overhead = max(0, curve.Time(full).Seconds()/each-b.Full)
 	} else if full > 1 {
 		const flat = 100 // a short batch takes as long as a full one
 		b.Overhead = flat * b.Full

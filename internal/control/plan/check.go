@@ -22,13 +22,13 @@ func CheckDeadline(c *catalog.Catalog, deadline time.Duration) error {
 func CheckDelayed(c *catalog.Catalog, deadline time.Duration, delay catalog.Delay) error {
 	best := &c.Types[0]
 	for i := range c.Types {
-		if t := &c.Types[i]; t.Curve.Quickest().Time < best.Curve.Quickest().Time {
+		if t := &c.Types[i]; t.Quickest() < best.Quickest() {
 			best = t
 		}
 	}
 	if !meets(best, deadline, delay) {
 		return fmt.Errorf("no type can meet a deadline of %v: the quickest batch takes %v, on %s, and the network is allowed %v",
-			deadline, best.Curve.Quickest().Time, best.Name, rehearsal.Overhead(delay))
+			deadline, best.Quickest(), best.Name, rehearsal.Overhead(delay))
 	}
 	return nil
 }
@@ -85,7 +85,7 @@ func CheckPool(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money, po
 
 // meets reports whether any batch on the type is quick enough for the deadline.
 func meets(t *catalog.Type, deadline time.Duration, delay catalog.Delay) bool {
-	return t.Curve.Quickest().Time+rehearsal.Overhead(delay) <= deadline
+	return t.Quickest()+rehearsal.Overhead(delay) <= deadline
 }
 
 // CheckZoneInsurance fails if there is nothing that Request.InsureZone could do.
@@ -105,9 +105,9 @@ func FewestMachines(t *catalog.Type, w *catalog.Workload) (n int) {
 	const usedShare = 0.7 // of the time that the network leaves
 	for _, class := range w.Classes {
 		usable := time.Duration(usedShare * float64(class.Deadline-rehearsal.Overhead(w.Delay)))
-		each := t.Limit(usable) * usable.Seconds()
+		each := t.Limit(usable, w.MeanSize()) * usable.Seconds()
 		for _, size := range class.Sizes {
-			if each <= 0 || (t.Whole && t.Curve.Time(size.Products) > usable) {
+			if each <= 0 || (t.Whole && t.Time(size.Products, 1) > usable) {
 				return 0
 			}
 			n = max(n, int(math.Ceil(float64(size.Products)/each)))

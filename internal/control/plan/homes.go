@@ -32,7 +32,7 @@ func (r *Request) kinds(byBatches bool) []int {
 	types, kinds := r.Catalog.Types, make([]int, len(r.Catalog.Types))
 	differ := func(x, y *catalog.Type) bool {
 		return slices.ContainsFunc(r.Workload.Classes, func(c catalog.Class) bool {
-			a, b := x.Curve.Largest(c.Deadline), y.Curve.Largest(c.Deadline)
+			a, b := x.CurveFor(c.MeanSize()).Largest(c.Deadline), y.CurveFor(c.MeanSize()).Largest(c.Deadline)
 			unlikeBatches := max(a, b) > likeBatches*min(a, b)
 			return (byBatches && unlikeBatches) || meets(x, c.Deadline, r.Workload.Delay) != meets(y, c.Deadline, r.Workload.Delay)
 		})

@@ -25,9 +25,9 @@ func (k kairos) coolsDown() bool { return k.policy() == "kairos-guarded" }
 // whole returns the time of one query in one batch on a type, and whether that is in time.
 func (r *Request) whole(t *catalog.Type, c *catalog.Class, products int) (time.Duration, bool) {
 	if most := t.Curve.Max(); products > most {
-		return match.Scale(t.Curve.Time(most), float64(products)/float64(most)), false
+		return match.Scale(t.Time(most, 1), float64(products)/float64(most)), false
 	}
-	takes := t.Curve.Time(products)
+	takes := t.Time(products, 1)
 	return takes, takes+rehearsal.Overhead(r.Workload.Delay) <= c.Deadline
 }
 

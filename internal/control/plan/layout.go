@@ -129,7 +129,7 @@ func (r *Request) depth(n counts) float64 {
 func (r *Request) majorTypes(n counts) (types []int) {
 	products := r.profileLimit(n) * r.Workload.MeanSize()
 	for t, count := range n {
-		if count > 0 && float64(count)*r.Catalog.Types[t].Limit(r.Workload.ShortestDeadline()) > majorShare*products {
+		if count > 0 && float64(count)*r.limitOf(t, r.Workload.ShortestDeadline()) > majorShare*products {
 			types = append(types, t)
 		}
 	}
@@ -143,12 +143,13 @@ func (r *Request) batches(n counts) (batches float64) {
 	}
 	deadline := r.Workload.ShortestDeadline()
 	for i, count := range n {
-		if t := &r.Catalog.Types[i]; t.Limit(deadline) > 0 {
-			size := t.Curve.Best(deadline)
-			if long := t.Curve.Largest(deadline * 3 / 4); long > size && t.Curve.Rate(long) > nearlyBest*t.Curve.Rate(size) {
+		if limit := r.limitOf(i, deadline); limit > 0 {
+			curve := r.Catalog.Types[i].CurveFor(r.Workload.MeanSize())
+			size := curve.Best(deadline)
+			if long := curve.Largest(deadline * 3 / 4); long > size && curve.Rate(long) > nearlyBest*curve.Rate(size) {
 				size = long
 			}
-			batches += float64(count) * t.Limit(deadline) / float64(size)
+			batches += float64(count) * limit / float64(size)
 		}
 	}
 	return batches
@@ -165,7 +166,7 @@ func (r *Request) maxCuts(n counts) float64 {
 		// A part that lacked the type would be rehearsed without it, however much of the pool it is.
 		cuts = min(cuts, float64(n[t]))
 		if !r.Catalog.Whole() {
-			cuts = min(cuts, products*deadline.Seconds()*gatherShare/float64(r.Catalog.Types[t].Curve.Best(deadline)))
+			cuts = min(cuts, products*deadline.Seconds()*gatherShare/float64(r.Catalog.Types[t].CurveFor(r.Workload.MeanSize()).Best(deadline)))
 		}
 	}
 	return cuts

@@ -99,7 +99,7 @@ func (r *Request) idealStreams() []stream {
 		})
 	}
 	return r.streams(func(t int, deadline time.Duration) float64 {
-		return r.speed(t) * r.Catalog.Types[t].Limit(match.Scale(deadline, r.speed(t)))
+		return r.speed(t) * r.limitOf(t, match.Scale(deadline, r.speed(t)))
 	})
 }
 
@@ -117,13 +117,13 @@ func (r *Request) practical(share float64) model {
 	batch := func(i int, deadline time.Duration) time.Duration {
 		length, room := longest(i, deadline)
 		// A type whose quickest batch needs more than that is still of use.
-		return max(length, min(room, r.Catalog.Types[i].Curve.Quickest().Time))
+		return max(length, min(room, r.Catalog.Types[i].Quickest()))
 	}
 	if r.Sharing.Models > 0 {
 		return r.mixed(batch)
 	}
 	return r.flow(func(i int, deadline time.Duration) float64 {
-		return r.speed(i) * r.Catalog.Types[i].Limit(batch(i, deadline)) / (1 + r.Reserve)
+		return r.speed(i) * r.limitOf(i, batch(i, deadline)) / (1 + r.Reserve)
 	})
 }
 
@@ -137,6 +137,11 @@ func (m model) only(typeIndex int) model {
 		}
 		return m(p, machines)
 	}
+}
+
+// limitOf returns the most products a second that one machine serves by its profile, in batches that take at most longest.
+func (r *Request) limitOf(typeIndex int, longest time.Duration) float64 {
+	return r.Catalog.Types[typeIndex].Limit(longest, r.Workload.MeanSize())
 }
 
 // speed is how fast the type's machines have been measured to run, as a multiple of its profile.

@@ -151,7 +151,7 @@ func (r *Request) speedDeviation(n counts) float64 {
 	var sum, variance float64
 	for i, count := range n {
 		t := &r.Catalog.Types[i]
-		each := t.Limit(r.Workload.ShortestDeadline())
+		each := r.limitOf(i, r.Workload.ShortestDeadline())
 		sum += float64(count) * each
 		variance += float64(count) * each * each * t.SpeedSpread * t.SpeedSpread / 3
 	}

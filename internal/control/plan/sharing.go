@@ -94,9 +94,9 @@ func (r *Request) mixed(longest func(typeIndex int, deadline time.Duration) time
 		for _, s := range r.streams(func(i int, deadline time.Duration) float64 {
 			t, length := &r.Catalog.Types[i], longest(i, deadline)
 			if r.Sharing.Models > 1 {
-				length = min(length, t.Curve.Time(int(math.Ceil(place.BatchesOf(t, r.Workload).Size(queries, load)))))
+				length = min(length, t.CurveFor(queries.Mean).Time(int(math.Ceil(place.BatchesOf(t, r.Workload).Size(queries, load)))))
 			}
-			return r.speed(i) * t.Limit(length) / (1 + r.Reserve)
+			return r.speed(i) * r.limitOf(i, length) / (1 + r.Reserve)
 		}) {
 			s.products /= sharingTiers
 			streams = joinStream(streams, s)

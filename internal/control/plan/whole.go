@@ -40,7 +40,7 @@ func (r *Request) wholeStreams(longest func(t int, deadline time.Duration) (shou
 			var seconds float64
 			var most time.Duration
 			for _, size := range sizes[k] {
-				takes := r.Catalog.Types[t].Curve.Time(size.Products)
+				takes := r.Catalog.Types[t].Time(size.Products, 1)
 				seconds, most = seconds+size.Weight*takes.Seconds(), max(most, takes)
 			}
 			if should, may := longest(t, k.deadline); most <= may && seconds > 0 {

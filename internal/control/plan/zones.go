@@ -165,7 +165,7 @@ func (g *grouping) weight(member int) float64 {
 // products is the limit of one machine in products a second, at the longest deadline.
 func (r *Request) products(typeIndex int) float64 {
 	longest := slices.MaxFunc(r.Workload.Classes, func(a, b catalog.Class) int { return cmp.Compare(a.Deadline, b.Deadline) })
-	return r.speed(typeIndex) * r.Catalog.Types[typeIndex].Limit(longest.Deadline)
+	return r.speed(typeIndex) * r.limitOf(typeIndex, longest.Deadline)
 }
 
 // CrossingPrice returns what it costs an hour to send one product a second to another zone, with its part of the query's own

@@ -172,7 +172,7 @@ func (s *Settings) RatedPart(r Rating) float64 {
 		if !measured {
 			speed = 1
 		}
-		capacity += float64(r.Healthy[t.Name]) * speed * t.Limit(longest)
+		capacity += float64(r.Healthy[t.Name]) * speed * t.Limit(longest, s.Workload.MeanSize())
 	}
 	if capacity == 0 {
 		return 0

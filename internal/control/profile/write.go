@@ -23,6 +23,9 @@ func YAML(c *catalog.Catalog) string {
 		points[i] = fmt.Sprintf("[%d, %.3f]", p.Products, 1000*max(p.Time, time.Microsecond).Seconds())
 	}
 	fmt.Fprintf(&b, "    curve: [%s]\n    noise_cv: %.3f\n", strings.Join(points, ", "), t.NoiseCV)
+	if t.QueryTime > 0 {
+		fmt.Fprintf(&b, "    query_time: %v\n", t.QueryTime.Round(100*time.Nanosecond))
+	}
 	if t.Whole {
 		b.WriteString("    whole: true\n")
 	}

@@ -103,14 +103,14 @@ type Request struct {
 type Runs struct {
 	catalog.ModelID
 	Features int `json:"features,omitempty"`
-	// Profile, if set, has the slots, curve, noise and burst that the type has with this version.
+	// Profile, if set, has the slots, times, noise and burst that the type has with this version.
 	Profile *catalog.Type `json:"profile,omitempty"`
 }
 
 // On returns a type as it performs with this version.
 func (r *Runs) On(t catalog.Type) catalog.Type {
 	if p := r.Profile; p != nil {
-		t.Slots, t.Curve, t.NoiseCV, t.Burst = p.Slots, p.Curve, p.NoiseCV, p.Burst
+		t.TakeProfile(p)
 	}
 	return t
 }

@@ -43,29 +43,30 @@ func costOf(s *store.Settings, m *store.Model, v *store.ModelVersion, speed hold
 	}
 	for i := range s.Catalog.Types {
 		t := &s.Catalog.Types[i]
-		own, batches := t.Curve.Costing(speed.Cost, speed.Tilt), place.BatchesOf(t, w)
+		own, batches := t.Costing(speed.Cost, speed.Tilt), place.BatchesOf(t, w)
+		listed, stretched := t.CurveFor(w.MeanSize()), own.CurveFor(w.MeanSize())
 		switch {
 		case whole && poolIsWhole:
-			cost = max(cost, wholeRate(t.Curve, w)/wholeRate(own, w))
+			cost = max(cost, wholeRate(t, w)/wholeRate(own, w))
 		case whole:
-			cost = max(cost, t.Curve.Rate(int(batches.Full))/wholeRate(own, w))
+			cost = max(cost, listed.Rate(int(batches.Full))/wholeRate(own, w))
 		case poolIsWhole:
 			onEachCopy := m.Planned(m.Traffic, v) * w.MeanSize() / float64(max(place.SafeCopies, m.MinZones, len(s.ClientZones)))
-			cost = max(cost, wholeRate(t.Curve, w)/own.Rate(int(batches.Size(place.QueriesOf(w), onEachCopy))))
+			cost = max(cost, wholeRate(t, w)/stretched.Rate(int(batches.Size(place.QueriesOf(w), onEachCopy))))
 		default: // a quiet model's batch is one query, and a busy one's is full, so the dearer of those counts
 			size := int(w.MeanSize())
-			cost = max(cost, speed.Cost, t.Curve.Rate(size)/own.Rate(size))
+			cost = max(cost, speed.Cost, listed.Rate(size)/stretched.Rate(size))
 		}
 	}
 	return cost
 }
 
 // wholeRate returns the products a second that one slot scores, if each of a workload's queries is a batch.
-func wholeRate(curve catalog.Curve, w *catalog.Workload) float64 {
+func wholeRate(t *catalog.Type, w *catalog.Workload) float64 {
 	seconds := 0.0
 	for _, class := range w.Classes {
 		for _, size := range class.Sizes {
-			seconds += class.Share * size.Weight * curve.Time(size.Products).Seconds()
+			seconds += class.Share * size.Weight * t.Time(size.Products, 1).Seconds()
 		}
 	}
 	return w.MeanSize() / seconds

@@ -28,5 +28,5 @@ func (f *follower) followUnshared(d *store.Draft) {
 
 // takesACallEach reports whether a shared model's queries go whole, or by its inputs seldom share a call, and can be rated as if they went so.
 func takesACallEach(s *store.Settings, m *store.Model, signature *tensor.Signature) bool {
-	return signature.Whole || (signature.SeldomShares() && !s.Catalog.Types[0].Curve.MustSplit(&m.Traffic.Workload))
+	return signature.Whole || (signature.SeldomShares() && !s.Catalog.Types[0].MustSplit(&m.Traffic.Workload))
 }

@@ -73,7 +73,8 @@ func (s *Settings) Runs(machineType string) *provider.Runs {
 	}
 	r := &provider.Runs{ModelID: catalog.ModelID{Model: m.Name, Version: v.Version}, Features: m.Features}
 	if t := s.Catalog.Find(machineType); v.Profiled && t != nil {
-		r.Profile = &catalog.Type{Slots: t.Slots, Curve: t.Curve, NoiseCV: t.NoiseCV, Burst: t.Burst}
+		r.Profile = new(catalog.Type)
+		r.Profile.TakeProfile(t)
 	}
 	return r
 }

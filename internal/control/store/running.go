@@ -94,8 +94,9 @@ func withOwnProfiles(types, others []catalog.Type) (_ []catalog.Type, differ boo
 	c := catalog.Catalog{Types: slices.Clone(types)}
 	for _, p := range others {
 		if t := c.Type(p.Name); t != nil {
-			differ = differ || t.Slots != p.Slots || !slices.Equal(t.Curve, p.Curve)
-			t.Slots, t.Curve, t.NoiseCV, t.Burst, t.Whole = p.Slots, p.Curve, p.NoiseCV, p.Burst, p.Whole
+			differ = differ || t.Slots != p.Slots || !t.SameTimes(&p)
+			t.TakeProfile(&p)
+			t.Whole = p.Whole
 		}
 	}
 	return c.Types, differ

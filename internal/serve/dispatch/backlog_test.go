@@ -25,7 +25,7 @@ func TestAFavoredTenantsBacklogDoesNotStandForGood(t *testing.T) {
 		r.world.RunFor(2 * time.Second)
 		c, w := &r.snapshot.Catalog, &r.snapshot.Workload
 		rating := plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 1}, plan.Pool{"cpu": machines})
-		r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline), 25, serverDeadline, 12*time.Second)
+		r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline, 1), 25, serverDeadline, 12*time.Second)
 		if share := r.offer(0.4*rating, 10*time.Second, 20); share < 0.99 {
 			t.Errorf("seed %d: %.3f are in time", seed, share)
 		}

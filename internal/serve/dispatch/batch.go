@@ -167,8 +167,8 @@ func (w *worker) sendProbe(now time.Duration, h *holding, products int, frame *w
 func (w *worker) send(now time.Duration, b *batch, frame *wire.Batch) {
 	m := w.machine
 	b.machine, b.sent, b.hedged = m, now, false
-	b.takes = w.predict(b.holding, b.products)
-	b.ticket = m.BookAs(w.profileOf(b.holding), now, b.products)
+	b.ticket = m.BookAs(w.profileOf(b.holding), now, b.products, len(frame.Parts))
+	b.takes = m.LastTakes()
 	frame.ID, frame.Sent, frame.FlushDelay, frame.Notes = b.id, now, m.FlushDelay, m.Notes(now)
 	frame.Version = b.holding.key
 	frame.Send(w.conn)

@@ -26,7 +26,7 @@ func besideRejections(t *testing.T, seed uint64, every int) float64 {
 	c.Types[0].Curve = catalog.Curve{{Products: 1, Time: 13 * ms}, {Products: 200, Time: 40 * ms}}
 	rating := plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 1}, plan.Pool{"cpu": machines})
 	r.snapshot.Tenants = config.Tenants{{Name: config.DefaultTenant, Weight: 3}, {Name: "noisy", Weight: 1, TokenHash: auth.Hash(token), Salt: 1}}
-	r.snapshot.RatedPart = rating * w.MeanSize() / (machines * c.Types[0].Limit(serverDeadline))
+	r.snapshot.RatedPart = rating * w.MeanSize() / (machines * c.Types[0].Limit(serverDeadline, 1))
 	r.publish()
 	r.world.RunFor(100 * ms)
 	r.addBackends(map[string]int{"cpu": machines}, 0, func(env node.Env, b *machine.Backend) worker.Backend {

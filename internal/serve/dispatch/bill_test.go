@@ -57,7 +57,7 @@ func TestATenantsRejectedQueriesDontTakeAnothersShare(t *testing.T) {
 	c, w := &r.snapshot.Catalog, &r.snapshot.Workload
 	rating := plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 1}, plan.Pool{"cpu": machines})
 	// By their products, its queries are under a hundredth of its share.
-	r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline), 200, serverDeadline, 12*time.Second)
+	r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline, 1), 200, serverDeadline, 12*time.Second)
 	r.offer(0.2*rating, 2*time.Second, 20)
 	if share := r.offer(0.2*rating, 8*time.Second, 20); share < 0.99 {
 		t.Errorf("a tenant within its share has %.3f in time", share)
@@ -83,7 +83,7 @@ func trickle(t *testing.T, takes time.Duration) {
 		r.world.RunFor(2 * time.Second)
 		c, w := &r.snapshot.Catalog, &r.snapshot.Workload
 		rating := plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 1}, plan.Pool{"cpu": machines})
-		r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline), 25, serverDeadline, 12*time.Second)
+		r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline, 1), 25, serverDeadline, 12*time.Second)
 		if share := r.offer(0.4*rating, 10*time.Second, 20); share < 0.99 {
 			t.Errorf("seed %d: a tenant within its share has %.3f in time", seed, share)
 		}
@@ -95,7 +95,7 @@ func TestATenantsSmallWholeQueriesDontTakeAnothersShare(t *testing.T) {
 	r := newListwise(t, policy.Default, machines, onTime)
 	c, w := &r.snapshot.Catalog, &r.snapshot.Workload
 	rating := plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 1}, plan.Pool{"cpu": machines})
-	r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline), 4*rating, serverDeadline, 12*time.Second)
+	r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline, 1), 4*rating, serverDeadline, 12*time.Second)
 	r.offer(0.4*rating, 2*time.Second, wholeSizes...)
 	if share := r.offer(0.4*rating, 8*time.Second, wholeSizes...); share < 0.99 {
 		t.Errorf("a tenant within its share has %.3f in time", share)

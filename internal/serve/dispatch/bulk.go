@@ -27,7 +27,7 @@ func (v *version) isTooBulkyToSplit(q *query) bool {
 	}
 	m := v.machines[0].machine
 	parts := q.Size / max(1, min(m.Within(min(q.limit, q.d.shortest)/2), m.Type.Curve.Max()))
-	return m.Type.Curve.Time(q.Size) <= q.limit/2 || parts*int(q.repeatedBytes) > mostRepeatedBytes
+	return m.Type.Time(q.Size, 1) <= q.limit/2 || parts*int(q.repeatedBytes) > mostRepeatedBytes
 }
 
 // expectBulk lets a simulated version's policy take queries whole, from the first that needs it. Until then no query pays for that.

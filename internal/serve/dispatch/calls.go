@@ -101,7 +101,7 @@ func (v *version) isRatedWhole(w *worker) bool {
 	if v == nil || v.calls == nil {
 		return false
 	}
-	return v.calls.ratedWhole && !w.machine.Type.Curve.MustSplit(v.workload)
+	return v.calls.ratedWhole && !w.machine.Type.MustSplit(v.workload)
 }
 
 // reportCalls has the controllers told if more or fewer of a machine's queries now take a call each.

@@ -27,7 +27,7 @@ func twoTenants(t *testing.T, seed uint64, machines int, first, second float64, 
 	c.Types[0].Curve[1].Products = 200
 	rating := plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 1}, plan.Pool{"cpu": machines})
 	r.snapshot.Tenants = config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: token, Weight: 1, TokenHash: auth.Hash(token), Salt: 1}}
-	r.snapshot.RatedPart = rating * w.MeanSize() / (float64(machines) * c.Types[0].Limit(serverDeadline))
+	r.snapshot.RatedPart = rating * w.MeanSize() / (float64(machines) * c.Types[0].Limit(serverDeadline, 1))
 	r.publish()
 	r.world.RunFor(100 * ms)
 	r.addBackends(map[string]int{"cpu": machines}, 0, func(env node.Env, b *machine.Backend) worker.Backend {

@@ -33,13 +33,12 @@ func (h *holding) stretchProfile(t *catalog.Type) {
 			return
 		}
 	}
-	h.stretched = new(*t)
-	h.stretched.Curve = t.Curve.Costing(h.cost.cost, h.cost.tilt)
+	h.stretched = t.Costing(h.cost.cost, h.cost.tilt)
 }
 
 func (w *worker) profileOf(h *holding) *catalog.Type { return cmp.Or(h.stretched, w.machine.Type) }
 
-// predict returns the mean time of a batch of one of the machine's versions.
+// predict returns the mean time of a batch that holds one query, for one of the machine's versions.
 func (w *worker) predict(h *holding, products int) time.Duration {
-	return match.Scale(w.profileOf(h).Curve.Time(products), w.machine.Slowness())
+	return match.Scale(w.profileOf(h).Time(products, 1), w.machine.Slowness())
 }

@@ -33,5 +33,16 @@ func (w *worker) deadlines() deadlines {
 	return own
 }
 
+// querySize returns the mean products of the queries that the machine serves. One that is shared is counted by the cluster's.
+func (w *worker) querySize() float64 {
+	switch {
+	case w.machine.Type.QueryTime == 0:
+		return 1 // it makes no difference, and this is asked after each batch
+	case len(w.held) == 1 && w.held[0].version != nil:
+		return w.held[0].version.workload.MeanSize()
+	}
+	return w.d.snapshot.Workload.MeanSize()
+}
+
 // share returns that share of the machine's shortest deadline.
 func (w *worker) share(of float64) time.Duration { return match.Scale(w.deadlines().shortest, of) }

@@ -40,7 +40,7 @@ func newDebutRig(t *testing.T, seed uint64, fault func(seat int, j *worker.Job) 
 // offerShare sends each model queries of 50 products, which together come to that share of the machines' limit.
 func (r *sharedRig) offerShare(share float64, length time.Duration) {
 	const products = 50
-	qps := share * float64(len(r.boxes)) * r.boxes[0].kind.Limit(deadline) / products / float64(len(r.snapshot.Models))
+	qps := share * float64(len(r.boxes)) * r.boxes[0].kind.Limit(deadline, 1) / products / float64(len(r.snapshot.Models))
 	for model := range r.snapshot.Models {
 		r.offer(stream{model: model, qps: qps, products: products, until: length})
 	}

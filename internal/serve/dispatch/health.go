@@ -58,15 +58,15 @@ func (w *worker) state(now time.Duration, retired bool) config.MachineState {
 // A type whose profile barely fits the assumed deadlines is never too slow, since it may still fit the real ones.
 func (w *worker) tooSlow() bool {
 	m, longest := w.machine, w.deadlines().longest
-	return m.Quickest()+2*w.path.link.Hop > longest && 2*m.Type.Curve.Quickest().Time < longest && !w.holdsOneWithin(longest)
+	return m.Quickest()+2*w.path.link.Hop > longest && 2*m.Type.Quickest() < longest && !w.holdsOneWithin(longest)
 }
 
 // holdsOneWithin reports whether some version's shortest batch would be back in time. On a shared machine a version may take a
 // hundredth of what the type's curve says, so that one slow batch of it would otherwise have the machine ejected.
 func (w *worker) holdsOneWithin(deadline time.Duration) bool {
-	slowness := float64(w.machine.Quickest()) / float64(w.machine.Type.Curve.Quickest().Time)
+	slowness := float64(w.machine.Quickest()) / float64(w.machine.Type.Quickest())
 	for _, h := range w.held {
-		if match.Scale(w.profileOf(h).Curve.Quickest().Time, slowness)+2*w.path.link.Hop < deadline {
+		if match.Scale(w.profileOf(h).Quickest(), slowness)+2*w.path.link.Hop < deadline {
 			return true
 		}
 	}
@@ -99,8 +99,8 @@ func (w *worker) report(state config.MachineState) {
 // because fewer products fit in a batch, and share the batch's fixed cost. A batch gets about half of the deadline.
 func (w *worker) speed() float64 {
 	strength, t, batch := w.strength(), w.machine.Type, w.deadlines().longest/2
-	if usual := t.Limit(batch); w.config.Slow && usual > 0 {
-		return strength * t.Limit(match.Scale(batch, strength)) / usual
+	if usual := t.Limit(batch, w.querySize()); w.config.Slow && usual > 0 {
+		return strength * t.Limit(match.Scale(batch, strength), w.querySize()) / usual
 	}
 	return strength
 }

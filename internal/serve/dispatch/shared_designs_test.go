@@ -25,7 +25,7 @@ var (
 
 const floodedModel = 79
 
-func (b *sharedBox) limit() float64 { return b.kind.Limit(deadline) }
+func (b *sharedBox) limit() float64 { return b.kind.Limit(deadline, 1) }
 
 func (b *sharedBox) planned() (share, gigabytes float64) {
 	for _, v := range b.order.Versions {

@@ -324,7 +324,7 @@ func (t *division) review(d *Dispatcher, workload *catalog.Workload, of *track) 
 	for _, c := range workload.Classes {
 		t.largest = max(t.largest, c.Sizes[len(c.Sizes)-1].Products)
 	}
-	t.prices.Reset(t.pool.Deadline)
+	t.prices.Reset(t.pool.Deadline, workload.MeanSize())
 	for _, w := range d.workers {
 		if w.serving && (of == nil || w.servesTrack(of)) {
 			t.prices.Add(w.machine.Type, d.usualLink.Transit())

@@ -83,8 +83,8 @@ func (vs *versions) add(w *worker, h *holding) {
 	v, m := vs.list[i], w.machine
 	h.version = v
 	h.stretchProfile(m.Type)
-	h.profiled = max(w.profileOf(h).Limit(v.deadlines.longest), 1)
-	h.speed = h.profiled / max(m.Type.Limit(v.deadlines.longest), 1)
+	h.profiled = max(w.profileOf(h).Limit(v.deadlines.longest, v.workload.MeanSize()), 1)
+	h.speed = h.profiled / max(m.Type.Limit(v.deadlines.longest, v.workload.MeanSize()), 1)
 	v.machines, v.capacity = append(v.machines, w), v.capacity+h.profiled
 	v.slots += m.Type.Slots
 	if sharer, shares := v.Policy.(match.Sharer); shares {

@@ -22,7 +22,7 @@ func TestATenantsLongWholeQueriesLeaveAnotherItsSlots(t *testing.T) {
 		c.Types[0].Curve[1].Products = 250 // so that the largest query holds a slot for 0.8 s
 		r.publish()
 		rating := plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 1}, plan.Pool{"cpu": machines})
-		r.addNoisyTenant(rating, float64(machines)*c.Types[0].Limit(serverDeadline), 0, 0, 0)
+		r.addNoisyTenant(rating, float64(machines)*c.Types[0].Limit(serverDeadline, 1), 0, 0, 0)
 		client, scored, late := r.start(node.Client, "long"), 0, 0
 		router := route.New(client, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Token: "noisy", Done: func(res *route.Result) {
 			if res.Outcome == wire.Predicted {

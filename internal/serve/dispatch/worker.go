@@ -285,11 +285,13 @@ func (w *worker) countServing(on bool) {
 }
 
 // profiled is the capacity of its profile.
-func (w *worker) profiled() float64 { return max(w.machine.Type.Limit(w.deadlines().longest), 1) }
+func (w *worker) profiled() float64 {
+	return max(w.machine.Type.Limit(w.deadlines().longest, w.querySize()), 1)
+}
 
 // capacity is in products a second.
 func (w *worker) capacity() float64 {
-	return w.machine.Type.Limit(w.deadlines().longest) * w.machine.Strength()
+	return w.machine.Type.Limit(w.deadlines().longest, w.querySize()) * w.machine.Strength()
 }
 
 // weigh brings the machine's part of the cell's capacity up to date.

@@ -10,7 +10,7 @@ import (
 // newSharedDriver returns a machine that has run a version with a profile of its own.
 func newSharedDriver(actual *catalog.Type) *driver {
 	d := newDriver(box(1, 0), actual, 1)
-	d.Cancel(d.BookAs(box(1, 0), 0, 1), 0)
+	d.Cancel(d.BookAs(box(1, 0), 0, 1, 1), 0)
 	return d
 }
 

@@ -20,7 +20,7 @@ func TestNoBatchTimesMakeAnEstimateMeaningless(t *testing.T) {
 		for batch := range 100 {
 			size := 1 + 499*random.IntN(2)
 			now = max(now, m.CooldownUntil())
-			ticket, took := m.Book(now, size), Scale(curve.Time(size), multiples[random.IntN(len(multiples))])
+			ticket, took := m.Book(now, size, 1), Scale(curve.Time(size), multiples[random.IntN(len(multiples))])
 			m.Finish(ticket, now, now+took)
 			now += took
 			if s := m.Strength(); !(s > 0) || math.IsInf(s, 0) || !(m.Noise() >= minNoise) {

@@ -51,7 +51,7 @@ func TestAStallOfALightModelLeavesItsMachineAsItWas(t *testing.T) {
 		for range c.rounds {
 			var tickets []match.Ticket
 			for range c.slots {
-				tickets = append(tickets, m.BookAs(&light, now, 10))
+				tickets = append(tickets, m.BookAs(&light, now, 10, 1))
 			}
 			for _, ticket := range tickets {
 				m.Finish(ticket, now, now+stall)
@@ -92,7 +92,7 @@ func TestTwoColdBatchesDoNotMarkAnIdleMachineAsSlow(t *testing.T) {
 // probeIfCold does as a dispatcher does after each result.
 func (d *driver) probeIfCold() {
 	if d.MayBeCold() {
-		ticket, start := d.Book(d.now, 16), d.now
+		ticket, start := d.Book(d.now, 16, 1), d.now
 		d.now += match.Scale(d.Type.Curve.Time(16), d.speed)
 		d.FinishProbe(ticket, start, d.now)
 	}

@@ -95,15 +95,15 @@ func (m *Machine) Prefetch() {
 // TrustProfile turns learning off, so that the lab can measure what learning is worth.
 func (m *Machine) TrustProfile() { m.learningOff, m.pace = true, newPace(m.Type) }
 
-// Predict returns the mean time of a batch of n products on this machine.
-func (m *Machine) Predict(n int) time.Duration { return Scale(m.Type.Curve.Time(n), m.Slowness()) }
+// Predict returns the mean time of a batch on this machine that holds n products of one query.
+func (m *Machine) Predict(n int) time.Duration { return Scale(m.Type.Time(n, 1), m.Slowness()) }
 
 // Slowness is the multiple of the profile's time that its next batch is expected to take.
 func (m *Machine) Slowness() float64 { return m.pace.expected() }
 
-// Within returns the most products that the machine is expected to score in that time.
+// Within returns the most products of one query that the machine is expected to score in that time.
 func (m *Machine) Within(d time.Duration) int {
-	return m.Type.Curve.Largest(Scale(d, 1/m.pace.expected()))
+	return m.Type.Curve.Largest(Scale(d, 1/m.pace.expected()) - m.Type.QueryTime)
 }
 
 // Caution is the multiple of the profile's time that all but a few batches stay within.
@@ -152,6 +152,9 @@ func (m *Machine) LastEnd() time.Duration {
 	b := &m.open[len(m.open)-1]
 	return b.start + b.takes
 }
+
+// LastTakes returns how long that batch should take.
+func (m *Machine) LastTakes() time.Duration { return m.open[len(m.open)-1].takes }
 
 // Ending returns the profile's time of the batch that a new one would wait for, or 0 if there is none.
 func (m *Machine) Ending() time.Duration {
@@ -227,15 +230,17 @@ func (m *Machine) BackBy(end, takes time.Duration) time.Duration {
 // Transit is how long all but a few batches spend on the way to the machine and back.
 func (l *Link) Transit() time.Duration { return 2*l.Hop + l.Out + l.Back }
 
-// Book notes that a batch of n products is sent now.
-func (m *Machine) Book(now time.Duration, n int) Ticket { return m.BookAs(m.Type, now, n) }
+// Book notes that a batch of n products, from so many queries or parts of queries, is sent now.
+func (m *Machine) Book(now time.Duration, n, queries int) Ticket {
+	return m.BookAs(m.Type, now, n, queries)
+}
 
 // BookAs is Book for a model version with a profile of its own. The machine's pace is learned against that profile, so a dear
 // model doesn't make it look slow.
-func (m *Machine) BookAs(profile *catalog.Type, now time.Duration, n int) Ticket {
+func (m *Machine) BookAs(profile *catalog.Type, now time.Duration, n, queries int) Ticket {
 	m.tickets++
 	m.estimated = m.estimated || profile != m.Type
-	b := booking{ticket: m.tickets, size: n, arrives: now + m.Link.Hop, start: m.FreeAt(now), profile: profile.Curve.Time(n)}
+	b := booking{ticket: m.tickets, size: n, arrives: now + m.Link.Hop, start: m.FreeAt(now), profile: profile.Time(n, queries)}
 	b.takes = Scale(b.profile, m.pace.expected())
 	m.credit.spend(b.start, b.takes)
 	m.bookLink(now, n)

@@ -43,7 +43,7 @@ func (d *driver) run(span time.Duration, size int) float64 {
 	work := time.Duration(float64(d.Type.Curve.Time(size)) * d.speed)
 	for end := d.now + span; d.now < end; d.batches++ {
 		d.now = max(d.now, d.CooldownUntil())
-		ticket := d.Book(d.now, size)
+		ticket := d.Book(d.now, size, 1)
 		start, finish := d.actual.Run(d.now, work)
 		d.Finish(ticket, start, finish)
 		d.now = finish
@@ -144,7 +144,7 @@ func TestFreeAtFollowsTheMachinesOwnTimeline(t *testing.T) {
 		for _, size := range rapid.SliceOf(rapid.IntRange(1, 1000)).Draw(t, "sizes") {
 			now += time.Duration(rapid.IntRange(0, 20).Draw(t, "gap")) * time.Millisecond
 			predicted := m.FreeAt(now)
-			m.Book(now, size)
+			m.Book(now, size, 1)
 			if start, _ := actual.Run(now, kind.Curve.Time(size)); start != predicted {
 				t.Fatalf("it started at %v, not %v", start, predicted)
 			}
@@ -280,7 +280,7 @@ func TestOnlyAMachineThatStallsOnNewSizesIsKeptToAFew(t *testing.T) {
 			if size != want {
 				cut++
 			}
-			m.Finish(m.Book(now, size), now, now+took)
+			m.Finish(m.Book(now, size, 1), now, now+took)
 			now, seen[size] = now+took, true
 		}
 		if len(seen) > c.maxSizes || cut > c.maxCut || m.Strength() < 0.9 {

@@ -40,7 +40,7 @@ func (m *Machine) Inherit(now time.Duration, a *wire.Attach) {
 		if i < m.Type.Slots {
 			running = max(running, m.Predict(r.Products)-r.For)
 			// A machine that is dropped for its silence has had no result to learn from. This batch is the only sign.
-			if multiple := float64(r.For) / float64(m.Type.Curve.Time(r.Products)); multiple > maxStep {
+			if multiple := float64(r.For) / float64(m.Type.Time(r.Products, 1)); multiple > maxStep {
 				m.pace.mean = max(m.pace.mean, multiple)
 				m.pace.refresh()
 			}

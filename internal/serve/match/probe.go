@@ -11,7 +11,7 @@ func (m *Machine) Suspect() bool { return m.pace.caution > 1.05*newPace(m.Type).
 
 // Quickest returns the time that all but a few of its shortest batches stay within.
 func (m *Machine) Quickest() time.Duration {
-	return Scale(m.Type.Curve.Quickest().Time, m.pace.caution)
+	return Scale(m.Type.Quickest(), m.pace.caution)
 }
 
 // FinishProbe is Finish for a probe. One that is quicker than expected replaces what was learned. One that is slow changes

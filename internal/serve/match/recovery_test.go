@@ -38,7 +38,7 @@ func (p *patient) work(span time.Duration, multiple float64) float64 {
 				continue
 			}
 		}
-		ticket, noise := p.Book(p.now, size), math.Exp(p.Type.NoiseCV*p.random.NormFloat64())
+		ticket, noise := p.Book(p.now, size, 1), math.Exp(p.Type.NoiseCV*p.random.NormFloat64())
 		start, end := p.actual.Run(p.now, match.Scale(p.Type.Curve.Time(size), multiple*noise))
 		finish(ticket, start, end)
 		p.now = end
@@ -111,7 +111,7 @@ func TestAHundredfoldSlowdownIsBelievedAfterTwoBatches(t *testing.T) {
 	for range 2 {
 		start := now
 		now += 100 * box.Curve.Time(10)
-		m.Finish(m.Book(start, 10), start, now)
+		m.Finish(m.Book(start, 10, 1), start, now)
 	}
 	if strength := m.Strength(); strength > 0.011 {
 		t.Errorf("it is believed to have %.3f of its speed", strength)

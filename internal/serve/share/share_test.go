@@ -83,7 +83,7 @@ func TestAGreedyAccountLeavesRoomForTheOthers(t *testing.T) {
 func TestAShortDeadlineCostsMore(t *testing.T) {
 	const ms = time.Millisecond
 	var p Prices
-	p.Reset(64 * ms)
+	p.Reset(64*ms, 1)
 	p.Add(&catalog.Type{Slots: 1, Curve: catalog.Curve{{Products: 100, Time: 16 * ms}, {Products: 1600, Time: 64 * ms}}}, 0)
 	for deadline, want := range map[time.Duration]float64{time.Second: 1, 61 * ms: 1, 16 * ms: 4, ms: maxPrice} {
 		if got := p.Of(deadline); math.Abs(got-want) > 1e-9 {
@@ -95,7 +95,7 @@ func TestAShortDeadlineCostsMore(t *testing.T) {
 func TestADeadlineFarUnderTheWorkloadsCostsOnlyWhatItsBatchesLose(t *testing.T) {
 	const ms = time.Millisecond
 	var p Prices
-	p.Reset(5 * time.Second)
+	p.Reset(5*time.Second, 1)
 	p.Add(&catalog.Type{Slots: 1, Curve: catalog.Curve{{Products: 100, Time: 16 * ms}, {Products: 1600, Time: 64 * ms}}}, 0)
 	if got := p.Of(100 * ms); got != 1 {
 		t.Errorf("a product with time for the best batch costs %v", got)

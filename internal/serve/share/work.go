@@ -42,6 +42,7 @@ func Variance(w *catalog.Workload) float64 {
 // short batches, in which the machines score fewer products a second.
 type Prices struct {
 	shortest, transit time.Duration
+	querySize         float64
 	stock             []stock
 	known             map[time.Duration]float64 // by the deadline's step
 }
@@ -51,13 +52,13 @@ type stock struct {
 	machines float64
 }
 
-// Reset forgets the machines, and takes the workload's shortest deadline.
-func (p *Prices) Reset(shortest time.Duration) {
+// Reset forgets the machines, and takes the workload's shortest deadline and mean query.
+func (p *Prices) Reset(shortest time.Duration, querySize float64) {
 	clear(p.known)
 	if p.known == nil {
 		p.known = map[time.Duration]float64{}
 	}
-	p.shortest, p.transit, p.stock = shortest, 0, p.stock[:0]
+	p.shortest, p.querySize, p.transit, p.stock = shortest, querySize, 0, p.stock[:0]
 }
 
 // Add counts one machine. Transit is the time that a batch spends on its way there and back.
@@ -92,7 +93,7 @@ func (p *Prices) Of(deadline time.Duration) float64 {
 
 func (p *Prices) capacity(deadline time.Duration) (products float64) {
 	for _, s := range p.stock {
-		products += s.machines * s.Limit(deadline-p.transit)
+		products += s.machines * s.Limit(deadline-p.transit, p.querySize)
 	}
 	return products
 }

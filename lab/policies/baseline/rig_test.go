@@ -85,8 +85,8 @@ func (r *rig) Send(m *match.Machine, parts []match.Part) {
 		c.sizes, size, queries = append(c.sizes, p.Count), size+p.Count, append(queries, p.Query)
 	}
 	r.sent, r.departed = append(r.sent, c), r.departed+len(parts)
-	h, ticket := m.Owner.(*catalog.Box), m.Book(r.Now(), size)
-	start, finish := h.Batch(r.Now()+virtual.Hop, size)
+	h, ticket := m.Owner.(*catalog.Box), m.Book(r.Now(), size, 1)
+	start, finish := h.Batch(r.Now()+virtual.Hop, size, 1)
 	if h.Throttled() {
 		r.throttled++
 	}

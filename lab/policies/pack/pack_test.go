@@ -43,7 +43,7 @@ func (l *ledger) Send(m *match.Machine, parts []match.Part) {
 			l.t.Fatalf("a batch of %d products ends at %v, and holds a query that is due at %v", size, finish, p.Query.Deadline)
 		}
 	}
-	m.Book(l.now, size)
+	m.Book(l.now, size, 1)
 }
 
 func randomType(t *rapid.T) catalog.Type {
@@ -107,7 +107,7 @@ func peakCell(t testing.TB, f match.Factory) (rehearsal.Cell, float64) {
 	}
 	cell, limit := rehearsal.Cell{Catalog: &s.Catalog, Workload: &s.Workload, Policy: f, Counts: []int{8, 6, 60}}, 0.0
 	for i, n := range cell.Counts {
-		limit += float64(n) * s.Catalog.Types[i].Limit(s.Workload.Classes[0].Deadline) / s.Workload.MeanSize()
+		limit += float64(n) * s.Catalog.Types[i].Limit(s.Workload.Classes[0].Deadline, 1) / s.Workload.MeanSize()
 	}
 	return cell, limit
 }

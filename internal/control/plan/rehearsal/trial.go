@@ -125,10 +125,10 @@ func (t *trial) start(m *match.Machine, parts []match.Part) {
 	} else {
 		c = new(batch)
 	}
-	c.machine, c.ticket, c.parts = m, m.Book(t.now, products), append(c.parts[:0], parts...)
+	c.machine, c.ticket, c.parts = m, m.Book(t.now, products, len(parts)), append(c.parts[:0], parts...)
 
 	box := m.Owner.(*machine)
-	c.start, c.finish = box.Batch(t.now+m.Link.Hop, products)
+	c.start, c.finish = box.Batch(t.now+m.Link.Hop, products, len(parts))
 	c.back = c.finish + m.FlushDelay + m.Link.Hop
 	heap.Push(&t.running, c)
 	t.judge.ran(box, c, products)

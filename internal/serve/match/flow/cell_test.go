@@ -52,7 +52,7 @@ func (s *sleepers) Send(m *match.Machine, parts []match.Part) {
 	}
 	took := time.Duration(box.speed * float64(m.Type.Curve.Time(size)))
 	box.frees[slot] = start + took
-	s.running = append(s.running, running{m, m.Book(s.now, size), start, start + took})
+	s.running = append(s.running, running{m, m.Book(s.now, size, 1), start, start + took})
 }
 
 // playLargeCell offers a cell of the peak that share of its limit, and counts the batches of the last three seconds.
@@ -109,7 +109,7 @@ func newCellUnder(t *testing.T, policy match.Factory, counts []int) *cell {
 			m := match.NewMachine(&s.Catalog.Types[i], link, 0)
 			m.Owner = &sleeper{1 + m.Type.SpeedSpread*(2*c.random.Float64()-1), make([]time.Duration, m.Type.Slots)}
 			c.policy.Add(m)
-			c.limit += s.Catalog.Types[i].Limit(usualDeadline) / querySize
+			c.limit += s.Catalog.Types[i].Limit(usualDeadline, 1) / querySize
 		}
 	}
 	return c

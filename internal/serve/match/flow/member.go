@@ -42,7 +42,7 @@ func (m *member) remove() {
 }
 
 func (m *member) reweigh() {
-	strength := m.Yield()
+	strength := m.Yield(m.policy.mix.size)
 	m.group.strength, m.strength = m.group.strength+strength-m.strength, strength
 }
 

@@ -24,7 +24,7 @@ type longs struct {
 func (p *policy) takes(q *match.Query) time.Duration {
 	var least time.Duration
 	for i, g := range p.groups {
-		if t := g.Curve.Time(q.Size); i == 0 || t < least {
+		if t := g.Time(q.Size, 1); i == 0 || t < least {
 			least = t
 		}
 	}

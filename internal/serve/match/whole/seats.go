@@ -43,7 +43,7 @@ func (ss *seats) add(m *match.Machine) {
 	if i < 0 {
 		i, ss.groups = len(ss.groups), append(ss.groups, &group{Type: m.Type})
 	}
-	s := &seat{Machine: m, group: ss.groups[i], ready: -node.Never, strength: m.Yield()}
+	s := &seat{Machine: m, group: ss.groups[i], ready: -node.Never, strength: m.Yield(catalog.OneQuery)}
 	ss.of[m], s.group.strength = s, s.group.strength+s.strength
 	heap.Push(s.group, s)
 }
@@ -76,7 +76,7 @@ func (ss *seats) schedule(now time.Duration, s *seat) {
 	if rest := s.CooldownUntil(); rest > frees {
 		s.ready = max(s.ready, rest-l.Hop) // no sooner, since an idle machine starts a batch as it arrives
 	}
-	strength := s.Yield()
+	strength := s.Yield(catalog.OneQuery)
 	s.group.strength, s.strength = s.group.strength+strength-s.strength, strength
 	heap.Fix(s.group, s.index)
 }
@@ -97,7 +97,7 @@ func (ss *seats) upcoming(now time.Duration) []*seat {
 // rate is the queries of that size which the machines score in a second.
 func (ss *seats) rate(products int) (queries float64) {
 	for _, g := range ss.groups {
-		queries += g.strength * float64(g.Slots) * g.SustainedShare() / g.Curve.Time(products).Seconds()
+		queries += g.strength * float64(g.Slots) * g.SustainedShare() / g.Time(products, 1).Seconds()
 	}
 	return queries
 }
@@ -112,12 +112,12 @@ func (s *seat) opens(now time.Duration) time.Duration {
 
 // safeEnd returns when all but a few batches of that size would be back.
 func (s *seat) safeEnd(now time.Duration, products int) time.Duration {
-	return s.opens(now) + s.Link.Out + match.Scale(s.Type.Curve.Time(products), s.Caution()) + s.Link.Hop + s.Link.Back
+	return s.opens(now) + s.Link.Out + match.Scale(s.Type.Time(products, 1), s.Caution()) + s.Link.Hop + s.Link.Back
 }
 
 // bestEnd returns when a batch of that size would be back if the machine were idle, and at least as quick as its profile.
 func (s *seat) bestEnd(now time.Duration, products int) time.Duration {
-	return now + 2*s.Link.Hop + min(s.Type.Curve.Time(products), s.Predict(products))
+	return now + 2*s.Link.Hop + min(s.Type.Time(products, 1), s.Predict(products))
 }
 
 // precedes reports whether a machine is a better choice than another, given when each would end a batch in time.

@@ -55,7 +55,7 @@ type backend struct {
 // spare. A server with no free instance scores a trial batch only after them. If it has hung, the dispatcher finds it silent.
 func (b *backend) busyFor() (left time.Duration) {
 	for _, j := range b.running {
-		left = max(left, j.Started+b.profile.Curve.Time(j.Products)*5/4-b.env.Now())
+		left = max(left, j.Started+b.profile.Time(j.Products, len(j.Parts))*5/4-b.env.Now())
 		if j.Due() != node.Never {
 			left = max(left, min(j.Due()-b.env.Now(), wire.MaxDeadline))
 		}

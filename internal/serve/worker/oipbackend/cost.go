@@ -29,7 +29,7 @@ const (
 
 // costMeter measures a version's wire.Wanted.Cost and Tilt. Trial batches give both, and real ones then correct the cost.
 type costMeter struct {
-	curve      catalog.Curve // the catalog's, with the tilt
+	curve      catalog.Curve // the catalog's for one query, with the tilt
 	cost, tilt float64
 	usual      float64 // the mean seconds of a batch, by curve
 	reported   float64
@@ -95,9 +95,9 @@ func (b *backend) randomRows(products int) []wire.Rows {
 	return parts
 }
 
-// add takes the time of a real batch. Long batches count for more.
-func (c *costMeter) add(products int, took time.Duration) {
-	profiled := c.curve.Time(products).Seconds()
+// add takes the time of a real batch, of which the catalog allows otherQueries for all its queries but one. Long batches count for more.
+func (c *costMeter) add(products int, otherQueries, took time.Duration) {
+	profiled := (c.curve.Time(products) + otherQueries).Seconds()
 	if c.usual == 0 {
 		c.usual = profiled
 	}

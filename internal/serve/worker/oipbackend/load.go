@@ -55,7 +55,7 @@ func (l *loader) load(t *loadTask) loadResult {
 	if b.quickestTrial <= timedFor { // a slower one is timed beside the others' batches, since the dispatcher takes the slots to be free
 		b.slots = l.slots
 	}
-	cost, err := measure(ctx, b.profile.Curve, b.time)
+	cost, err := measure(ctx, b.profile.CurveFor(catalog.OneQuery), b.time)
 	b.slots = l.slots
 	return loadResult{b, cost, setup, err}
 }

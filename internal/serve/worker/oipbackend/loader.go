@@ -271,7 +271,7 @@ func (l *loader) jobEnded(r *replica, j *worker.Job, took time.Duration, err err
 	}
 	r.scored++
 	l.inUseUntil = l.env.Now() + inUseFor
-	r.cost.add(j.Products, took)
+	r.cost.add(j.Products, r.backend.profile.QueryTime*time.Duration(len(j.Parts)-1), took)
 	if r.cost.hasNews(l.env.Now()) {
 		l.reportCost(r)
 	}

@@ -32,7 +32,7 @@ type nameChecks struct {
 
 // takes is how long a check takes. The first few may all have met a stall, which would put the next one off for many minutes.
 func (c *nameChecks) takes(profile *catalog.Type) time.Duration {
-	if profiled := profile.Curve.Time(1); c.made < timings {
+	if profiled := profile.Time(1, 1); c.made < timings {
 		return min(cmp.Or(c.quickest, profiled), profiled)
 	}
 	return c.quickest

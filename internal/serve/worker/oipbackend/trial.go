@@ -50,7 +50,7 @@ const (
 )
 
 func batchDeadline(t *catalog.Type, products int) time.Duration {
-	return batchGrace + batchFactor*t.Curve.Time(products)
+	return batchGrace + batchFactor*t.Time(products, 1)
 }
 
 // qualify returns a backend for a server that is fit to join: by its trial batches, or else by queries that it has scored before.
