@@ -262,7 +262,7 @@ func (p *Policy) review(now time.Duration) {
 		if p.hasRivals() { // a version with two machines needs their slots to free one by one
 			g.flushDelay = 0
 		}
-		g.spare = p.mix.shortest() - p.transit() - match.Scale(g.Curve.Time(g.full.size), g.slowness)
+		g.spare = p.mix.shortest() - p.transit() - match.Scale(g.fullTime, g.slowness)
 		g.lead = 0
 		if p.slots > fewSlots && !p.hasRivals() {
 			g.lead = match.Scale(p.mix.shortest(), leadShare*p.pressure.patience)

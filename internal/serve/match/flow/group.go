@@ -24,6 +24,7 @@ type group struct {
 
 	// Each review sets these.
 	full       fit           // the batch of the present length
+	fullTime   time.Duration // that it takes by the profile
 	slowness   float64       // of the mean machine, as a multiple of the profile's time
 	rate       float64       // of the whole group, in products a second
 	fixedCost  time.Duration // the time that one more batch adds
@@ -71,8 +72,9 @@ func (g *group) resize(length, usable time.Duration, tie float64) {
 	g.slowness = float64(g.machines()) / g.strength
 	limit := match.Scale(usable, 1/g.slowness)
 	g.full = g.fit(match.Scale(length, 1/g.slowness), max(limit, g.table.quickest+g.table.step), tie)
+	g.fullTime = g.Curve.Time(g.full.size)
 	g.rate = g.strength * float64(g.Slots) * g.SustainedShare() * g.full.rate
-	g.fixedCost = max(0, 2*g.Curve.Time(g.full.size/2)-g.Curve.Time(g.full.size))
+	g.fixedCost = max(0, 2*g.Curve.Time(g.full.size/2)-g.fullTime)
 	g.efficient = g.table.timeFor((1 - marginLoss) * g.table.within(limit, 0).rate)
 }
 
@@ -85,7 +87,7 @@ func (g *group) waitShare(usable time.Duration, loss float64) float64 {
 // That needs batches whose noise fits in the flush delay, and traffic that fills them all within it.
 func (g *group) coalesce(usual, shortest time.Duration, throughput float64) {
 	g.flushDelay = min(match.Scale(min(usual, minHorizon/2), flushShare), shortest/8)
-	noise := match.Scale(g.Curve.Time(g.full.size), 2*match.CautionSigmas*g.NoiseCV)
+	noise := match.Scale(g.fullTime, 2*match.CautionSigmas*g.NoiseCV)
 	if g.Slots == 1 || noise > g.flushDelay || float64(g.full.size*g.Slots) > throughput*g.flushDelay.Seconds() {
 		g.flushDelay = 0
 	}

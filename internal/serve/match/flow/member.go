@@ -97,8 +97,8 @@ func (m *member) slot(now time.Duration) slot {
 	s := m.slotAt(now, m.FreeAt(now))
 	if m.InFlight() >= m.Type.Slots {
 		// The running batch's error and the next one's are independent, so they add as squares.
-		next := float64(match.Scale(m.group.Curve.Time(m.group.full.size), match.CautionSigmas*m.Noise()))
-		s.opens += time.Duration(math.Hypot(float64(m.uncertainty()), next) - next)
+		running, next := float64(m.Ending()), float64(m.group.fullTime)
+		s.opens += time.Duration((math.Sqrt(running*running+next*next) - next) * match.CautionSigmas * m.Noise())
 	}
 	return s
 }

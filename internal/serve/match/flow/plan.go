@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/serve/match"
 )
 
@@ -21,6 +22,9 @@ const (
 	// maxPlayed bounds the entries that one admission plays out, ahead of the new one and behind it. So many take the slots
 	// several rounds, and a rate tells their time as well.
 	maxPlayed = 512
+	// Entries aren't played out if the cell's rate would score ampleFactor times their products in time. With deadlines of
+	// seconds, that spares each admission hundreds of batches (journal/quicker-ci.md).
+	ampleFactor = 1.5
 )
 
 // plan plays the queue out on the slots' predicted free times, where one query is too much of the work for a rate to tell.
@@ -64,20 +68,22 @@ func (pl *plan) noteQuery(q *match.Query, admitted bool) {
 func (pl *plan) listSlots(p *Policy, now time.Duration) (running float64) {
 	pl.slots = pl.slots[:0]
 	for _, g := range p.groups {
+		rate := g.full.rate * g.SustainedShare() / float64(time.Second)
 		for m := range g.all {
 			pl.frees = m.AppendFrees(pl.frees[:0], now)
+			first, rest := m.FreeAt(now), m.CooldownUntil()
 			for _, at := range pl.frees {
 				if at > now && p.slots <= fewSlots {
-					running += (at - now).Seconds() * g.full.rate * m.strength * g.SustainedShare()
+					running += float64(at-now) * rate * m.strength
 				}
-				if at > m.FreeAt(now) && at == m.CooldownUntil() {
+				if at > first && at == rest {
 					at += m.Link.Out + turnSlack(m.Link) // a batch isn't sent ahead to a machine that cools down
 				}
-				s := m.slotAt(now, at)
-				if at == m.FreeAt(now) {
-					s = m.slot(now) // as Match will see it, with the error of the batch that runs
+				if at == first {
+					pl.slots = append(pl.slots, m.slot(now)) // as Match will see it, with the error of the batch that runs
+				} else {
+					pl.slots = append(pl.slots, m.slotAt(now, at))
 				}
-				pl.slots = append(pl.slots, s)
 			}
 		}
 	}
@@ -109,6 +115,10 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 	}
 	pl.entries = append(append(append(pl.entries[:0], queued[:index]...), *e), queued[index:]...)
 	p.guard(e, pl.entries[index+1:])
+	backlog, startBy := p.queue.products+e.Count, now+p.transit()+wait
+	if pl.hasAmpleTime(p, pl.entries[index:], backlog, startBy) {
+		return true
+	}
 	pl.order = pl.order[:0]
 	for i := range pl.slots {
 		pl.order = append(pl.order, opening{pl.slots[i].opens, i})
@@ -117,7 +127,7 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 		pl.order.sink(i)
 	}
 	// Entries leave the list as they are planned, and index stays at the new one's place.
-	left, backlog, startBy, waiting := pl.entries, p.queue.products+e.Count, now+p.transit()+wait, true
+	left, waiting := pl.entries, true
 	for index < len(left) {
 		if len(pl.order) == 0 {
 			return false
@@ -127,7 +137,8 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 			return false
 		}
 		taken, from, to := p.fill(s, left, backlog)
-		backlog, waiting = backlog-taken, waiting && left[index].Count == e.Count
+		starts := waiting && left[index].Count != e.Count
+		backlog, waiting = backlog-taken, waiting && !starts
 		copy(left[to-from:], left[:from])
 		left, index = left[to-from:], index-max(0, min(to, index)-from)
 		switch last := len(pl.order) - 1; {
@@ -142,8 +153,31 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 		}
 		pl.order[0].at = s.opens
 		pl.order.sink(0)
+		if starts && pl.hasAmpleTime(p, left[index:], backlog, node.Never) {
+			break
+		}
 	}
 	return true
+}
+
+// hasAmpleTime reports whether a backlog of that many products will plainly be scored before a time, and before the deadline of
+// any of the entries. It counts from when the last slot opens, and leaves out the time of two full batches.
+func (pl *plan) hasAmpleTime(p *Policy, entries []entry, backlog int, by time.Duration) bool {
+	if len(entries) == 0 || backlog <= len(pl.slots)*p.groups[0].full.size/2 {
+		return false // playing so few is as quick
+	}
+	var opens, batch time.Duration
+	for i := range pl.slots {
+		s := &pl.slots[i]
+		if min(s.longest, s.group.hold) < s.group.fullTime {
+			return false // its batches are cut short, so it lacks the cell's rate
+		}
+		opens, batch = max(opens, s.opens), max(batch, match.Scale(s.group.fullTime, s.caution))
+	}
+	for i := range entries {
+		by = min(by, entries[i].deadline)
+	}
+	return ampleFactor*float64(backlog) <= p.capacity*(by-opens-2*batch).Seconds()
 }
 
 // allowForRivals has each slot open later, by the work of its machine's other versions.
@@ -182,7 +216,7 @@ func (pl *plan) overOwed(p *Policy, now time.Duration, e *entry, running float64
 func (p *Policy) scoresBy(now time.Duration, products int, deadline time.Duration) bool {
 	var running time.Duration
 	for _, g := range p.groups {
-		running = max(running, g.Curve.Time(g.full.size))
+		running = max(running, g.fullTime)
 	}
 	return float64(products) <= p.capacity*(deadline-now-p.transit()-running).Seconds()
 }
