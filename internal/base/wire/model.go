@@ -66,6 +66,9 @@ type Model struct {
 	Signature string `json:"signature,omitempty"`
 	// OtherConfig is the digest of a configuration that isn't the version's own. A dispatcher sets it for the machines that have one.
 	OtherConfig string `json:"other_config,omitempty"`
+	// AnyInputs is set only in an answer of the UnknownVersion. It says that the model declares no inputs, which a gateway can't
+	// look up without the version's name.
+	AnyInputs bool `json:"-"`
 }
 
 func (m Model) String() string { return m.Name + "/" + m.Version }
@@ -87,7 +90,7 @@ const modelHeader = 5
 func (m *Model) size() int { return modelHeader + len(m.Name) + len(m.Version) }
 
 func (m *Model) put(b []byte) (rest []byte) {
-	b[0], b[1], b[2], b[3], b[4] = byte(len(m.Name)), byte(len(m.Version)), flag(m.Real), byte(m.Features), byte(m.Scores)
+	b[0], b[1], b[2], b[3], b[4] = byte(len(m.Name)), byte(len(m.Version)), flag(m.Real)|flag(m.AnyInputs)<<1, byte(m.Features), byte(m.Scores)
 	b = b[modelHeader:]
 	b = b[copy(b, m.Name):]
 	return b[copy(b, m.Version):]
@@ -95,10 +98,10 @@ func (m *Model) put(b []byte) (rest []byte) {
 
 func (m *Model) parse(b []byte) (rest []byte, err error) {
 	cutShort := len(b) < modelHeader || len(b) < modelHeader+int(b[0])+int(b[1])
-	if cutShort || b[2] > 1 || Precision(max(b[3], b[4])) > FP64 {
+	if cutShort || b[2] > 3 || Precision(max(b[3], b[4])) > FP64 {
 		return nil, ErrMalformed
 	}
-	m.Real, m.Features, m.Scores = b[2] == 1, Precision(b[3]), Precision(b[4])
+	m.Real, m.AnyInputs, m.Features, m.Scores = b[2]&1 != 0, b[2]&2 != 0, Precision(b[3]), Precision(b[4])
 	rest = takeString(&m.Name, b[modelHeader:], b[0])
 	return takeString(&m.Version, rest, b[1]), nil
 }

@@ -1,6 +1,9 @@
 package dispatch
 
-import "larkspur/internal/base/wire"
+import (
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
+)
 
 // namedBy returns the model as an answer names it. A version that nobody has vouched for still has a name inside the cluster, by
 // which its machines are listed and rated, but no answer claims that name.
@@ -9,7 +12,7 @@ func (v *version) namedBy(n wire.Naming) *wire.Model {
 		return &v.model
 	}
 	unknown := v.model
-	unknown.Version = wire.UnknownVersion
+	unknown.Version, unknown.AnyInputs = wire.UnknownVersion, tensor.SignatureOf(&v.model).TakesAnyInputs()
 	return &unknown
 }
 

@@ -77,23 +77,24 @@ func (s *State) readFor(r *oip.Request, q *route.Query) []wire.Model {
 }
 
 // readForOthers reports whether a request has been scored by a version that joined, or came back, after it was read, and that isn't
-// known to take it in that form. A reply has no signature, so that takes the gateway's present state.
+// known to take it in that form. A reply has no signature, so a named version is looked up in the gateway's present state. An answer
+// that names none says itself whether its model declares inputs.
 func (j *Job) readForOthers(by *wire.Model, state func() *State) bool {
-	expected := func(version string) bool {
-		return slices.ContainsFunc(j.request.readFor, func(m wire.Model) bool { return m.Version == version })
-	}
-	if j.request.readFor == nil || expected(by.Version) {
+	readFor := j.request.readFor
+	if readFor == nil {
 		return false
 	}
-	version := by.Version
-	if version == wire.UnknownVersion { // it may be any
-		version = ""
+	if by.Version == wire.UnknownVersion {
+		isOfItsKind := func(m wire.Model) bool { return takesAnyInputs(m) == by.AnyInputs }
+		return by.AnyInputs != j.request.unchanged && (by.AnyInputs || !slices.ContainsFunc(readFor, isOfItsKind))
 	}
-	s, f := state().resolve(j.request.model, version)
+	if slices.ContainsFunc(readFor, func(m wire.Model) bool { return m.Version == by.Version }) {
+		return false
+	}
+	s, f := state().resolve(j.request.model, by.Version)
 	if f != nil {
 		return true
 	}
-	isOtherKind := func(m wire.Model) bool { return !expected(m.Version) && takesAnyInputs(m) != j.request.unchanged }
-	served := s.candidates(version)
-	return len(served) == 0 || slices.ContainsFunc(served, isOtherKind)
+	served := s.candidates(by.Version)
+	return len(served) == 0 || slices.ContainsFunc(served, func(m wire.Model) bool { return takesAnyInputs(m) != j.request.unchanged })
 }

@@ -50,8 +50,6 @@ func TestAQueryIsNotAnsweredByAVersionOfTheOtherKindThatCameAfterItWasRead(t *te
 		"one that declares no inputs":     {declaring, "2", []wire.Model{declaring, undeclared}, true},
 		"one that declares its inputs":    {undeclared, "1", []wire.Model{declaring, undeclared}, true},
 		"one that is still unheard of":    {declaring, "2", []wire.Model{declaring}, true},
-		"no name, with no newcomer":       {declaring, wire.UnknownVersion, []wire.Model{declaring}, false},
-		"no name, beside a newcomer":      {declaring, wire.UnknownVersion, []wire.Model{declaring, undeclared}, true},
 	} {
 		s := &State{Models: map[string][]wire.Model{"d": c.known}}
 		s.remember(nil)
@@ -61,6 +59,23 @@ func TestAQueryIsNotAnsweredByAVersionOfTheOtherKindThatCameAfterItWasRead(t *te
 		reply := wire.Model{Name: "shop", Version: c.by, Real: true} // which never has a signature
 		if got := j.readForOthers(&reply, func() *State { return s }); got != c.want {
 			t.Errorf("%s: got %v", what, got)
+		}
+	}
+}
+
+// The gateway has yet to hear of the version that has come back, and its answer names none.
+func TestAnAnswerThatNamesNoVersionCountsOnlyIfTheQueryWasReadForItsKind(t *testing.T) {
+	for _, readFor := range []wire.Model{declaring, undeclared} {
+		for _, byAnyInputs := range []bool{false, true} {
+			s := &State{Models: map[string][]wire.Model{"d": {readFor}}}
+			s.remember(nil)
+			s.divide(nil)
+			j := new(Job)
+			j.request.model, j.request.readFor, j.request.unchanged = Model, []wire.Model{readFor}, takesAnyInputs(readFor)
+			reply := wire.Model{Name: "shop", Version: wire.UnknownVersion, Real: true, AnyInputs: byAnyInputs}
+			if refused := j.readForOthers(&reply, func() *State { return s }); refused != (byAnyInputs != takesAnyInputs(readFor)) {
+				t.Errorf("a query that was read for version %s has the answer of %+v refused: %v", readFor.Version, reply, refused)
+			}
 		}
 	}
 }
