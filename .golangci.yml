@@ -20,7 +20,7 @@ linters:
           allow: [larkspur/internal/base]
         roles:
           files:
-            - "${config-path}/internal/serve/{dispatch,worker,route,registrar,uplink}/**"
+            - "${config-path}/internal/serve/{dispatch,ingress,worker,route,registrar,uplink}/**"
             - "${config-path}/internal/control/{controller,store,edits,presence,fleet,rebuild,realmodel,observe,reserve,provider,consensus}/**"
             - "!${config-path}/internal/serve/worker/oipbackend/**"
             - "!$test"
@@ -32,6 +32,14 @@ linters:
             - {pkg: larkspur/internal/control/dashboard, desc: a role knows nothing of the edges}
             - {pkg: larkspur/internal/control/metrics, desc: a role knows nothing of the edges}
             - {pkg: larkspur/internal/control/profile, desc: a role knows nothing of the edges}
+        cell:
+          files: ["${config-path}/internal/serve/dispatch/**", "!$test"]
+          deny: [{pkg: larkspur/internal/serve/registrar, desc: only the ingress stage wins IDs}]
+        ingress:
+          files: ["${config-path}/internal/serve/ingress/**", "!$test"]
+          list-mode: lax
+          deny: [{pkg: larkspur/internal/serve/, desc: the ingress stage reaches cells and protocols only through its interfaces}]
+          allow: [larkspur/internal/serve/registrar]
         decisions:
           files: ["${config-path}/internal/{control/plan,control/place,serve/policy,serve/match}/**", "${config-path}/lab/policies/**", "!$test"]
           list-mode: lax

@@ -93,7 +93,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 		})
 		return running{
 			Addrs:  map[string]string{"addr": d.Addr(), "http": c.advertise(rest), "grpc": c.advertise(grpc)},
-			Stop:   func(done func()) { g.StopWith(d.Stop, done) },
+			Stop:   func(done func()) { colocate.Stop(g, d, done) },
 			Health: health.Role{Obstacle: func() string { return c.obstacle(d, g) }, Probed: g.NoteProbe},
 		}, nil
 	})

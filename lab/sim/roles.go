@@ -93,7 +93,7 @@ func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 		return err
 	}
 	colocate.Serve(env, g, d, nil)
-	p.stop = func(done func()) { g.StopWith(d.Stop, done) }
+	p.stop = func(done func()) { colocate.Stop(g, d, done) }
 	when(p.Node, func() bool { return d.Ready() && g.Accepting() }, func() { s.becomeReady(p) })
 	return nil
 }

@@ -193,7 +193,7 @@ func (c *cluster) bootDispatcher(p *process, env node.Env) {
 	})
 	c.must(err)
 	colocate.Serve(env, g, d, nil)
-	p.stop = func(done func()) { g.StopWith(d.Stop, done) }
+	p.stop = func(done func()) { colocate.Stop(g, d, done) }
 }
 
 const restPort, grpcPort = ":8000", ":8001"

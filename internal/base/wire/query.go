@@ -141,6 +141,9 @@ func (q *Query) Parse(b []byte, later ...[]byte) error {
 	return q.Trace.Parse(from.take(from.left()))
 }
 
+// NeedsID reports whether the dispatcher that gets the query must win its ID.
+func (q *Query) NeedsID() bool { return !q.Reserved && !q.Generated }
+
 // Check names the limit that the query breaks, if any.
 func (q *Query) Check() error {
 	switch r := &q.Rows; {

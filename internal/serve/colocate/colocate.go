@@ -12,8 +12,17 @@ import (
 // Serve has the gateway answer from the dispatcher's pool. Call it on the dispatcher's loop. The tracer may be nil.
 func Serve(env node.Env, g *gateway.Gateway, d *dispatch.Dispatcher, tracer *tracing.Tracer) {
 	g.Serve(env, gateway.Dispatcher{
-		Addr: d.Addr(), ConfigSnapshot: d.ConfigSnapshot, Accept: d.Accept, SetIntake: d.SetIntake, SetState: d.SetGatewayState, Ejected: d.Ejected,
+		Addr: d.Addr(), ConfigSnapshot: d.ConfigSnapshot, Ingress: d.Ingress(), Accept: d.Accept,
+		SetIntake: d.SetIntake, SetState: d.SetGatewayState, Ejected: d.Ejected,
 		Detour: func() gateway.Backend { return proxy.New(env, []string{d.Addr()}, "") },
 		Hooks:  gateway.Hooks{Tracer: tracer, Refused: d.CountRefused, TenantRefused: d.CountTenantRefused, Explain: d.Explain},
+	})
+}
+
+// Stop stops the gateway and the dispatcher in good order, and calls done once the last answer of either has been delivered.
+func Stop(g *gateway.Gateway, d *dispatch.Dispatcher, done func()) {
+	g.StopWith(d.Stop, func() {
+		d.Ingress().Close()
+		done()
 	})
 }

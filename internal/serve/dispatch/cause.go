@@ -2,7 +2,7 @@ package dispatch
 
 import (
 	"larkspur/internal/base/wire"
-	"larkspur/internal/serve/registrar"
+	"larkspur/internal/serve/ingress"
 )
 
 // cause is why a query ended as it did.
@@ -27,19 +27,28 @@ const (
 	noResult
 	refusedElsewhere
 	lateElsewhere
-	seenBefore
-	unreserved
-	noRoomForID
-	lapsed
 	unread
 	noRoom
+	firstCancelled // and those after it: see cancelled
 )
 
-var causes = [...]struct {
+// cancelled is the cause of a query whose outcome the ingress stage has overruled.
+func cancelled(why ingress.Failure) cause { return firstCancelled + cause(why) }
+
+// ending is what a cause means to the caller, and to the counts.
+type ending struct {
 	outcome wire.Outcome
 	miss    wire.Miss // NoMiss if it is no miss, or if missCause must work it out from the hops' times
 	text    []byte
-}{
+}
+
+func init() {
+	for why := range ingress.Failures {
+		causes[cancelled(why)] = ending{why.Outcome(), why.Miss(), why.Text()}
+	}
+}
+
+var causes = [firstCancelled + cause(ingress.Failures)]ending{
 	scored:           {wire.Predicted, wire.NoMiss, nil},
 	backlog:          {wire.Overloaded, wire.MissBacklog, []byte("the queries ahead of it fill the time until its deadline")},
 	overShare:        {wire.Overloaded, wire.MissBacklog, []byte("the machines are busy, and its sender has had its share of them")},
@@ -57,10 +66,6 @@ var causes = [...]struct {
 	noResult:         {wire.DeadlineExceeded, wire.NoMiss, []byte("its scores did not come in time")},
 	refusedElsewhere: {wire.Overloaded, wire.MissOtherCell, []byte("the cell that it was passed to refused it")},
 	lateElsewhere:    {wire.DeadlineExceeded, wire.MissOtherCell, []byte("the cell that it was passed to did not score it in time")},
-	seenBefore:       {wire.Duplicate, wire.NoMiss, []byte("duplicate ID")},
-	noRoomForID:      {wire.Unavailable, wire.MissID, []byte(registrar.CauseNoRoom)},
-	unreserved:       {wire.Unavailable, wire.MissID, []byte("no majority of registrars could say that its ID is new")},
-	lapsed:           {wire.Unavailable, wire.MissID, []byte("the registrars could not be reached to hold its ID for so long")},
 	unread:           {wire.Overloaded, wire.MissDispatcherFull, []byte("too many answers wait to be read")},
 	noRoom:           {wire.Overloaded, wire.MissDispatcherFull, []byte("this dispatcher holds as many queries as it can")},
 }

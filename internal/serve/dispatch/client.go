@@ -3,18 +3,15 @@ package dispatch
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"larkspur/internal/base/auth"
-	"larkspur/internal/base/config"
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/bulletin"
 	"larkspur/internal/serve/delay"
-	"larkspur/internal/serve/registrar"
+	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/share"
 	"larkspur/internal/serve/uplink"
 )
@@ -26,8 +23,6 @@ const (
 	// Past maxUnsent bytes for all clients together, a prediction of over largeReply bytes is refused if others wait on its
 	// connection. Past half as much again, it is refused in any case.
 	maxUnsent, largeReply = 256 << 20, 64 << 10
-	// maxRefusing is how many queries a full dispatcher may hold, without their rows, while it wins their IDs to refuse them.
-	maxRefusing = maxOpenQueries / 4
 )
 
 // client is one connection that brings queries: from the client library, or from a dispatcher's gateway.
@@ -42,38 +37,19 @@ type client struct {
 	edition   bulletin.Edition // of the shares that it has been told
 	// party is whose share its own queries count against.
 	party *share.Party
-	// skew maps the client's clock onto this one. See local.
-	skew    node.Skew
-	skewHop node.Skew     // the network time that skew includes. Like skew, it falls at once, and rises only as fast as clocks drift
-	hop     time.Duration // one way
-	pings   delay.Path    // how much later than the quickest they came
-	// pinged is when its latest ping came, opened when it connected, and heard when its latest frame, or part of one, came.
-	pinged       time.Duration
-	opened       time.Duration
-	heard        time.Duration
-	assured      time.Duration // when it was last sent a sign of life, for a ping or for part of a frame
-	echoed, read time.Duration // on its clock: the latest Echo that it has been sent, and that it has read
-	uptimesAt    time.Duration // when it is next told the registrars'
-	// lastReply is when the latest reply to it was ready.
-	lastReply time.Duration
-	gap       time.Duration // the mean time between replies
-	open      int           // queries without a reply
-	replies   []*query      // held until replyBy, to share one write
-	replyBy   time.Duration
-	urgency   urgency
-	closed    bool
-	hungUp    bool // the connection has ended at its end too, so nothing more can reach it
+	// link reads its queries, holds their IDs, and writes the replies.
+	link ingress.Conn
 
-	asProxy        proxyState
-	proxy          bool              // it passes its answers on to stock clients
-	toRegistrar    *registrar.Tunnel // nil unless the connection is one
-	won            wire.Won          // its queries whose IDs are won, and which it hasn't been told of
-	seesRegistrars bool              // as its last ping said
+	pings          delay.Path    // how much later than the quickest they came
+	pinged         time.Duration // when its latest ping came
+	assured        time.Duration // when it was last sent a sign of life, for a ping or for part of a frame
+	urgency        urgency
+	seesRegistrars bool // as its last ping said
 }
 
 func (c *client) Opened(node.Conn) {
-	c.heard, c.gap = c.d.env.Now(), holdDivisor*maxHold
-	c.opened, c.d.clients = c.heard, append(c.d.clients, c)
+	c.link.Open(c.d.ingress, c.conn, (*cellOf)(c))
+	c.d.clients = append(c.d.clients, c)
 	if err := c.identify(c.conn.Peer().TokenHash); err != nil {
 		c.drop(err)
 		return
@@ -85,13 +61,10 @@ func (c *client) Opened(node.Conn) {
 }
 
 func (c *client) Closed(_ node.Conn, err error) {
-	if c.party != nil && !c.closed {
+	if c.party != nil && !c.link.IsClosed() {
 		c.party.Conns--
 	}
-	if c.toRegistrar != nil {
-		c.toRegistrar.Close()
-	}
-	c.closed, c.hungUp = true, c.hungUp || err != nil
+	c.link.Closed(err)
 	c.d.clients = remove(c.d.clients, c)
 }
 
@@ -109,16 +82,13 @@ func (c *client) Pieces(_ node.Conn, kind byte, pieces [][]byte) {
 // handle takes a frame. Only a query's may have later pieces.
 func (c *client) handle(kind byte, body []byte, later [][]byte) {
 	now := c.d.env.Now()
-	c.heard = now
-	if c.fromBeforeSleep() {
-		c.close()
+	if !c.link.Hear(now) {
 		return
 	}
-	c.noteProxyHeard(now)
 	var err error
 	switch kind {
-	case wire.KindQuery:
-		c.query(now, body, later)
+	case wire.KindPing:
+		err = c.ping(now, body)
 	case wire.KindShares:
 		if c.gateway {
 			err = c.d.shares.intake.Parse(body)
@@ -127,30 +97,6 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 		err = c.takeToken(body)
 	case wire.KindZone:
 		err = c.hearZone(body)
-	case wire.KindProxy:
-		err = c.hearProxy(body)
-	case wire.KindPing:
-		var p wire.Ping
-		err = cmp.Or(p.Parse(body), c.checkConns())
-		if err == nil {
-			c.skew.Observe(p.Now, now)
-			c.timePing(now, now-c.skew.Local(p.Now))
-			c.hop = max(p.RoundTrip, 0) / 2
-			if c.hop > 0 {
-				c.skewHop.Observe(now-c.hop, now)
-			}
-			c.seesRegistrars, c.read = p.Registrars, p.Read
-			c.tellWon()
-			c.assured = now
-			c.tellTime(p.Now)
-			c.d.sendStatus(c, p.Now)
-		}
-	case wire.KindReservation:
-		var m wire.Reservation
-		err = m.Parse(body)
-		if err == nil {
-			c.reserve(m)
-		}
 	case wire.KindAskConfig:
 		err = c.tellConfig(body)
 	case wire.KindDebuts:
@@ -159,23 +105,33 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 		err = c.hearCrashes(now, body)
 	case kindRelaying:
 		c.relay = c.gateway
-	case wire.KindTunnel:
-		err = c.tunnel(body)
 	case uplink.KindRelay:
 		err = c.d.uplink.ServeRelay(c.conn, body)
 	default:
-		err = fmt.Errorf("unknown frame kind %d", kind)
+		err = c.link.Frame(now, kind, body, later)
 	}
 	if err != nil {
 		c.drop(err)
 	}
 }
 
+func (c *client) ping(now time.Duration, body []byte) error {
+	var p wire.Ping
+	if err := cmp.Or(p.Parse(body), c.checkConns()); err != nil {
+		return err
+	}
+	c.timePing(now, c.link.Ping(now, &p))
+	c.seesRegistrars, c.assured = p.Registrars, now
+	c.d.sendStatus(c, p.Now)
+	return nil
+}
+
 // Receiving implements node.Receiver. The client's pings may be stuck behind the frame, so it is told that this end is alive.
 func (c *client) Receiving(node.Conn) {
-	c.heard = c.d.env.Now()
-	if c.heard-c.assured >= wire.ReceivingEvery {
-		c.assured = c.heard
+	now := c.d.env.Now()
+	c.link.Receiving(now)
+	if now-c.assured >= wire.ReceivingEvery {
+		c.assured = now
 		c.conn.Reserve(wire.KindReceiving, 0, 0)
 	}
 }
@@ -223,90 +179,4 @@ func (c *client) hasRoomFor(size int) bool {
 	all := c.d.sumOverClients((*client).unsent) + size
 	most := memory.Bound(maxUnsent)
 	return all <= most || (c.unsent() == 0 && all <= most+most/2)
-}
-
-// local turns a time on the client's clock into one on ours.
-func (c *client) local(t time.Duration) time.Duration { return c.skew.Local(t) - c.skewHop.Local(0) }
-
-// query admits a query, or turns it away with no reservation of its ID.
-func (c *client) query(now time.Duration, body []byte, later [][]byte) {
-	var q wire.Query
-	var a assignment
-	err := q.Parse(body, later...)
-	if err == nil {
-		q.Rows.Borrow(c.conn)
-		a, err = c.check(&q)
-	}
-	switch d, party := c.d, c.partyOf(&q); {
-	case err != nil:
-		c.turnAway(q.Tag, wire.Invalid, err.Error())
-	case party.Revoked() && party.Tenant.Withheld:
-		c.turnAway(q.Tag, notNow(&q), config.CauseWithheld)
-	case party.Revoked():
-		c.turnAway(q.Tag, wire.Invalid, auth.ErrNoTenant.Error())
-	case d.snapshot == nil:
-		c.turnAway(q.Tag, notNow(&q), "this dispatcher has no configuration yet")
-	case !d.hasMemory(party) && d.refusesAtOnce(&q):
-		party.Count(now, false, true)
-		c.turnAway(q.Tag, notNow(&q), "this dispatcher holds as many queries as it can")
-	default:
-		d.noteOffered(c, &q, a.track)
-		c.countOrigin(q.Rows.Count)
-		// The client's clock tells how long the query has been on its way, in a buffer or behind a pause.
-		d.admit(now, c, party, &q, a, min(now, c.local(q.Due)))
-	}
-}
-
-// refusesAtOnce reports whether a query for which there is no memory is turned away before it is opened.
-func (d *Dispatcher) refusesAtOnce(q *wire.Query) bool {
-	return q.Reserved || q.Generated || d.queries.open >= memory.Bound(maxOpenQueries+maxRefusing)
-}
-
-// check returns the version that should score a query, or why the query is invalid.
-func (c *client) check(q *wire.Query) (assignment, error) {
-	switch {
-	case !c.skew.Known():
-		return assignment{}, errors.New("a ping must come before the first query")
-	case q.Reserved && !c.gateway:
-		return assignment{}, errors.New("only a dispatcher may reserve an ID itself")
-	}
-	a, features := assignment{}, 0
-	if c.d.listing.table != nil {
-		a = c.d.assign(q)
-		if a.track == nil {
-			return a, fmt.Errorf("%s; it has %q", wire.NoSuchModel, c.d.listing.routes.IDs())
-		}
-		if a.named && !q.Reserved && c.d.isUnused(a.track) { // a gateway has said "not found" itself
-			return a, fmt.Errorf("%s: no machine runs %v", wire.NoSuchModel, a.track.usage.ModelID)
-		}
-		features = a.track.model.Features
-	}
-	if err := c.d.opts.CheckFormat(q.Rows.Format, features); err != nil && !q.Unpacked {
-		return a, err
-	}
-	return a, q.Check()
-}
-
-// isUnused reports whether a version is listed only for a rollback, and no machine in reach runs it.
-func (d *Dispatcher) isUnused(t *track) bool {
-	return t.Dormant && !d.listing.open() && d.policy.machinesOf(t) == 0 && !d.relay.reaches(t.target)
-}
-
-// notNow returns the outcome of a query that the dispatcher can't take at all. "Overloaded" would be the ID's one response,
-// which needs a reservation unless the ID was generated. So other IDs get "unavailable", and may be retried.
-func notNow(q *wire.Query) wire.Outcome {
-	if q.Generated {
-		return wire.Overloaded
-	}
-	return wire.Unavailable
-}
-
-// turnAway tells the client that a query wasn't accepted. That isn't the ID's one response, so it needs no reservation.
-func (c *client) turnAway(tag uint64, outcome wire.Outcome, why string) {
-	r := wire.Reply{Tag: tag, Outcome: outcome, Body: []byte(why)}
-	if c.d.snapshot != nil {
-		r.Version = c.d.snapshot.Version
-	}
-	r.Send(c.conn, 0)
-	c.d.CountRefused(outcome, 1)
 }

@@ -12,10 +12,10 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/delay"
+	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/modelconfig"
 	"larkspur/internal/serve/policy"
-	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/tracing"
 	"larkspur/internal/serve/uplink"
 )
@@ -48,9 +48,11 @@ type Dispatcher struct {
 	addr   string
 	uplink *uplink.Link
 
-	// These are nil until the first config snapshot arrives from the controllers.
+	// ingress owns the queries of this process. The rest of the dispatcher is its cell.
+	ingress *ingress.Stage
+
+	// snapshot is nil until the first arrives from the controllers.
 	snapshot *config.Snapshot
-	reserver *registrar.Reserver
 	// policy is never nil, since peers may tell of their versions at any time. It is empty until the first snapshot.
 	policy *versions
 
@@ -73,7 +75,6 @@ type Dispatcher struct {
 	queries queryPool
 	batches batchPool
 	alarms  alarms
-	outbox  outbox
 	relay   relay
 	configs *modelconfig.Fetcher // nil until one is asked for
 	// unplaced has the queries that wait for a machine, and until the next review, those that have stopped waiting.
@@ -100,9 +101,8 @@ type Dispatcher struct {
 	host        host
 	hedgeBudget hedgeBudget
 
-	repeats registrar.Repeats
-	tally   tally
-	traces  traces
+	tally  tally
+	traces traces
 }
 
 // New starts a dispatcher. It refuses queries and workers until a leader has confirmed the current version to it.
@@ -128,7 +128,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	d.alarms.init(env)
 	d.tally.init(env.Now())
 	d.matchDue = env.NewTimer(func() { d.matchAt, d.rematch = node.Never, true })
-	d.outbox = outbox{next: node.Never, timer: env.NewTimer(func() {})}
+	d.ingress = ingress.New(env)
 	env.EachTurn(d.turn)
 	node.Every(env, reviewEvery, d.review)
 	d.uplink = uplink.New(env, uplink.Options{
@@ -144,12 +144,15 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 // Addr is where workers and clients reach it.
 func (d *Dispatcher) Addr() string { return d.addr }
 
+// Ingress returns the stage that owns the queries of this process, which the gateway beside it shares.
+func (d *Dispatcher) Ingress() *ingress.Stage { return d.ingress }
+
 // ConfigSnapshot returns the version in use, or nil before the first.
 func (d *Dispatcher) ConfigSnapshot() *config.Snapshot { return d.snapshot }
 
 // Ready reports whether it accepts queries.
 func (d *Dispatcher) Ready() bool {
-	return d.snapshot != nil && d.reserver.Reachable() && !d.readiness.leaving
+	return d.ingress.Reachable() && !d.readiness.leaving
 }
 
 func (d *Dispatcher) accept(c node.Conn) node.Handler {
@@ -180,9 +183,7 @@ func (d *Dispatcher) turn() {
 	if d.readiness.reweigh {
 		d.announce()
 	}
-	if d.outbox.refusals {
-		d.writeReplies()
-	}
+	d.ingress.WriteRefusals()
 	if d.rematch {
 		d.rematch = false
 		if next := d.policy.Match(now, (*sink)(d)); next != d.matchAt {
@@ -190,7 +191,7 @@ func (d *Dispatcher) turn() {
 			d.matchDue.Set(next)
 		}
 	}
-	d.writeReplies()
+	d.ingress.WriteReplies()
 	d.lastTurn = now
 }
 
@@ -205,18 +206,16 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		d.readiness.reviewed = d.env.Now()
 		d.readiness.graceUntil = d.env.Now() + settleAfter
 		d.policy.factory = factory
-		d.reserver = registrar.NewReserver(d.env, v.Registrars, d.verdict)
-		d.reserver.Peers, d.reserver.Config, d.reserver.WritesAtOnce = d.peerAddrs, d.ConfigSnapshot, true
-		d.reserver.Expect = d.expectVerdict
-		if at, first := d.uplink.UnusedAt(); first {
-			d.reserver.UnusedAt(at)
-		}
 	} else if v.Lineup().BreaksWith(d.snapshot.Lineup()) && d.opts.MustRestart != nil {
 		d.opts.MustRestart(fmt.Errorf("the cluster's registrars are now %v, and this dispatcher has used %v: start it again", v.Registrars, d.snapshot.Registrars))
 		return
 	}
 	if d.opts.OnVersion != nil {
 		d.opts.OnVersion(v.Version, v.Hash)
+	}
+	d.ingress.Use(v)
+	if at, first := d.uplink.UnusedAt(); first && d.snapshot == nil {
+		d.ingress.UnusedAt(at)
 	}
 	newMembership := d.snapshot == nil || d.snapshot.Membership.Version != v.Membership.Version || d.snapshot.Cluster != v.Cluster
 	skipped := d.snapshot == nil || v.Version != d.snapshot.Version+1

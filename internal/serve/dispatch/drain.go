@@ -66,8 +66,7 @@ func (d *Dispatcher) waiting() (queries []*query) {
 	inBatches := d.inBatches(func(w *worker) bool { return d.env.Now() < w.silentAt() })
 	for _, q := range d.queries.all {
 		openHere := !q.Ended && !q.passedOn && !q.suspectedElsewhere()
-		heldForID := q.awaitsID && q.reserving
-		if openHere && !heldForID && q.unscored > inBatches[q] {
+		if openHere && !q.deferred && q.unscored > inBatches[q] {
 			queries = append(queries, q)
 		}
 	}

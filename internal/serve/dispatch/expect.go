@@ -41,22 +41,3 @@ func prefetchQueries(parts []match.Part) {
 		prefetch.Outer[query](p.Query)
 	}
 }
-
-// prefetchReplies takes two passes, since each query says where its scores are.
-func prefetchReplies(replies []*query) {
-	for _, q := range replies {
-		prefetch.Value(q)
-	}
-	for _, q := range replies {
-		prefetch.Slice(q.scores)
-	}
-}
-
-// expectVerdict prefetches the parts of a query that its verdict will touch.
-func (d *Dispatcher) expectVerdict(handle uint64) {
-	q := d.queries.all[handle]
-	prefetch.Value(&q.client)
-	prefetch.Value(&q.limit)
-	prefetch.Value(&q.reserving)
-	prefetch.Value(&q.cause)
-}

@@ -86,7 +86,7 @@ func (d *Dispatcher) reviewHost(now time.Duration, cellsUsual float64) {
 		latest = maxReviewShare
 	}
 	h.share += fastGain * (latest - h.share)
-	usual, inService := d.reserver.UsualStalls()
+	usual, inService := d.ingress.Survey().UsualStalls()
 	// Set the share that machines are judged against. It is at least this host's own, whose stalls are not the machines'
 	// fault. The registrars' figure is of no use if it is 1, or if it comes from idle standby dispatchers.
 	d.usualLong = max(usual, h.share)
@@ -121,7 +121,7 @@ func (d *Dispatcher) reviewHost(now time.Duration, cellsUsual float64) {
 	if d.congestion.Engaged() {
 		reported = 1
 	}
-	d.reserver.SetStalls(reported, !h.Ejected() && !d.readiness.stopping)
+	d.ingress.Survey().SetStalls(reported, !h.Ejected() && !d.readiness.stopping)
 	if h.Ejected() {
 		d.shrink(0, wire.Offer)
 	}

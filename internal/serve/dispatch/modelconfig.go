@@ -16,7 +16,7 @@ func (c *client) tellConfig(body []byte) error {
 	}
 	d, key := c.d, m.Key
 	tell := func(stated string, ok bool) {
-		if ok && !c.closed && c.conn.Pending() < wire.MaxConfigBytes { // otherwise the client asks again
+		if ok && !c.link.IsClosed() && c.conn.Pending() < wire.MaxConfigBytes { // otherwise the client asks again
 			wire.ModelConfig{Key: key, Stated: stated}.Send(c.conn, wire.KindConfig)
 		}
 	}

@@ -137,7 +137,7 @@ func (c *client) timePing(now, late time.Duration) {
 
 // margin is how long before its deadline a reply must leave. It is generous, since nothing can hedge a late reply.
 func (c *client) margin(deadline time.Duration) time.Duration {
-	return c.hop + allowance(2*c.pings.Spread(), deadline)
+	return c.link.Hop() + allowance(2*c.pings.Spread(), deadline)
 }
 
 // measuredDelay sums up the network's delay for the controllers, which rate the pool for it. A path counts for its median
@@ -160,7 +160,7 @@ func (d *Dispatcher) measuredDelay() catalog.Delay {
 		toWorkers, capacity = toWorkers+m.weight*float64(min(m.delay, longest)), capacity+m.weight
 	}
 	for _, c := range d.clients {
-		clients = append(clients, c.urgency.take(c.hop+max(c.hop, c.margin(d.shortest)-assumedAllowance)))
+		clients = append(clients, c.urgency.take(c.link.Hop()+max(c.link.Hop(), c.margin(d.shortest)-assumedAllowance)))
 	}
 	if toClients := median(clients); capacity > 0 && toClients > 0 {
 		return catalog.Delay{Path: time.Duration(toWorkers/capacity) + toClients, Jitter: d.jitter.Quantile(0.99)}

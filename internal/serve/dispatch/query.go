@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/share"
 	"larkspur/internal/serve/tracing"
@@ -23,13 +24,14 @@ const (
 type query struct {
 	match.Query
 	d *Dispatcher
-	// handle is its place in queryPool.all. The reserver and the relay give it back with their answers.
+	// handle is its place in queryPool.all. The relay gives it back with its answer.
 	handle uint64
 	client *client
 	// party is the tenant, or else the sender, whose share it counts against.
 	party *share.Party
-	// tag is the client's, and goes back in the reply.
-	tag     uint64
+	// request is the ingress stage's record of it. The cell only ends it.
+	request ingress.Request
+	lent    *wire.Query   // as it came, until it is started or deferred
 	limit   time.Duration // the deadline as the client gave it
 	back    wire.WayBack  // from the client to the caller
 	wanted  uint64        // the wire.Target of the model and the version that it names
@@ -45,17 +47,18 @@ type query struct {
 	parent wire.Trace    // for the cell that it may be passed on to
 	ownRows
 	assignment
-	idState
 	form
 	exposure
 	setback *setback // nil unless a batch of it has failed or been overdue
 
 	unscored int // products without a score
-	held     int // products that the policy or a batch holds, and one more while its reply waits
+	held     int // products that the policy or a batch holds
 	// cause is why it has ended, or undecided.
 	cause    cause
 	refusal  cause  // why this cell had no room for it, if it was passed on for that
 	hasScore []bool // for each product, from its first hedge on
+	awaited  bool   // the ingress stage has yet to release it
+	deferred bool   // the ingress stage has yet to let it start
 	// hedged says that some of its products have been sent twice, so that scores may come twice too.
 	hedged    bool
 	guest     bool // another zone or cell has spilled it here
@@ -77,7 +80,7 @@ type queryPool struct {
 	buffers
 }
 
-// get returns a query whose fields may still be its last use's. admit sets those that put doesn't clear.
+// get returns a query whose fields may still be its last use's. open sets those that put doesn't clear.
 func (p *queryPool) get(d *Dispatcher) *query {
 	p.open++
 	if n := len(p.free); n > 0 {
@@ -100,23 +103,16 @@ func (p *queryPool) put(q *query) {
 	q.dropRows()
 	q.dropAnswer()
 	q.leaveVersion()
-	q.client, q.model, q.hasScore, q.hedged = nil, nil, nil, false
+	q.client, q.lent, q.model, q.hasScore, q.hedged = nil, nil, nil, nil, false
 	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
 	q.scanned, q.flaws = false, 0
 	p.free = append(p.free, q)
 }
 
-// admit takes a valid query whose deadline began to run at due. Scoring starts at once, while its ID is being reserved,
-// unless many IDs have been repeats.
-func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in *wire.Query, a assignment, due time.Duration) {
-	// A client's clock and round trip are only its word. Unbounded, they could overflow into a deadline centuries away, and that
-	// query would stay in the queue and have all others refused.
-	due = max(due, now-4*wire.MaxDeadline)
-	back := in.Back.Within(in.Deadline)
-	margin := min(max(c.margin(in.Deadline), 0), in.Deadline) + back.Margin
-	full := !d.hasMemory(party)
+// open takes a valid query whose deadline began to run at due. It doesn't look at the rows, so a query that is shed costs little.
+func (d *Dispatcher) open(now time.Duration, c *client, party *share.Party, in *wire.Query, a assignment, due time.Duration) *query {
+	margin := min(max(c.margin(in.Deadline), 0), in.Deadline) + in.Back.Margin
 	q := d.queries.get(d)
-	c.open++
 	party.Open++
 	q.party, q.Slack = party, 0
 	if d.tenants.declared() {
@@ -126,41 +122,18 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	if c.gateway {
 		d.recent.stock++
 	}
-	q.client, q.tag, q.limit, q.Way, q.back = c, in.Tag, in.Deadline, c.hop, back
+	q.client, q.limit, q.Way, q.back = c, in.Deadline, c.link.Hop(), in.Back
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-margin, in.Rows.Count, false
 	q.Cut, q.Least, q.Tenant, q.overdrawn, q.surplus = 0, in.Least, party.Sender(), false, false
-	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
+	q.cause, q.retried, q.unscored = undecided, false, q.Size
+	q.passedOn = in.Unpacked // so that it counts in no summary, whose sizes it would falsify
 	q.wanted, q.assignment = in.ModelVersion, a
 	q.guest = in.Spill == wire.Guest
-	q.examine(&in.Rows)
-	if in.Strike != wire.NoStrike {
-		q.inherit(in.Strike)
-	}
-	barred := q.recognise(now, &in.Rows)
+	q.lent, q.awaited, q.deferred, q.form = in, true, false, form{}
 	q.trace.begin(in.Key, now-due)
 	q.startSpan(in.Trace, now-due)
 	q.timing = timing{queued: q.trace.received, ended: -1}
-	q.reserve(now, in)
-	switch {
-	case in.Unpacked:
-		q.passedOn = true // so that it counts in no summary, whose sizes it would falsify
-		q.end(now, noMachines)
-	case full:
-		q.end(now, noRoom)
-	case now >= q.Deadline:
-		q.end(now, arrivedLate)
-	case barred != undecided:
-		q.end(now, barred)
-	case q.mayBeRepeat():
-		q.awaitsID = true
-		q.keep(&in.Rows)
-		d.reserver.Hurry()
-	case q.place(now, &in.Rows, c.relay):
-		q.keep(&in.Rows)
-	}
-	if !q.Ended {
-		q.setExpiry()
-	}
+	return q
 }
 
 // by is as wire.Query.By, on this dispatcher's clock.
@@ -231,11 +204,16 @@ func (q *query) ring(now time.Duration) {
 	}
 }
 
-// end settles the outcome. It is sent once the ID is won. The first cause stands.
+// end settles the outcome. The ingress stage decides when it leaves. The first cause stands.
 func (q *query) end(now time.Duration, why cause) {
-	if q.Ended {
-		return
+	if !q.Ended {
+		q.stop(now, why)
+		q.request.End(now, causes[why].outcome)
 	}
+}
+
+// stop ends the cell's work on the query.
+func (q *query) stop(now time.Duration, why cause) {
 	q.Ended, q.cause = true, why
 	if q.setback != nil && q.setback.strikes.Any() {
 		q.settleStrikes(now)
@@ -244,17 +222,12 @@ func (q *query) end(now time.Duration, why cause) {
 		q.timing.ended = toMicros(now - q.Arrived)
 	}
 	q.expiry.clear()
-	if q.reserving {
-		q.d.reserver.Hurry()
-	} else {
-		q.answer(now)
-	}
 }
 
 // release notes that a policy or a batch has let go of some products, and frees the query if nothing else needs it.
 func (q *query) release(products int) {
 	q.held -= products
-	if q.held == 0 && q.Ended && !q.reserving {
+	if q.held == 0 && q.Ended && !q.awaited {
 		if q.timing.owed {
 			q.account(-1, true)
 		}

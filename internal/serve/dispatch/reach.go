@@ -62,12 +62,13 @@ func (d *Dispatcher) reviewReach(now time.Duration) {
 	}
 	d.dropStuckClients()
 	heard, span := d.countClients(now), now-s.reviewed
-	d.reserver.SetClients(max(d.clientsToReport(heard, span), d.bid(now, max(span, reviewEvery), heard)))
-	bid, why := d.reserver.MaxClients(), ""
+	survey := d.ingress.Survey()
+	survey.SetClients(max(d.clientsToReport(heard, span), d.bid(now, max(span, reviewEvery), heard)))
+	bid, why := survey.MaxClients(), ""
 	switch {
-	case !d.reserver.Reachable() && d.othersReachRegistrars(now):
+	case !d.ingress.Reachable() && d.othersReachRegistrars(now):
 		why = "other dispatchers reach the registrars, and this one doesn't"
-	case !d.reserver.Reachable() && d.alone(now):
+	case !d.ingress.Reachable() && d.alone(now):
 		why = "this dispatcher reaches neither the registrars nor another dispatcher"
 	case heard == 0 && bid > 0 && (bid < wantsMachines || s.useless == noClients): // its own bid may hide their counts
 		why = noClients
@@ -95,6 +96,15 @@ func (d *Dispatcher) reviewReach(now time.Duration) {
 			w.askToStay(now)
 		}
 	}
+}
+
+// othersReachRegistrars reports whether some client knows of a dispatcher that reaches the registrars. One that can't
+// reach them has no other way to tell its own partition from their outage. Other dispatchers don't count, since they pass
+// their queries on to this cell.
+func (d *Dispatcher) othersReachRegistrars(now time.Duration) bool {
+	return slices.ContainsFunc(d.clients, func(c *client) bool {
+		return !c.gateway && c.seesRegistrars && now-c.link.Heard() < cutOffAfter
+	})
 }
 
 // scout keeps one machine looking for a dispatcher that will take it. The others follow if it finds one. If all of them
@@ -195,7 +205,7 @@ func (d *Dispatcher) peersHeard(now time.Duration) int {
 		silence = subsetPeerSilence
 	}
 	for _, c := range d.clients {
-		if name := c.conn.Peer().Name; c.gateway && now-c.heard < silence && name != d.env.Self().Name {
+		if name := c.conn.Peer().Name; c.gateway && now-c.link.Heard() < silence && name != d.env.Self().Name {
 			names[name] = true
 		}
 	}

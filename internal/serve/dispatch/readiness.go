@@ -99,7 +99,7 @@ func (d *Dispatcher) opening(openedAt time.Duration, capacity float64) bool {
 }
 
 func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
-	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.readiness.leaving, NoRegistrars: d.snapshot == nil || !d.reserver.Reachable()}
+	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.readiness.leaving, NoRegistrars: !d.ingress.Reachable()}
 	s.Gateway = d.readiness.gateway
 	if !c.gateway {
 		s.Gateway.Cancelling = 0 // it tells of other tenants
@@ -159,9 +159,9 @@ func (d *Dispatcher) sayLeaving() {
 func (d *Dispatcher) countClients(now time.Duration) (heard int) {
 	for i := len(d.clients) - 1; i >= 0; i-- {
 		switch c := d.clients[i]; {
-		case now-c.heard > closeAfter:
-			c.closeSilent()
-		case now-c.heard < cutOffAfter && !c.gateway:
+		case now-c.link.Heard() > closeAfter:
+			c.link.CloseSilent()
+		case now-c.link.Heard() < cutOffAfter && !c.gateway:
 			heard++
 		}
 	}

@@ -41,7 +41,7 @@ func (d *Dispatcher) CountRefused(outcome wire.Outcome, queries uint64) {
 	}
 	d.tally.outcomes[outcome] += queries
 	switch {
-	case outcome == wire.Unavailable && d.snapshot != nil && !d.reserver.Reachable(): // nor can the gateway reserve IDs, then
+	case outcome == wire.Unavailable && d.snapshot != nil && !d.ingress.Reachable():
 		d.tally.misses[wire.MissID] += queries
 	case outcome == wire.Overloaded || outcome == wire.Unavailable:
 		d.tally.misses[wire.MissDispatcherFull] += queries

@@ -10,7 +10,7 @@ import (
 
 // relay passes on the queries that this cell has no room for, and those that it has no machines for: the ones that were waiting
 // when the last machine left, and those of a client that reaches no dispatcher which has any.
-// As in a gateway, the ID is reserved here, and a router does the rest.
+// The query stays with this dispatcher's ingress stage, so the other cell only scores it.
 type relay struct {
 	router *route.Router // nil until it is needed, which is seldom with one zone and one model version
 	// opened is when the router was made, and used when it was last wanted.
@@ -83,7 +83,8 @@ func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.
 		q.setExpiry()
 	}
 	// The way back to the client comes out of the other cell's time.
-	back := wire.WayBack{Usual: q.back.Usual + q.client.hop, Margin: q.back.Margin + q.client.hop + wakeUp}
+	hop := q.client.link.Hop()
+	back := wire.WayBack{Usual: q.back.Usual + hop, Margin: q.back.Margin + hop + wakeUp}
 	q.d.relay.router.Send(&route.Query{
 		To:     to,
 		Handle: q.handle, Key: q.trace.key, Due: q.Arrived, Deadline: q.limit, Back: back, ModelVersion: target, Rows: *rows, Reserved: true, Strike: strike,

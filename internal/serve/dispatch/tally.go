@@ -161,8 +161,8 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		Delay: d.measuredDelay(), Hedged: t.hedged, Ejections: t.ejections, BatchLimit: d.congestion.Share(), Busy: d.congestion.own,
 	}
 	if d.snapshot != nil {
-		s.Version, s.NoRegistrars = d.snapshot.Version, !d.reserver.Reachable()
-		s.Registrars = d.reserver.Reports()
+		s.Version, s.NoRegistrars = d.snapshot.Version, !d.ingress.Reachable()
+		s.Registrars = d.ingress.Reports()
 		d.describeWorkers(now, &s)
 	}
 	s.Holdings = d.summarizeHoldings(full)

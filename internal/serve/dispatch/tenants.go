@@ -144,7 +144,7 @@ func (c *client) identify(tokenHash string) error {
 
 // takeToken takes the one that a client shows after its handshake.
 func (c *client) takeToken(token []byte) error {
-	if c.tokenHash != "" || c.skew.Known() {
+	if c.tokenHash != "" || c.link.KnowsClock() {
 		return errors.New("a connection has one token, which comes before its first ping")
 	}
 	return c.identify(auth.Hash(string(token)))
@@ -153,7 +153,7 @@ func (c *client) takeToken(token []byte) error {
 // checkConns refuses a tenant's connection at its first ping, while connections are short, if it has its share of them.
 func (c *client) checkConns() error {
 	limited, ok := c.d.env.(interface{ Conns() (open, limit int64) })
-	exempt := !ok || c.skew.Known() || c.gateway
+	exempt := !ok || c.link.KnowsClock() || c.gateway
 	if exempt || !c.d.tenants.declared() {
 		return nil
 	}

@@ -147,7 +147,7 @@ func (q *query) account(held micros, missed bool) {
 	}
 	// A refusal with no timing is known to be for the backlog, and a short answer says what it is, so an overload adds no frames.
 	evident := out.Miss == wire.MissBacklog || out.Miss == wire.MissShort
-	takesTimings := d.opts.SendTimings && !c.gateway && !c.closed
+	takesTimings := d.opts.SendTimings && !c.gateway && !c.link.IsClosed()
 	if takesTimings && (timed || !evident) {
 		if machine != nil {
 			out.Machine = append(out.Machine, machine.Name...)
@@ -157,7 +157,7 @@ func (q *query) account(held micros, missed bool) {
 	}
 	if timed && !q.passedOn {
 		if held >= 0 {
-			out.Hops[wire.HopWayBack] += c.hop
+			out.Hops[wire.HopWayBack] += c.link.Hop()
 		}
 		d.tally.hops.Observe(&out.Hops)
 	}

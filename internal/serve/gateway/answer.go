@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/process"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/route"
 )
@@ -35,7 +36,7 @@ var (
 	causeNoRoomForAnswer = []byte("this server has no room for the answer, beside those that are still being read")
 	causeNoEncoder       = []byte("this server has no CPU to encode the answer in time; raw tensors take far less")
 	causeStale           = []byte("its answer was held up in this server")
-	causeLapsed          = []byte("its ID could not be held until its answer, so another attempt may have it")
+	causeLapsed          = ingress.Lapsed.Text()
 )
 
 // review runs as a job's answer is about to be written. The job left the backend at that time, and this process may have

@@ -21,7 +21,7 @@ func (p *pool) reviewDetour() {
 	d, now := &p.detour, p.env.Now()
 	switch {
 	case p.dispatcher.Detour == nil:
-	case p.reserver.Reached() || !p.router.SeesRegistrars():
+	case p.ingress.Reached() || !p.router.SeesRegistrars():
 		d.unneeded = now
 		if now-d.needed > keepDetour {
 			d.close()

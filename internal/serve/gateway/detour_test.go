@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/gateway"
+	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/proxy"
 	"larkspur/lab/tiny"
 )
@@ -29,8 +30,10 @@ func TestAGatewayThatLacksTheRegistrarsServesIDsThroughItsPeers(t *testing.T) {
 	}
 	// To it, the registrars' address is that of a node which is none.
 	snapshot := &config.Snapshot{Registrars: []string{peer.Addr}, Tenants: tenants, Workload: catalog.Workload{Classes: []catalog.Class{{Deadline: longDeadline}}}}
+	stage := ingress.New(loop)
+	stage.Use(snapshot)
 	g.Serve(loop, gateway.Dispatcher{
-		Addr: peer.Addr, ConfigSnapshot: func() *config.Snapshot { return snapshot },
+		Addr: peer.Addr, Ingress: stage, ConfigSnapshot: func() *config.Snapshot { return snapshot },
 		Detour: func() gateway.Backend { return proxy.New(loop, []string{peer.Addr}, "") },
 	})
 	go func() { _ = loop.Run(context.Background()) }()

@@ -14,8 +14,8 @@
 //     the ID, and the job is shed (infer.go, shed.go).
 //  4. Once in a turn, the front passes its jobs to the backend's loop. There the forwarder works out how long ago each
 //     can have been sent (front.go, forwarder.go, dating.go).
-//  5. The Backend ends the job. A dispatcher's backend reserves the ID while the query is scored, and holds the result
-//     back until the ID is won (pool.go). It prefers the dispatcher's own cell, but any gateway serves the whole pool.
+//  5. The Backend ends the job. A dispatcher's backend gives it to the process's ingress stage, which holds the result
+//     back until the ID is won (pool.go, pooled.go). It prefers the dispatcher's own cell, but any gateway serves the whole pool.
 //  6. The job returns to its front, which writes the answer (outcome.go, answer.go).
 //  7. The ID stays held until the caller's host has acknowledged the answer. If the hold lapses first, the answer is
 //     dropped (outbound.go).

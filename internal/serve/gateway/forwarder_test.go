@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
@@ -89,7 +90,9 @@ func (c *refusing) startRegistrars() (addrs []string) {
 func (c *refusing) startForwarder(name string, ejected func() bool, publish func(State)) (*virtual.Node, *forwarder) {
 	n := c.Start(node.Peer{Role: node.Dispatcher, Name: name})
 	env := struct{ node.Env }{n} // it can't be hurried, because a test's pace stands for how long a turn takes
-	f := newForwarder(env, newPool(env, Dispatcher{Addr: c.addr, ConfigSnapshot: func() *config.Snapshot { return &c.snapshot }, Ejected: ejected}), publish)
+	stage := ingress.New(env)
+	stage.Use(&c.snapshot)
+	f := newForwarder(env, newPool(env, Dispatcher{Addr: c.addr, Ingress: stage, ConfigSnapshot: func() *config.Snapshot { return &c.snapshot }, Ejected: ejected}), publish)
 	c.RunFor(time.Second)
 	return n, f
 }

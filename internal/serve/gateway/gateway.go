@@ -18,6 +18,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/process"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/tracing"
 )
 
@@ -70,6 +71,8 @@ type Hooks struct {
 type Dispatcher struct {
 	Addr           string
 	ConfigSnapshot func() *config.Snapshot
+	// Ingress owns the queries of the process.
+	Ingress *ingress.Stage
 	// Accept, if set, takes the gateway's connection to Addr, which then needs no socket.
 	Accept func(node.Conn) node.Handler
 	// SetIntake, if set, is told how much stock clients bring here, for the other gateways to balance by.

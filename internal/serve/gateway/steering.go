@@ -77,7 +77,7 @@ func (g *Gateway) steer(p *pool) {
 			d.SetState(wire.GatewayState{Ready: g.Ready(), Erring: g.env.Now() < erringUntil, Cancelling: cancelling[0]})
 		}
 		if snapshot := d.ConfigSnapshot(); snapshot != nil {
-			s.update(g.env.Self().Name, snapshot, router.Heard(), p.reserver != nil && p.reserver.Reachable(), g.now())
+			s.update(g.env.Self().Name, snapshot, router.Heard(), p.ingress.Reachable(), g.now())
 		}
 		steers := s.server.HasSessions()
 		router.WatchClosely(steers)

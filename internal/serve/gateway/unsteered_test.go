@@ -15,6 +15,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/route"
 	"larkspur/internal/serve/xds"
 )
@@ -52,7 +53,8 @@ func TestAnXDSCallerIsSentOnByADispatcherWithNoConfiguration(t *testing.T) {
 	must(err)
 	loop.Post(func() {
 		g.Serve(loop, Dispatcher{
-			Addr: "127.0.0.1:7100", Accept: func(node.Conn) node.Handler { return refuser{} }, ConfigSnapshot: func() *config.Snapshot { return nil },
+			Ingress: ingress.New(loop),
+			Addr:    "127.0.0.1:7100", Accept: func(node.Conn) node.Handler { return refuser{} }, ConfigSnapshot: func() *config.Snapshot { return nil },
 		})
 	})
 	go func() { _ = loop.Run(t.Context()) }()

@@ -1,0 +1,81 @@
+package dispatch
+
+import (
+	"fmt"
+	"time"
+
+	"larkspur/internal/base/auth"
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/memory"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/ingress"
+)
+
+// maxRefusing is how many queries a full dispatcher may hold, without their rows, until their refusals can leave.
+const maxRefusing = maxOpenQueries / 4
+
+var (
+	errWithheld     error = ingress.NotNow(config.CauseWithheld)
+	errUnconfigured error = ingress.NotNow("this dispatcher has no configuration yet")
+	errFull         error = ingress.NotNow(causes[noRoom].text)
+)
+
+// cellOf is a client as an ingress.Cell.
+type cellOf client
+
+// Open returns a query that has been checked and counted, and which is yet to be started.
+func (cell *cellOf) Open(now, due time.Duration, in *wire.Query) (_ ingress.ConnCall, shed []byte, _ error) {
+	c, d := (*client)(cell), cell.d
+	a, err := c.check(in)
+	party := c.partyOf(in)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case party.Revoked() && party.Tenant.Withheld:
+		return nil, nil, errWithheld
+	case party.Revoked():
+		return nil, nil, auth.ErrNoTenant
+	case d.snapshot == nil:
+		return nil, nil, errUnconfigured
+	}
+	if !d.hasMemory(party) {
+		// Only a refusal that must wait for the registrars is worth opening a query for.
+		if !in.NeedsID() || d.queries.open >= memory.Bound(maxOpenQueries+maxRefusing) {
+			party.Count(now, false, true)
+			return nil, nil, errFull
+		}
+		shed = causes[noRoom].text
+	}
+	d.noteOffered(c, in, a.track)
+	c.countOrigin(in.Rows.Count)
+	return (*call)(d.open(now, c, party, in, a, due)), shed, nil
+}
+
+func (cell *cellOf) TurnedAway(outcome wire.Outcome) { cell.d.CountRefused(outcome, 1) }
+func (cell *cellOf) HasMachines() bool               { return cell.d.readiness.serving > 0 }
+func (cell *cellOf) Tenant() (*config.Tenant, bool)  { return cell.party.Tenant, cell.party.Revoked() }
+func (cell *cellOf) Close()                          { (*client)(cell).close() }
+
+// check returns the version that should score a query, or why the query is invalid.
+func (c *client) check(q *wire.Query) (assignment, error) {
+	a, features := assignment{}, 0
+	if c.d.listing.table != nil {
+		a = c.d.assign(q)
+		if a.track == nil {
+			return a, fmt.Errorf("%s; it has %q", wire.NoSuchModel, c.d.listing.routes.IDs())
+		}
+		if a.named && !q.Reserved && c.d.isUnused(a.track) { // a gateway has said "not found" itself
+			return a, fmt.Errorf("%s: no machine runs %v", wire.NoSuchModel, a.track.usage.ModelID)
+		}
+		features = a.track.model.Features
+	}
+	if err := c.d.opts.CheckFormat(q.Rows.Format, features); err != nil && !q.Unpacked {
+		return a, err
+	}
+	return a, q.Check()
+}
+
+// isUnused reports whether a version is listed only for a rollback, and no machine in reach runs it.
+func (d *Dispatcher) isUnused(t *track) bool {
+	return t.Dormant && !d.listing.open() && d.policy.machinesOf(t) == 0 && !d.relay.reaches(t.target)
+}

@@ -1,0 +1,33 @@
+package ingress
+
+import (
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
+)
+
+// A Go client or a proxy can hold an ID itself. It does so to end a query whose dispatcher has gone silent, and a proxy also
+// while an answer waits for its own caller. It has no connection to the registrars, so any dispatcher's stage asks them for it.
+
+var holders = [...]wire.Holder{
+	registrar.Won: wire.ThisAttempt, registrar.Duplicate: wire.AnotherAttempt, registrar.Unknown: wire.UnknownHolder, registrar.NoRoom: wire.UnknownHolder,
+}
+
+// reserveForClient wins or renews an ID that the peer holds itself. The clock comes before the verdict, so the peer counts none by
+// a clock that has stood still.
+func (c *Conn) reserveForClient(body []byte) error {
+	var m wire.Reservation
+	if err := m.Parse(body); err != nil {
+		return err
+	}
+	tell := func(v registrar.Verdict) {
+		c.tellTime(m.Asked)
+		(&wire.Verdict{Attempt: m.Attempt, Holder: holders[v], Asked: m.Asked}).Send(c.conn)
+	}
+	if _, revoked := c.cell.Tenant(); revoked || c.stage.reserver == nil || !c.KnowsClock() {
+		tell(registrar.Unknown)
+		return nil
+	}
+	id := c.id(m.Key, m.Digest, m.Attempt, m.Sent, c.clock.local(m.By)-c.Hop())
+	c.stage.reserver.ReserveForClient(id.request(), m.Renews, tell)
+	return nil
+}
