@@ -28,6 +28,8 @@ const (
 	// A shallower cell keeps the capacity for about idleDepth of those queries idle, to absorb bursts. A zone gets such a cell
 	// if that costs less than the traffic. Under minZoneDepth it would be rated for under MinShare of its limit, as only a small pool may be.
 	idleDepth, minZoneDepth = 1.5, 5.5
+	// leastCellDepth leaves half of a cell idle. No reason is good enough to cut a pool finer.
+	leastCellDepth = 2 * idleDepth
 	// A type matters to the layout if it holds majorShare of the capacity. A cell's traffic should fill its best batch
 	// within gatherShare of a deadline, since the time that a batch spends filling is lost to running it.
 	majorShare, gatherShare = 0.05, 0.125
@@ -40,16 +42,7 @@ func Arrange(r Request, pool Pool) Layout { return r.arrange(pool.counts(r.Catal
 
 func (r *Request) arrange(n counts) Layout {
 	r, n = r.byFamily(n)
-	// Every cell must be able to serve every query, so it needs one of these machines.
-	anchors := 1
-	for t, count := range n {
-		if r.servesAll(t) {
-			anchors = max(anchors, count)
-		}
-	}
-	limit := r.ideal().estimate(n)
-	cores := limit*queryCost.Seconds() + r.batches(n)*batchCost.Seconds()
-	cells := int(math.Ceil(cores/maxBusy + limit*Relay{}.byteTime(r.Catalog, r.Workload)/dispatcherPlannedShare))
+	limit, cells, anchors := r.ideal().estimate(n), r.cellsForCPU(n), r.mostCells(n)
 	spare, spread := 1, spreadCells // one spare, so that the others can carry the load of one that is lost
 	if r.Protocol != catalog.Native || r.unspread {
 		spread = 0 // stock callers don't steer by what a cell has to spare, so small cells refuse more of their queries
@@ -70,6 +63,53 @@ func (r *Request) arrange(n counts) Layout {
 	}
 	dispatchers = cmp.Or(r.Dispatchers, dispatchers)
 	return Layout{dispatchers, min(most, dispatchers)}
+}
+
+// cellsForCPU returns how many cells it takes for their dispatchers to carry a pool's limit.
+func (r *Request) cellsForCPU(n counts) int {
+	limit := r.ideal().estimate(n)
+	cores := limit*queryCost.Seconds() + r.batches(n)*batchCost.Seconds()
+	return int(math.Ceil(cores/maxBusy + limit*Relay{}.byteTime(r.Catalog, r.Workload)/dispatcherPlannedShare))
+}
+
+// mostCells returns the most cells that a pool can be cut into, so that the weakest of them can still serve every query.
+//
+// With k cells, a type that has fewer than k machines is missing from some. So only the other types can justify k cells. For
+// example, 1 GPU and 5 slow CPUs make one cell, however busy they keep its dispatcher, since a second cell would have only CPUs.
+func (r *Request) mostCells(n counts) int {
+	anchors := 1 // every cell needs one machine that meets every deadline
+	for t, count := range n {
+		if r.servesAll(t) {
+			anchors = max(anchors, count)
+		}
+	}
+	if r.isBaseline() {
+		return anchors // it never splits a query, so one such machine is enough
+	}
+	most := 1
+	for _, k := range n {
+		if k <= most {
+			continue
+		}
+		// Cells that lack most of the pool must be good cells by themselves, or their efficiency would hold the others back.
+		common, leastDepth := n.inEvery(k), leastCellDepth
+		if 2*r.profileLimit(common) < r.profileLimit(n) {
+			leastDepth = minCellDepth
+		}
+		most = max(most, min(k, anchors, int(r.depth(common)/leastDepth)))
+	}
+	return most
+}
+
+// inEvery leaves out the types that have too few machines for one in each of so many cells.
+func (n counts) inEvery(cells int) counts {
+	common := slices.Clone(n)
+	for t, count := range n {
+		if count < cells {
+			common[t] = 0
+		}
+	}
+	return common
 }
 
 // arrangeInZones adapts to the zones a layout that has the most cells which cost no capacity. The dispatchers need at least
@@ -99,15 +139,9 @@ func (r *Request) arrangeInZones(n counts, l Layout, fewest, anchors int) Layout
 // repaysCells reports whether a cell in each zone saves a small pool more in traffic than it costs in capacity.
 func (r *Request) repaysCells(n counts, zones int) bool {
 	depth := r.depth(n) / float64(zones)
-	tooShallow := depth < 2*idleDepth || (n.machines() >= minMachines && depth < minZoneDepth)
+	tooShallow := depth < leastCellDepth || (n.machines() >= minMachines && depth < minZoneDepth)
 	// A rehearsal leaves out the types that some cell lacks, so those must be the lesser part.
-	inEveryCell := slices.Clone(n)
-	for t, count := range n {
-		if count < zones {
-			inEveryCell[t] = 0
-		}
-	}
-	if tooShallow || 2*r.profileLimit(inEveryCell) < r.profileLimit(n) {
+	if tooShallow || 2*r.profileLimit(n.inEvery(zones)) < r.profileLimit(n) {
 		return false
 	}
 	traffic := r.profileLimit(n) * r.Workload.MeanSize() * r.usdPerProductRate()

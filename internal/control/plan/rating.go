@@ -188,7 +188,7 @@ func (r *Request) efficiency(cell counts, effort int, sparesOne bool) finding {
 	}
 	key := sha256.Sum256(text)
 
-	const maxRemembered = 2048 // rehearsals, which bounds the cache's memory
+	const maxRemembered = 16384 // rehearsals, which bounds the cache's memory
 	efficiencies.Lock()
 	rehearse := efficiencies.byCell[key]
 	if rehearse == nil {
