@@ -74,7 +74,8 @@ func (t *Type) Work(products int, querySize float64) float64 {
 	if t.QueryTime == 0 {
 		return float64(products)
 	}
-	largest := t.Curve[len(t.Curve)-1]
-	eachProduct, eachQuery := float64(largest.Time)/float64(largest.Products), float64(t.QueryTime)
+	// A product takes the curve's mean slope. On a nearly flat curve it still takes up room in a batch.
+	first, last := t.Curve[0], t.Curve[len(t.Curve)-1]
+	eachProduct, eachQuery := float64(max(last.Time-first.Time, last.Time/2))/float64(last.Products), float64(t.QueryTime)
 	return (float64(products)*eachProduct + eachQuery) / (eachProduct + eachQuery/max(1, querySize))
 }

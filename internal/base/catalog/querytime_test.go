@@ -35,7 +35,7 @@ func TestTheLimitIsThatOfTheBestBatch(t *testing.T) {
 }
 
 func TestWorkCountsAQuerysOwnTime(t *testing.T) {
-	kind := Type{Curve: Curve{{1000, 10 * time.Millisecond}}, QueryTime: 2 * time.Millisecond}
+	kind := Type{Curve: Curve{{1, time.Millisecond}, {1000, 11 * time.Millisecond}}, QueryTime: 2 * time.Millisecond}
 	for products, want := range map[int]float64{1: 67, 100: 100, 1000: 400} {
 		if got := kind.Work(products, 100); math.Abs(got-want) > 1e-6 {
 			t.Errorf("%d products count for %v, want %v", products, got, want)

@@ -34,7 +34,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 		p.lendsUntil = now + lendingMemory
 	}
 	p.noteFavored(q, !admitted || q.Cut > 0)
-	p.plan.noteQuery(q, admitted)
+	p.plan.noteQuery(q, p.work(q.Listed()), admitted)
 	if !admitted && q.OverRating && p.hasRivals() {
 		p.stake.refusingUntil = now + squeezeMemory
 	}
@@ -44,8 +44,8 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 			p.mayGive[q.Tenant] = true
 		}
 		p.queue.insert(index, e)
-		p.pressure.largest = max(p.pressure.largest, q.Size)
-		if float64(q.Size)*unevenQueries > p.capacity*e.allowed.Seconds() {
+		p.pressure.largest = max(p.pressure.largest, p.work(q.Size))
+		if float64(p.work(q.Size))*unevenQueries > p.capacity*e.allowed.Seconds() {
 			p.unevenUntil = now + 2*min(e.allowed, p.mix.usual)
 		}
 	}
@@ -54,6 +54,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 
 // hasRoom reports whether an entry may join the queue at that index, if the limits of an overload are higher by leeway products.
 func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int, leeway float64) bool {
+	e.work = p.work(e.Count)
 	usable := e.deadline - now - p.transit()
 	wait, patience, borrows := p.maxWait(usable), p.pressure.patience, e.Query.Standing == match.Borrowing
 	if e.Query.Standing == match.Favored {
@@ -78,7 +79,7 @@ func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int, leeway f
 		return false // in an overload all classes have one limit, or each could shut the others out
 	case borrows && p.slots > fewSlots && !p.lends(now, e, leeway):
 		return false
-	case p.slots <= fewSlots || float64(e.Count) > room:
+	case p.slots <= fewSlots || float64(e.work) > room:
 		return p.plan.holds(p, now, e, index, ahead, wait, leeway) || p.worthTrying(e, usable)
 	case float64(usable-p.quickest)*float64(p.slots) <= fewSlots/2*float64(p.held()):
 		// Long batches hold most of the slots, so few will free in time for this query.
@@ -107,7 +108,7 @@ func (p *Policy) held() time.Duration { return max(p.mix.usual, min(p.mix.longes
 
 // large reports whether a query is so much of what the cell scores in its deadline that it matters when each slot frees.
 func (p *Policy) large(e *entry) bool {
-	return float64(e.Query.Size)*fewSlots > p.capacity*e.allowed.Seconds()
+	return float64(p.work(e.Query.Size))*fewSlots > p.capacity*e.allowed.Seconds()
 }
 
 // worthTrying reports whether a cell with nothing waiting, and most of its time free, could score a query if its machines
@@ -122,7 +123,7 @@ func (p *Policy) worthTrying(e *entry, usable time.Duration) bool {
 			rate += float64(g.machines()*g.Slots) * g.table.within(usable, 0).rate
 		}
 	}
-	return float64(e.Count) <= rate*usable.Seconds()
+	return float64(e.work) <= rate*usable.Seconds()
 }
 
 // idleProducts returns how many products the machines that are ready now will take at the next Match. Without them, the

@@ -72,10 +72,10 @@ func (p *Policy) choose(now time.Duration, s *slot) (index, size int) {
 func (p *Policy) lastResort(s *slot, e *entry, size int) int {
 	round, curve := size*p.slots, s.group.Curve
 	contended := len(p.queue.entries) > 1 || len(p.groups) > 1
-	if round == 0 || e.Count <= round || contended {
+	if round == 0 || e.work <= round || contended {
 		return size
 	}
-	rounds, rest, share := (e.Count-1)/round, (e.Count-1)%round/p.slots+1, (e.Count-1)/p.slots+1
+	rounds, rest, share := (e.work-1)/round, (e.work-1)%round/p.slots+1, (e.work-1)/p.slots+1
 	late := time.Duration(rounds)*curve.Time(size)+curve.Time(rest) > s.left(e.deadline)
 	if late && share <= curve.Max() && s.takes(share) <= e.deadline-s.opens {
 		return share
@@ -93,7 +93,7 @@ func (p *Policy) youngest(s *slot, backlog int) (index int, best fit) {
 			break
 		}
 		index--
-		best, products = f, products+entries[index].Count
+		best, products = f, products+entries[index].work
 		rate = s.group.Curve.Rate(min(products, f.size))
 	}
 	return index, best
@@ -111,7 +111,7 @@ func (p *Policy) oldest(now time.Duration, s *slot, index int, best fit, backlog
 		step = min(index-i, 1+max(0, i-scanExactly)/scanDivisor)
 		e, products := &p.queue.entries[i], 0
 		for k := range step {
-			products += p.queue.entries[i+k].Count
+			products += p.queue.entries[i+k].work
 		}
 		switch f := p.batchFor(s, e, backlog); {
 		case f.rate >= (1-freeLoss)*best.rate && p.largeEnough(f, best):

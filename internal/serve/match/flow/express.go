@@ -49,11 +49,11 @@ func (p *Policy) express(now time.Duration, e *entry) (best *member) {
 	var most time.Duration
 	for _, g := range p.groups {
 		for m := range g.all {
-			if m.InFlight() >= g.Slots || e.Count > g.Curve.Max() || !m.CanSpare(now, m.takes(e.Count)) {
+			if m.InFlight() >= g.Slots || e.Count > g.Curve.Max() || !m.CanSpare(now, m.takes(e.work)) {
 				continue
 			}
 			s := m.slotAt(now, m.FreeAt(now))
-			if left := s.left(e.deadline) - g.Curve.Time(e.Count); left > most && !m.overdue(now) {
+			if left := s.left(e.deadline) - g.Time(e.Count, 1); left > most && !m.overdue(now) {
 				best, most = m, left
 			}
 		}
@@ -69,6 +69,6 @@ func (p *Policy) sendExpress(now time.Duration, out match.Sink) {
 		if m == nil {
 			return
 		}
-		p.send(now, m, 0, e.Count, out)
+		p.send(now, m, 0, e.work, out)
 	}
 }

@@ -82,6 +82,10 @@ func newPolicy(w *catalog.Workload, known tables) *Policy {
 func (p *Policy) Expect(w *catalog.Workload) {
 	p.mix.expect(w)
 	for _, g := range p.groups {
+		if g.QueryTime > 0 {
+			g.Curve = g.CurveFor(p.mix.size)
+			g.table = newTable(g.Curve)
+		}
 		for m := range g.all {
 			limitHold(m.Machine)
 		}
@@ -101,7 +105,9 @@ func (p *Policy) Add(m *match.Machine) { p.addAs(m.Type, m) }
 func (p *Policy) addAs(profile *catalog.Type, m *match.Machine) {
 	i := slices.IndexFunc(p.groups, func(g *group) bool { return g.Type == profile })
 	if i < 0 {
-		i, p.groups = len(p.groups), append(p.groups, &group{Type: profile, sampledAt: -node.Never, table: p.tables.of(profile, m.Type)})
+		g := &group{Type: profile, Curve: profile.CurveFor(p.mix.size), sampledAt: -node.Never}
+		g.table = p.tables.of(g, m.Type)
+		i, p.groups = len(p.groups), append(p.groups, g)
 	}
 	p.groups[i].add(p, m)
 	p.reviewAt = -node.Never
@@ -214,11 +220,11 @@ func (p *Policy) send(now time.Duration, m *member, index, size int, out match.S
 				n = cut
 			}
 		}
-		p.parts, n = p.queue.take(p.parts[:0], index, n, out)
+		p.parts, n = p.queue.take(p.parts[:0], index, p.productsFor(now, m, index, n), out)
 		if n == 0 {
 			break
 		}
-		m.noteBatch(now, n)
+		m.noteBatch(now, p.workOf(p.parts, n))
 		out.Send(m.Machine, p.parts)
 	}
 	for other := firstMember(m.Machine); other != nil; other = other.sibling {
@@ -253,6 +259,7 @@ func (p *Policy) review(now time.Duration) {
 		}
 	}
 	p.waitShare /= max(1, p.capacity)
+	p.reviewWork()
 	p.reviewStake()
 	if p.slots > fewSlots {
 		p.waitShare = min(p.waitShare, maxWaitShare)

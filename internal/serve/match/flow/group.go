@@ -16,6 +16,8 @@ const flushShare = 0.025
 // group is the machines of one type.
 type group struct {
 	*catalog.Type
+	// Curve stands in for the type's, and includes the time for each query: see querytime.go.
+	Curve catalog.Curve
 	table *table
 	// Warm machines are busy, and have the credit to go straight on. The rest are cold.
 	warm, cold members
@@ -84,11 +86,12 @@ func (g *group) waitShare(usable time.Duration, loss float64) float64 {
 }
 
 // coalesce decides whether a machine's slots get their batches in one write, end together, and answer in one write.
-// That needs batches whose noise fits in the flush delay, and traffic that fills them all within it.
+// That needs batches whose noise fits in the flush delay, and traffic that fills them all within it. Batches that end on whole
+// queries can't be cut to end together.
 func (g *group) coalesce(usual, shortest time.Duration, throughput float64) {
 	g.flushDelay = min(match.Scale(min(usual, minHorizon/2), flushShare), shortest/8)
 	noise := match.Scale(g.fullTime, 2*match.CautionSigmas*g.NoiseCV)
-	if g.Slots == 1 || noise > g.flushDelay || float64(g.full.size*g.Slots) > throughput*g.flushDelay.Seconds() {
+	if g.Slots == 1 || g.QueryTime > 0 || noise > g.flushDelay || float64(g.full.size*g.Slots) > throughput*g.flushDelay.Seconds() {
 		g.flushDelay = 0
 	}
 }

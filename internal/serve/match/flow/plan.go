@@ -54,8 +54,8 @@ func (pl *plan) noteGap(p *Policy, arrived time.Duration) {
 }
 
 // noteQuery counts the arrival itself, after its admission. Queries that come all at once are no overload, however many.
-func (pl *plan) noteQuery(q *match.Query, admitted bool) {
-	pl.lull, pl.refused = max(0, pl.lull-min(float64(q.Listed()), maxLull*pl.possible)), pl.refused-pl.refused/refusedMemory
+func (pl *plan) noteQuery(q *match.Query, work int, admitted bool) {
+	pl.lull, pl.refused = max(0, pl.lull-min(float64(work), maxLull*pl.possible)), pl.refused-pl.refused/refusedMemory
 	if !admitted {
 		pl.refused += 1.0 / (refusedMemory + 1)
 	} else if q.Cut > 0 {
@@ -105,17 +105,17 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 	}
 	queued := p.queue.entries
 	if index > maxPlayed || len(queued) > index+maxPlayed {
-		if !p.scoresBy(now, p.queue.products+e.Count, max(e.deadline, queued[len(queued)-1].deadline)) {
+		if !p.scoresBy(now, p.queue.products+e.work, max(e.deadline, queued[len(queued)-1].deadline)) {
 			return false
 		}
 		if index > maxPlayed {
-			return float64(ahead) <= p.capacity*wait.Seconds() && p.scoresBy(now, ahead+e.Count, e.deadline)
+			return float64(ahead) <= p.capacity*wait.Seconds() && p.scoresBy(now, ahead+e.work, e.deadline)
 		}
 		queued = queued[:index+maxPlayed]
 	}
 	pl.entries = append(append(append(pl.entries[:0], queued[:index]...), *e), queued[index:]...)
 	p.guard(e, pl.entries[index+1:])
-	backlog, startBy := p.queue.products+e.Count, now+p.transit()+wait
+	backlog, startBy := p.queue.products+e.work, now+p.transit()+wait
 	if pl.hasAmpleTime(p, pl.entries[index:], backlog, startBy) {
 		return true
 	}
@@ -137,7 +137,7 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 			return false
 		}
 		taken, from, to := p.fill(s, left, backlog)
-		starts := waiting && left[index].Count != e.Count
+		starts := waiting && left[index].work != e.work
 		backlog, waiting = backlog-taken, waiting && !starts
 		copy(left[to-from:], left[:from])
 		left, index = left[to-from:], index-max(0, min(to, index)-from)
@@ -233,9 +233,9 @@ func (p *Policy) fill(s *slot, entries []entry, backlog int) (taken, from, to in
 	}
 	for to = from; to < len(entries) && taken < size; to++ {
 		e := &entries[to]
-		n := min(size-taken, e.Count)
-		taken, e.Count = taken+n, e.Count-n
-		if e.Count > 0 {
+		n := min(size-taken, e.work)
+		taken, e.work = taken+n, e.work-n
+		if e.work > 0 {
 			break
 		}
 	}

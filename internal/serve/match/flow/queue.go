@@ -10,6 +10,7 @@ import (
 // entry is the part of a query that hasn't been sent.
 type entry struct {
 	match.Part
+	work     int           // what its products count for: see querytime.go
 	deadline time.Duration // the query's, repeated here to save a cache miss
 	allowed  time.Duration // the time that the query has on arrival, if nothing holds it up
 	queued   time.Duration
@@ -19,7 +20,7 @@ type entry struct {
 
 func newEntry(p match.Part, queued time.Duration) entry {
 	q := p.Query
-	return entry{Part: p, deadline: q.Deadline, allowed: q.Deadline - q.Arrived - q.Way - q.Slack, queued: queued}
+	return entry{Part: p, work: p.Count, deadline: q.Deadline, allowed: q.Deadline - q.Arrived - q.Way - q.Slack, queued: queued}
 }
 
 // queue holds entries in order of deadline. A change moves the entries on its shorter side: most are at the front, and
@@ -27,7 +28,8 @@ func newEntry(p match.Part, queued time.Duration) entry {
 type queue struct {
 	entries  []entry
 	backing  []entry // holds entries, with room before and after them
-	products int
+	products int     // the work of all the entries
+	scale    workScale
 }
 
 // place returns where an entry with that deadline belongs, and how many products are ahead of it there.
@@ -35,12 +37,12 @@ func (q *queue) place(deadline time.Duration) (index, ahead int) {
 	n := len(q.entries)
 	if n > 0 && deadline < q.entries[n/2].deadline { // an urgent query mustn't have to walk past a long backlog
 		for ; q.entries[index].deadline <= deadline; index++ {
-			ahead += q.entries[index].Count
+			ahead += q.entries[index].work
 		}
 		return index, ahead
 	}
 	for index, ahead = n, q.products; index > 0 && q.entries[index-1].deadline > deadline; index-- {
-		ahead -= q.entries[index-1].Count
+		ahead -= q.entries[index-1].work
 	}
 	return index, ahead
 }
@@ -56,7 +58,8 @@ func (q *queue) insert(index int, e entry) {
 	if blocked {
 		q.recentre()
 	}
-	q.products += e.Count
+	e.work = q.scale.of(e.Count)
+	q.products += e.work
 	if !inFront {
 		q.entries = slices.Insert(q.entries, index, e)
 		return
@@ -69,8 +72,10 @@ func (q *queue) insert(index int, e entry) {
 
 // resize adds products to an entry, or takes some off.
 func (q *queue) resize(index, products int) {
-	q.entries[index].Count += products
-	q.products += products
+	e := &q.entries[index]
+	e.Count += products
+	work := q.scale.of(e.Count)
+	q.products, e.work = q.products+work-e.work, work
 }
 
 // recentre leaves room on each side for at least as many entries as there are.
@@ -110,11 +115,11 @@ func (q *queue) first(deadline time.Duration) int {
 	return lo
 }
 
-// count returns how many products wait from an index on, up to a limit.
+// count returns how much work waits from an index on, up to a limit.
 func (q *queue) count(index, limit int) (products int) {
 	for i := index; i < len(q.entries) && products < limit; i++ {
 		if e := &q.entries[i]; !e.Query.Ended {
-			products += e.Count
+			products += e.work
 		}
 	}
 	return min(products, limit)
@@ -126,17 +131,19 @@ func (q *queue) take(parts []match.Part, index, size int, out match.Sink) (_ []m
 	for ; end < len(q.entries) && taken < size; end++ {
 		e := &q.entries[end]
 		if e.Query.Ended {
-			q.products -= e.Count
+			q.products -= e.work
 			out.Drop(e.Part)
 			continue
 		}
 		n := min(size-taken, e.Count)
 		parts = append(parts, match.Part{Query: e.Query, From: e.From, Count: n})
-		taken, q.products = taken+n, q.products-n
+		taken += n
 		if n < e.Count {
-			e.From, e.Count = e.From+n, e.Count-n
+			e.From += n
+			q.resize(end, -n)
 			break
 		}
+		q.products -= e.work
 	}
 	q.remove(index, end)
 	return parts, taken
@@ -145,7 +152,7 @@ func (q *queue) take(parts []match.Part, index, size int, out match.Sink) (_ []m
 // drop gives up on one entry.
 func (q *queue) drop(index int, out match.Sink) {
 	part := q.entries[index].Part
-	q.products -= part.Count
+	q.products -= q.entries[index].work
 	q.remove(index, index+1)
 	out.Drop(part)
 }
@@ -154,7 +161,7 @@ func (q *queue) drop(index int, out match.Sink) {
 func (q *queue) dropBefore(deadline time.Duration, out match.Sink) {
 	n := 0
 	for ; n < len(q.entries) && (q.entries[n].deadline < deadline || q.entries[n].Query.Ended); n++ {
-		q.products -= q.entries[n].Count
+		q.products -= q.entries[n].work
 		q.entries[n].giveUp(out)
 	}
 	q.remove(0, n)

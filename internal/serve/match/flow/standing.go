@@ -47,7 +47,7 @@ func (p *Policy) leastMargin() float64 {
 
 // aside returns how many products a borrowing query may wait behind, out of the way of those with less time.
 func (p *Policy) aside(e *entry) float64 {
-	return min(asideQueries*float64(e.Count), asideShare*p.capacity*e.Query.Slack.Seconds())
+	return min(asideQueries*float64(e.work), asideShare*p.capacity*e.Query.Slack.Seconds())
 }
 
 // lends reports whether a large cell's queue is short enough for borrowed work.
@@ -64,12 +64,12 @@ func (p *Policy) lendingLimit(e *entry) float64 {
 // padded returns the entry that a plan must hold for a query to be admitted. A plan that only just holds is lost to any
 // late timer, and leaves nothing for the next query. That risk is worth taking only for one that can't be spared.
 func (p *Policy) padded(e entry) entry {
-	work, count := p.capacity*e.allowed.Seconds(), float64(e.Count)
+	work, count := p.capacity*e.allowed.Seconds(), float64(e.work)
 	switch borrows := e.Query.Standing == match.Borrowing; {
 	case borrows && p.large(&e):
-		e.Count += int(p.spare * min(work, count/minSpare))
+		e.work += int(p.spare * min(work, count/minSpare))
 	case borrows || (e.Query.Standing == match.Ordinary && p.refusesSteadily()):
-		e.Count, e.deadline = e.Count+int(min(count, tightShare*work)), e.deadline-turnSlack(&p.link)
+		e.work, e.deadline = e.work+int(min(count, tightShare*work)), e.deadline-turnSlack(&p.link)
 	}
 	return e
 }
@@ -104,7 +104,7 @@ func (p *Policy) yield(now time.Duration, s *slot, index, size int) int {
 	}
 	pressing := 0
 	for i := index; pressing < size && entries[i].deadline <= patient; i++ {
-		pressing += entries[i].Count
+		pressing += entries[i].work
 	}
 	return min(size, max(1, pressing, s.group.fit(match.Scale(length, 1/s.caution), s.left(last.deadline), p.tie).size))
 }

@@ -27,10 +27,11 @@ type table struct {
 // tables has the table of each type that has been met. All the versions of a cell have one set.
 type tables map[*catalog.Type]*table
 
-// of returns the table of a version's profile on a type. One that is the version's own isn't kept, since it would outlive the version.
-func (known tables) of(profile, t *catalog.Type) *table {
-	if profile != t {
-		return newTable(profile.Curve)
+// of returns the table of a version's group on a type. If the curve is the version's own, by its profile or by the size of its
+// queries, the table isn't kept, since it would outlive the version.
+func (known tables) of(g *group, t *catalog.Type) *table {
+	if g.Type != t || t.QueryTime > 0 {
+		return newTable(g.Curve)
 	}
 	if known[t] == nil {
 		known[t] = newTable(t.Curve)

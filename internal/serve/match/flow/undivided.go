@@ -67,7 +67,7 @@ func (p pair) MakeRoom(now time.Duration, q *match.Query) bool {
 func (p *Policy) chooseWhole(now time.Duration, s *slot) (index, size int) {
 	for i := range min(len(p.queue.entries), scanExactly) {
 		e := &p.queue.entries[i]
-		takes := s.group.Curve.Time(e.Count)
+		takes := s.group.Time(e.Count, 1)
 		switch {
 		case e.Query.Ended:
 		case takes <= s.left(e.deadline):
@@ -94,7 +94,7 @@ func (p *Policy) dropHopelessWhole(now time.Duration, out match.Sink) {
 func (p *Policy) quickestFor(products int) time.Duration {
 	quickest := node.Never
 	for _, g := range p.groups {
-		quickest = min(quickest, g.Curve.Time(products))
+		quickest = min(quickest, g.Time(products, 1))
 	}
 	return quickest
 }
