@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/delay"
+	"larkspur/internal/serve/dispatch/alarm"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/modelconfig"
@@ -74,7 +75,7 @@ type Dispatcher struct {
 	workers []*worker // attached or not
 	queries queryPool
 	batches batchPool
-	alarms  alarms
+	alarms  alarm.Wheel
 	relay   relay
 	configs *modelconfig.Fetcher // nil until one is asked for
 	// unplaced has the queries that wait for a machine, and until the next review, those that have stopped waiting.
@@ -125,7 +126,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 		d.addr = opts.Advertise(addr)
 	}
 	d.readiness.closingUntil = env.Now()
-	d.alarms.init(env)
+	d.alarms.Init(env, 2*maxTurnGap)
 	d.tally.init(env.Now())
 	d.matchDue = env.NewTimer(func() { d.matchAt, d.rematch = node.Never, true })
 	d.ingress = ingress.New(env)

@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/alarm"
 	"larkspur/internal/serve/match"
 )
 
@@ -28,7 +29,7 @@ const (
 
 // health tracks whether a machine is alive. A busy one shows that by its results, and an idle one by answering heartbeats.
 type health struct {
-	alarm                 alarm
+	alarm                 alarm.Alarm
 	heard, spoke          time.Duration // when a frame last came from it, and when one last went to it
 	batchSentAt, probedAt time.Duration // a batch counts as a probe too
 	unanswered            bool          // a heartbeat went out at heartbeatAt, and nothing has come since
@@ -131,7 +132,7 @@ func (w *worker) heartbeatDue() time.Duration {
 // watch sets the alarm for the next thing that time alone can change.
 func (w *worker) watch() {
 	if w.machine == nil {
-		w.d.alarms.set(&w.alarm, w.heard+dropAfter)
+		w.d.alarms.Set(&w.alarm, w.heard+dropAfter)
 		return
 	}
 	at := w.heartbeatDue()
@@ -146,10 +147,10 @@ func (w *worker) watch() {
 			at = min(at, h.ejection.ProbeAt())
 		}
 	}
-	w.d.alarms.set(&w.alarm, at)
+	w.d.alarms.Set(&w.alarm, at)
 }
 
-func (w *worker) ring(now time.Duration) {
+func (w *worker) Ring(now time.Duration) {
 	if w.machine == nil {
 		w.conn.Close()
 		w.Closed(w.conn, nil)

@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/alarm"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/share"
@@ -40,7 +41,7 @@ type query struct {
 	model   *wire.Model   // that gave them
 	pieces  []payload.Ref // the rest of its answer, which is opaque here. See columns.go.
 	// expiry ends the query if nothing else has. See setExpiry.
-	expiry alarm
+	expiry alarm.Alarm
 	trace  trace
 	timing timing
 	span   *tracing.Span // nil unless it is recorded
@@ -92,7 +93,7 @@ func (p *queryPool) get(d *Dispatcher) *query {
 		return q
 	}
 	q := &query{d: d, handle: uint64(len(p.all))}
-	q.Owner, q.expiry.owner = q, q
+	q.Owner, q.expiry = q, alarm.Alarm{Owner: q, RatherEarly: true} // or its client would give up first
 	p.all = append(p.all, q)
 	return q
 }
@@ -145,7 +146,7 @@ func (q *query) setExpiry() {
 	if q.unplaced {
 		at = q.placeBy()
 	}
-	q.d.alarms.set(&q.expiry, at)
+	q.d.alarms.Set(&q.expiry, at)
 }
 
 // score stores a model's scores at an offset among that many bytes of them.
@@ -195,8 +196,8 @@ func (q *query) reject(now time.Duration, model *wire.Model, reason []byte) {
 	}
 }
 
-// ring is called when the query's expiry has come.
-func (q *query) ring(now time.Duration) {
+// Ring is called when the query's expiry has come.
+func (q *query) Ring(now time.Duration) {
 	if q.unplaced {
 		q.refuseUnplaced(now)
 	} else {
@@ -221,7 +222,7 @@ func (q *query) stop(now time.Duration, why cause) {
 	if q.timing.ended < 0 {
 		q.timing.ended = toMicros(now - q.Arrived)
 	}
-	q.expiry.clear()
+	q.expiry.Clear()
 }
 
 // release notes that a policy or a batch has let go of some products, and frees the query if nothing else needs it.

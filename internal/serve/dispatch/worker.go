@@ -51,7 +51,7 @@ type worker struct {
 }
 
 func (w *worker) Opened(node.Conn) {
-	w.config.Name, w.retireAt, w.alarm.owner = w.conn.Peer().Name, node.Never, w
+	w.config.Name, w.retireAt, w.alarm.Owner = w.conn.Peer().Name, node.Never, w
 	w.heard = w.d.env.Now()
 	w.spoke, w.opened = w.heard, w.heard
 	w.d.workers = append(w.d.workers, w)
@@ -335,6 +335,6 @@ func (w *worker) Closed(node.Conn, error) {
 		d.batches.put(c)
 	}
 	w.batches = nil
-	w.alarm.clear()
+	w.alarm.Clear()
 	d.workers = remove(d.workers, w)
 }

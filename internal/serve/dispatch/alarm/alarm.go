@@ -1,4 +1,6 @@
-package dispatch
+// Package alarm is a timing wheel: coarse timers that cost next to nothing to set and to clear. A cell has one for each query and each
+// machine, and nearly all are cleared before they ring.
+package alarm
 
 import (
 	"time"
@@ -11,38 +13,44 @@ const (
 	wheelTicks = 1024 // one revolution is about a second; a later alarm stays on its spoke until its tick comes
 )
 
-// alarm is a coarse timer that costs next to nothing to set and to clear. Nearly all are cleared before they ring.
-type alarm struct {
-	prev, next *alarm
+// Alarm is one timer. It must not be copied while it is set.
+type Alarm struct {
+	prev, next *Alarm
 	tick       int64
-	owner      interface{ ring(now time.Duration) }
+	Owner      interface{ Ring(now time.Duration) }
+	// RatherEarly has it ring before its time if the loop is so short of CPU that it would otherwise ring late.
+	RatherEarly bool
 }
 
-func (a *alarm) clear() {
+// Clear keeps the alarm from ringing.
+func (a *Alarm) Clear() {
 	if a.next != nil {
 		a.prev.next, a.next.prev = a.next, a.prev
 		a.prev, a.next = nil, nil
 	}
 }
 
-func (a *alarm) insertBefore(b *alarm) {
+func (a *Alarm) insertBefore(b *Alarm) {
 	a.prev, a.next = b.prev, b
 	b.prev.next, b.prev = a, a
 }
 
-// alarms is a timing wheel on one Env timer.
-type alarms struct {
-	env   node.Env
-	timer node.Timer
-	swept int64         // the last tick that has rung
-	wake  time.Duration // that the timer is set for
+// Wheel rings any number of alarms on one Env timer.
+type Wheel struct {
+	env      node.Env
+	timer    node.Timer
+	usualLag time.Duration
+	swept    int64         // the last tick that has rung
+	wake     time.Duration // that the timer is set for
 	// The last sweep that was late came at the tick lateAt, which was lateBy ticks after its time.
 	lateAt, lateBy int64
-	spokes         [wheelTicks]alarm
-	due            alarm
+	spokes         [wheelTicks]Alarm
+	due            Alarm
 }
 
-func (w *alarms) init(env node.Env) {
+// Init readies a wheel, which must not be copied afterwards. The loop may choose to run its timers as late as usualLag.
+func (w *Wheel) Init(env node.Env, usualLag time.Duration) {
+	w.usualLag = usualLag
 	w.env, w.timer, w.swept, w.wake = env, env.NewTimer(w.sweep), int64(env.Now()>>tickShift), node.Never
 	w.due.prev, w.due.next = &w.due, &w.due
 	for i := range w.spokes {
@@ -51,17 +59,17 @@ func (w *alarms) init(env node.Env) {
 	}
 }
 
-func (w *alarms) spoke(tick int64) *alarm { return &w.spokes[tick&(wheelTicks-1)] }
+func (w *Wheel) spoke(tick int64) *Alarm { return &w.spokes[tick&(wheelTicks-1)] }
 
-// set makes the alarm ring within a tick after at.
-func (w *alarms) set(a *alarm, at time.Duration) {
-	a.clear()
+// Set makes the alarm ring within a tick after at.
+func (w *Wheel) Set(a *Alarm, at time.Duration) {
+	a.Clear()
 	a.tick = max(int64(at>>tickShift), w.swept) + 1
 	a.insertBefore(w.spoke(a.tick))
 	w.wakeBy(a.tick)
 }
 
-func (w *alarms) wakeBy(tick int64) {
+func (w *Wheel) wakeBy(tick int64) {
 	if at := time.Duration(tick) << tickShift; at < w.wake {
 		w.wake = at
 		w.timer.Set(at)
@@ -70,9 +78,9 @@ func (w *alarms) wakeBy(tick int64) {
 
 // expectedLag predicts the scheduling lag of the next sweep, in ticks, from one that was due at one tick and came at
 // another. One late sweep is only a stall, and predicts none. Two, with less time between them than either lost, mean that
-// the dispatcher is short of CPU.
-func (w *alarms) expectedLag(due, came int64) int64 {
-	if time.Duration(came-due)<<tickShift <= 2*maxTurnGap { // a busy dispatcher may choose to be this late
+// the loop is short of CPU.
+func (w *Wheel) expectedLag(due, came int64) int64 {
+	if time.Duration(came-due)<<tickShift <= w.usualLag {
 		return 0
 	}
 	lag, between := min(came-due, w.lateBy, wheelTicks), due-w.lateAt
@@ -83,19 +91,17 @@ func (w *alarms) expectedLag(due, came int64) int64 {
 	return lag
 }
 
-func (w *alarms) sweep() {
+func (w *Wheel) sweep() {
 	now := w.env.Now()
 	last := int64(now >> tickShift)
 	horizon := last + w.expectedLag(int64(w.wake>>tickShift), last)
 	for t := max(w.swept+1, last-wheelTicks+1); t <= horizon; t++ {
 		head := w.spoke(t)
-		var next *alarm
+		var next *Alarm
 		for a := head.next; a != head; a = next {
-			// A query that would expire before the next sweep does so now, or its client would give up first.
-			_, expiry := a.owner.(*query)
 			next = a.next
-			if a.tick <= last || (expiry && a.tick <= horizon) {
-				a.clear()
+			if a.tick <= last || (a.RatherEarly && a.tick <= horizon) {
+				a.Clear()
 				a.insertBefore(&w.due)
 			}
 		}
@@ -103,8 +109,8 @@ func (w *alarms) sweep() {
 	w.swept, w.wake = last, node.Never
 	// One alarm may clear another that is due too, so each is unlinked only as it rings.
 	for a := w.due.next; a != &w.due; a = w.due.next {
-		a.clear()
-		a.owner.ring(now)
+		a.Clear()
+		a.Owner.Ring(now)
 	}
 	for t := last + 1; t <= last+wheelTicks && t < int64(w.wake>>tickShift); t++ {
 		if head := w.spoke(t); head.next != head {
