@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/partition"
 )
 
 // A version may pass its trial batches, and crash on its first real query. Where a machine's versions share one server, it would
@@ -59,7 +60,7 @@ func (d *Dispatcher) withholds(h *holding) bool {
 	case h.orderedDebut == wire.Barred || d.env.Now() < h.debut.barredUntil:
 		return true
 	}
-	return h.orderedDebut == wire.Elsewhere && !h.debut.relapsed() && d.uplink.Leaderless() < leaderlessAfter
+	return h.orderedDebut == wire.Elsewhere && !h.debut.relapsed() && d.uplink.Leaderless() < partition.LeaderlessAfter
 }
 
 // debutsOn returns the machine that runs an unproven version now, or nil. No other may be sent its batches.

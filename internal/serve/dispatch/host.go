@@ -71,7 +71,7 @@ func (h *host) takePings(subsets bool) float64 {
 // still unwell, or it is cut off from others that lack a model.
 func (d *Dispatcher) Ejected() bool {
 	unwell := d.host.Ejected() && d.host.worse && d.readiness.serving == 0
-	return unwell || d.readiness.shunned
+	return unwell || d.readiness.reach.Shunned()
 }
 
 // reviewHost decides whether the dispatcher ejects itself, or comes back. cellsUsual is the share of long trips that is

@@ -86,7 +86,7 @@ func (w *worker) keepsTogether() bool {
 // bringOthers has other machines follow this one: those that keep together with it, if it has found a better dispatcher
 // by itself, and all of them if it was a scout.
 func (w *worker) bringOthers() {
-	scout := w.asked != 0 && w.d.readiness.leaderless
+	scout := w.asked != 0 && w.d.readiness.reach.Leaderless()
 	if !scout && (w.asked != 0 || !w.keepsTogether()) {
 		return
 	}

@@ -5,16 +5,14 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/partition"
 	"larkspur/internal/serve/route"
 )
 
 const (
-	// cutOffAfter is three of a client's slowest ping intervals. A client that hasn't been heard for that long counts as
-	// gone. A dispatcher that can't use its machines for that long (see reviewReach) hands them to the others.
-	cutOffAfter = 300 * time.Millisecond
 	// settleAfter is how long after its start, or a pause, a dispatcher takes no machine that is of use where it is. By
 	// then the clients and the other dispatchers have dialed it again.
-	settleAfter = cutOffAfter + reviewEvery
+	settleAfter = partition.CutOffAfter + reviewEvery
 	// closeAfter is how long a silent client or an unused relay keeps its connections.
 	closeAfter = 10 * time.Second
 	// misplacedLoad decides when a new weight is worth a write to every client, which would otherwise hear of it with its
@@ -57,7 +55,7 @@ type readiness struct {
 	announced   float64
 	announcedAt time.Duration
 
-	reach
+	reach      partition.Watch
 	reviewed   time.Duration
 	graceUntil time.Duration // a grace period after a pause, in which old pings make clients that have left seem present
 	stopping   bool
@@ -161,7 +159,7 @@ func (d *Dispatcher) countClients(now time.Duration) (heard int) {
 		switch c := d.clients[i]; {
 		case now-c.link.Heard() > closeAfter:
 			c.link.CloseSilent()
-		case now-c.link.Heard() < cutOffAfter && !c.gateway:
+		case now-c.link.Heard() < partition.CutOffAfter && !c.gateway:
 			heard++
 		}
 	}
@@ -177,15 +175,16 @@ func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 		return "this dispatcher is stopping"
 	case h.Settled && (s.paused(now) || now < s.graceUntil):
 		return "this dispatcher has just started, or woken from a pause"
-	case now < s.waryUntil && !h.Insist && !h.Evicted:
+	case s.reach.Wary(now) && !h.Insist && !h.Evicted:
 		return "this dispatcher reaches no leader, and another may"
-	case h.Settled && s.yielded:
+	case h.Settled && s.reach.Yielded():
 		return "callers and most dispatchers don't reach this one"
 	case d.host.Ejected() && !h.Insist && !h.Evicted:
 		return "this dispatcher is slower than the others"
-	case h.Settled || (!h.Insist && now-s.uselessSince >= cutOffAfter):
-		// A machine that is of use where it is would stand idle here until the clients had come back.
-		return s.useless
+	}
+	// A machine that is of use where it is would stand idle here until the clients had come back.
+	if why, lasting := d.readiness.reach.Useless(now); h.Settled || (!h.Insist && lasting) {
+		return why
 	}
 	return ""
 }
