@@ -3,6 +3,7 @@ package proc
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"runtime"
 	"sync"
@@ -78,7 +79,7 @@ func (c *Child) fork(spec Spec) (err error) {
 	family.gate.RLock()
 	defer family.gate.RUnlock()
 	pid, err := syscall.ForkExec(spec.Path, append([]string{spec.Path}, spec.Args...), &syscall.ProcAttr{
-		Env:   spec.Env,
+		Env:   lastOfEach(spec.Env),
 		Files: []uintptr{files[0].Fd(), files[1].Fd(), files[2].Fd()},
 		// In the terminal's process group, Ctrl-C would stop every role at once, and each would report the others lost.
 		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
@@ -94,6 +95,11 @@ func (c *Child) fork(spec Spec) (err error) {
 		_ = syscall.Kill(pid, sig)
 	}
 	return nil
+}
+
+// lastOfEach returns an environment with only the last value of each variable, as os/exec passes it. Go reads the first, and a shell the last.
+func lastOfEach(env []string) []string {
+	return (&exec.Cmd{Env: append([]string{}, env...)}).Environ() // a nil Env would mean this process's
 }
 
 func reap() {

@@ -14,7 +14,8 @@ import (
 
 // Spec describes a child. Its functions run one at a time, on a goroutine of the child's own.
 type Spec struct {
-	Path      string
+	Path string
+	// Of several values that Env has for one variable, the child gets the last.
 	Args, Env []string
 	// Log is the file that its standard error is appended to. Without one it shares this process's.
 	Log string
