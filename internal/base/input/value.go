@@ -143,19 +143,10 @@ func (v Value) Text() string {
 	if v.is(scalar, "text") && v.tree.text == "" {
 		v.Failf("is empty")
 	}
-	for _, c := range v.tree.text {
-		if isDisguised(c) {
-			v.Failf("%+.60q has the character %U, which looks like a plain space or like nothing; type the line again", v.tree.text, c)
-			break
-		}
+	if c, found := firstInvisible(v.tree.text); found {
+		v.Failf("%+.60q has the character %U, which looks like a plain space or like nothing; type the line again", v.tree.text, c)
 	}
 	return v.tree.text
-}
-
-// isDisguised reports whether a character can't be told from a plain space, or from none. Text that is pasted from a web page has
-// these. YAML starts no comment after one, so "cpu # cheap" could be a name. The two joiners are part of ordinary words in some scripts.
-func isDisguised(c rune) bool {
-	return c != ' ' && unicode.In(c, unicode.Z, unicode.Cf) && !unicode.Is(unicode.Join_Control, c)
 }
 
 // Name returns text that is safe to show on one line and to pass as an argument.
