@@ -25,8 +25,30 @@ One or two may be a caller's bad inputs that happened to reach the canary. They 
 
 One count for everything that isn't finite fails where the old version masks products. Every answer of both is then flawed, and a version with nothing but NaN looks the same. So NaN, infinity, minus infinity and "no finite value at all" are counted apart.
 
-What it still misses: finite nonsense, and a version with more NaN in each answer than an old one that has some in every answer.
-What it costs: a caller who sends bad inputs only for one of the canary's shoppers can roll a good version back.
+### More in each answer
+
+Counting answers passed a canary with NaN in 10% of its scores, where the old version had it in 1% of every answer.
+
+| what to compare | verdict |
+| --- | --- |
+| Flawed values over all values | The values of one answer aren't independent. One bad query of 1,000 products would count as 1,000 proofs, and roll a good version back |
+| **Each answer's share of flawed values, summed over the answers** | Built. An answer adds from 0 to 1, so the sum's variance is at most its mean, and the rule for counts holds unchanged |
+
+By that rule, 10% against 1% fails after about 30 answers, and 3% against 1% after about 1,800. Under twice the others' share passes, as it does for counts.
+
+### A canary that has every shopper
+
+With `--canary 1` the others stop answering, so their earlier answers are the only standard. A new leader had none, and nor had a model with no queries before. The canary was then "compared again" for ever, and kept every shopper.
+With one earlier answer it was no better: that allows NaN in 75% of the answers, and no later answer could narrow it. The wrong guess was that waiting is the safe verdict. It is only while most shoppers are elsewhere.
+
+| option | verdict |
+| --- | --- |
+| Give some shoppers back to get a standard | The old version's machines are being released, and a NaN version would keep the rest meanwhile |
+| Roll back at the third flaw that the others haven't shown | Alone, it would roll back a version that masks products whenever the leader changes |
+| **That, and save the others' counts with each change of the canary's weight** | Built. That version is saved anyway, so it costs no write |
+
+What it still misses: finite nonsense.
+What it costs: a caller who sends bad inputs only for one of the canary's shoppers can roll a good version back. So can masks that the old version had no chance to show before a canary of 100%, or over twice as many masks as before. `--canary 0` gets such a version out.
 
 ## Going back
 

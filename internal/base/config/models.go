@@ -94,6 +94,8 @@ type VersionUsage struct {
 	// of them that weren't all finite, by tensor.Flaw.
 	Scanned uint64                  `json:"scanned,omitempty"`
 	Flawed  [tensor.NumFlaws]uint64 `json:"flawed,omitzero"`
+	// FlawedShare sums, over those queries, the share of each one's output values that had the flaw.
+	FlawedShare [tensor.NumFlaws]float64 `json:"flawed_share,omitzero"`
 }
 
 // Add adds the counts of another.
@@ -106,6 +108,7 @@ func (u *VersionUsage) Add(other *VersionUsage) {
 	u.Scanned += other.Scanned
 	for flaw, n := range other.Flawed {
 		u.Flawed[flaw] += n
+		u.FlawedShare[flaw] += other.FlawedShare[flaw]
 	}
 }
 

@@ -29,19 +29,29 @@ type Flaws uint8
 // Has reports whether the set has a flaw.
 func (s Flaws) Has(f Flaw) bool { return s&(1<<f) != 0 }
 
+// Census is what a scan of some floating-point outputs has found.
+type Census struct {
+	Flaws
+	// Values counts all their values, and Flawed those with each flaw.
+	Values int
+	Flawed [NumFlaws]int
+}
+
 // FlawsOfScores returns the flaws of a ranking query's scores.
-func FlawsOfScores(p wire.Precision, scores []byte) Flaws {
+func FlawsOfScores(p wire.Precision, scores []byte) (found Census) {
 	if p == wire.FP64 {
-		return Float64.flawsOf(scores)
+		found.scan(Float64, scores)
+	} else {
+		found.scan(Float32, scores)
 	}
-	return Float32.flawsOf(scores)
+	return found
 }
 
 // FlawsOfOutputs returns the flaws of the outputs in a table with that many rows.
-func FlawsOfOutputs(table wire.Table, rows int) (found Flaws) {
+func FlawsOfOutputs(table wire.Table, rows int) (found Census) {
 	for c := range table.Columns(rows) {
 		if len(c.Label) > 0 && c.Label[0] > 0 && int(c.Label[0]) <= len(Datatypes) { // the other columns hold parameters
-			found |= Datatypes[c.Label[0]-1].flawsOf(c.Data)
+			found.scan(Datatypes[c.Label[0]-1], c.Data)
 		}
 	}
 	return found
@@ -64,12 +74,19 @@ func (d Datatype) exponentMask() uint64 {
 	}
 }
 
-// flawsOf returns the flaws of some little-endian elements.
-func (d Datatype) flawsOf(raw []byte) (found Flaws) {
+// note counts some values with a flaw.
+func (c *Census) note(f Flaw, values int) {
+	c.Flaws |= 1 << f
+	c.Flawed[f] += values
+}
+
+// scan adds one output, whose elements are little-endian.
+func (c *Census) scan(d Datatype, raw []byte) {
 	exponent, size := d.exponentMask(), d.Size()
-	if exponent == 0 {
-		return 0
+	if exponent == 0 || len(raw) < size {
+		return
 	}
+	c.Values += len(raw) / size
 	sign := uint64(1) << (8*size - 1)
 	rest := skipFinite(raw, exponent, sign)
 	anyFinite := len(rest) < len(raw)
@@ -80,17 +97,16 @@ func (d Datatype) flawsOf(raw []byte) (found Flaws) {
 		case bits&exponent != exponent:
 			anyFinite = true
 		case bits == exponent:
-			found |= 1 << HasInfinity
+			c.note(HasInfinity, 1)
 		case bits == exponent|sign:
-			found |= 1 << HasMinusInfinity
+			c.note(HasMinusInfinity, 1)
 		default:
-			found |= 1 << HasNaN
+			c.note(HasNaN, 1)
 		}
 	}
-	if found != 0 && !anyFinite {
-		found |= 1 << NoneFinite
+	if !anyFinite {
+		c.note(NoneFinite, len(raw)/size)
 	}
-	return found
 }
 
 // skipFinite returns raw from the first block of 32 bytes that has an element which isn't finite, or else its last partial block.

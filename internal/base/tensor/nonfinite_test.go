@@ -25,21 +25,23 @@ func TestFlawsAreFoundAnywhereInEveryFloatingType(t *testing.T) {
 		for range 3000 {
 			rows, odds := 1+draw.IntN(70), []float64{0, 0.02, 1}[draw.IntN(3)]
 			output, want, finite := Tensor{Name: "y", Datatype: datatype, Shape: []int64{int64(rows)}}, Flaws(0), false
+			var counts [NumFlaws]int
 			for range rows {
 				i := draw.IntN(2)
 				if draw.Float64() < odds {
 					i = 2 + draw.IntN(3)
+					counts[i-2]++
 				}
 				output.Raw = append(output.Raw, le.AppendUint64(nil, bits[i])[:datatype.Size()]...)
 				want, finite = want|flawOf[i], finite || i < 2
 			}
 			if !finite {
-				want |= 1 << NoneFinite
+				want, counts[NoneFinite] = want|1<<NoneFinite, rows
 			}
 			allBitsSet := Tensor{Name: "id", Datatype: Int32, Shape: []int64{1}, Raw: []byte{255, 255, 255, 255}}
 			table := wire.NewTable(nil).Add(allBitsSet.Column(false)).Add(output.Column(true))
-			if got := FlawsOfOutputs(table, rows); got != want {
-				t.Fatalf("%s %x has the flaws %04b, and not %04b", datatype, output.Raw, want, got)
+			if got := FlawsOfOutputs(table, rows); got != (Census{want, rows, counts}) {
+				t.Fatalf("%s %x has the flaws %04b, of %v values, and not %+v", datatype, output.Raw, want, counts, got)
 			}
 		}
 	}

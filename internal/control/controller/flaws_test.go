@@ -101,3 +101,61 @@ func TestAFileThatGoesBackHasNoCanary(t *testing.T) {
 	r.apply(modelsFile.with("canary: 0", "canary: 0.3, bake: 1h"))
 	r.await("the way back", time.Minute, func() bool { return r.model("search").Version("v1").Weight == whole })
 }
+
+// Every answer of both versions has some NaN.
+func TestACanaryMayNotGiveFarMoreNaNInEachAnswer(t *testing.T) {
+	t.Parallel()
+	withNaN := func(id string, answers uint64, share float64) config.VersionUsage {
+		u := config.VersionUsage{ModelID: catalog.ParseModelID(id), Queries: answers, InTime: answers, Scanned: answers}
+		u.Flawed[tensor.HasNaN], u.FlawedShare[tensor.HasNaN] = answers, share*float64(answers)
+		return u
+	}
+	for share, says := range map[float64]string{0.012: "", 0.1: "had NaN in 10% of their values, against 1%"} {
+		r := ready(t, quick(40, 3000))
+		r.edit = func(s *config.Summary) {
+			s.Versions = []config.VersionUsage{withNaN("ranker/1", 1900, 0.01), withNaN("ranker/2", 100, share)}
+		}
+		r.change(rolloutOf("ranker/2"))
+		r.await("the verdict", time.Minute, func() bool { return r.model("").Rollout.Phase != rollout.Canary })
+		got := r.model("").Rollout
+		r.expect((got.Phase == rollout.Shifting) == (says == "") && strings.Contains(got.Cause, says), "with a share of %v: %+v", share, got)
+	}
+}
+
+func TestACanaryWithEveryShopperIsJudgedThoughTheOthersAnswerNoMore(t *testing.T) {
+	t.Parallel()
+	answers := func(n, flawed uint64, flaw tensor.Flaw) config.VersionUsage {
+		u := config.VersionUsage{Queries: n, InTime: n, Scanned: n}
+		u.Flawed[flaw] = flawed
+		return u
+	}
+	clean, masks, broken := answers(100, 0, 0), answers(100, 100, tensor.HasMinusInfinity), answers(100, 100, tensor.HasNaN)
+	for name, c := range map[string]struct {
+		old, canary       config.VersionUsage
+		newLeader, passes bool
+	}{
+		"NaN, and no queries before":          {canary: broken},
+		"rare NaN, and few queries before":    {old: answers(1, 0, 0), canary: answers(100, 1, tensor.HasNaN)},
+		"no flaw, and no queries before":      {canary: clean, passes: true},
+		"NaN, under a new leader":             {old: clean, canary: broken, newLeader: true},
+		"the usual masks, under a new leader": {old: masks, canary: masks, newLeader: true, passes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := ready(t, quick(100, 3000))
+			c.old.ModelID, c.canary.ModelID = catalog.FirstModel, catalog.ParseModelID("ranker/2")
+			r.change(canaryOf("ranker/2", whole, 10*time.Second))
+			r.edit = func(s *config.Summary) { s.Versions = []config.VersionUsage{c.old} }
+			r.awaitWeight("2", whole)
+			r.edit = func(s *config.Summary) { s.Versions = []config.VersionUsage{c.canary} }
+			if c.newLeader {
+				r.nodes[r.leading()].Kill()
+			}
+			r.await("the verdict", 2*time.Minute, func() bool { return r.model("").Rollout.Phase != rollout.Canary })
+			got := r.model("").Rollout
+			r.expect((got.Cause == "") == c.passes, "the rollout is %+v", got)
+			if !c.passes {
+				r.awaitWeight("2", 0)
+			}
+		})
+	}
+}

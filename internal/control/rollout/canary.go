@@ -83,7 +83,9 @@ func (r *Driver) Hear(m *Model, u config.VersionUsage, now time.Duration) {
 		if u.Version == m.Rollout.Version {
 			return
 		}
-		u = config.VersionUsage{ModelID: u.ModelID, Scanned: u.Scanned, Flawed: u.Flawed}
+		id := u.ModelID
+		u = standardOf(&u).usage()
+		u.ModelID = id
 	}
 	if now < b.weighed+routesSettle {
 		u.Diverted = 0
@@ -109,7 +111,7 @@ func (b *baking) failure(machines int) string {
 	if bad, share, _ := b.all.worse(divertedQueries); bad >= minCanaryQueries && b.absence > maxAbsence {
 		return fmt.Sprintf("%.1f%% of the canary's queries were left to other versions, because it was down or doesn't take their inputs", 100*share)
 	}
-	if cause := b.all.flawFailure(); cause != "" {
+	if cause := b.all.flawFailure(b.weight == config.WholeWeight); cause != "" {
 		return cause
 	}
 	if b.lost.condemns(machines) {
@@ -137,6 +139,7 @@ func (s *step) judgeCanary(b *baking) {
 	}
 	if v.Weight != b.weight {
 		b.weight, b.weighed = v.Weight, now
+		m.Rollout.Standard = standardOf(&b.all.others)
 	}
 	if serves := machines.Rating.QPS > 0 || len(machines.Rating.Healthy) > 0; b.running && serves {
 		b.baked += s.Watched(b.asOf)
@@ -158,8 +161,6 @@ func (s *step) judgeCanary(b *baking) {
 		}
 	case unanswered > 0:
 		b.retry(bake, fmt.Sprintf("it left %.1f%% of its shoppers' queries unanswered, against %.1f%% of the others", 100*share, 100*usual))
-	case isNew && b.all.others.Scanned == 0:
-		b.retry(bake, fmt.Sprintf("it gave %v, and no other version has answered. If that is meant, roll it out with --canary 0", flaw))
 	case isNew:
 		b.retry(bake, fmt.Sprintf("it gave %v, and the others haven't", flaw))
 	case b.trial.canary.InTime < minCanaryQueries:

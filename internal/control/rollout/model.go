@@ -133,6 +133,8 @@ type Rollout struct {
 	// Baked is how much of Bake the canary is known to have served well. Passed is its goal when it passed.
 	Baked  time.Duration `json:"baked,omitempty"`
 	Passed int           `json:"passed,omitempty"`
+	// Standard is what a new leader compares the canary's outputs with, beside the others' later answers.
+	Standard Standard `json:"standard,omitzero"`
 	// Now says that a rollback gives a version all its weight as soon as it has a machine.
 	Now bool `json:"now,omitempty"`
 	// Cause says why the leader rolled it back, unless an operator did.

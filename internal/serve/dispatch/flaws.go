@@ -13,7 +13,7 @@ func (q *query) noteFlaws(v *version, model *wire.Model, rows int, body []byte) 
 	if !model.Real || v.track == nil || len(v.track.model.Versions) < 2 {
 		return
 	}
-	var found tensor.Flaws
+	var found tensor.Census
 	if q.format.IsColumnar() {
 		table, _, _ := wire.CutTable(body, rows) // deliver has checked it
 		found = tensor.FlawsOfOutputs(table, rows)
@@ -28,6 +28,9 @@ func (q *query) noteFlaws(v *version, model *wire.Model, rows int, body []byte) 
 		if found.Has(flaw) && !q.flaws.Has(flaw) {
 			v.track.usage.Flawed[flaw]++
 		}
+		if found.Has(flaw) {
+			v.track.usage.FlawedShare[flaw] += float64(found.Flawed[flaw]) / float64(found.Values) * float64(rows) / float64(max(rows, q.Size))
+		}
 	}
-	q.scanned, q.flaws = true, q.flaws|found
+	q.scanned, q.flaws = true, q.flaws|found.Flaws
 }

@@ -21,7 +21,7 @@ func TestASplitQueryCountsOnceForEachFlawOfItsOutputs(t *testing.T) {
 		return body
 	}
 	ranking, typed := new(query), new(query)
-	ranking.format.IDBytes = 8
+	ranking.format.IDBytes, ranking.Size = 8, 8
 	ranking.noteFlaws(v, model, 2, scores(1, 2, math.Inf(1))) // the last is the next query's
 	ranking.noteFlaws(v, model, 2, scores(1, math.NaN()))
 	ranking.noteFlaws(v, model, 2, scores(math.NaN(), 1))
@@ -35,5 +35,8 @@ func TestASplitQueryCountsOnceForEachFlawOfItsOutputs(t *testing.T) {
 	}
 	if want := [tensor.NumFlaws]uint64{tensor.HasNaN: 2, tensor.HasMinusInfinity: 1, tensor.NoneFinite: 1}; v.track.usage.Flawed != want {
 		t.Errorf("the version counts %v, and not %v", v.track.usage.Flawed, want)
+	}
+	if got, want := v.track.usage.FlawedShare[tensor.HasNaN], 2.0/8+1.0/2; got != want {
+		t.Errorf("the answers' shares of NaN sum to %v, and not %v", got, want)
 	}
 }
