@@ -63,7 +63,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: >-
-            A restore rents nothing and accepts no tenant's token until most registrars confirm it. Start them on their old folders, or
+            A restore rents nothing and accepts no tenant's token until the registrars confirm it. Start them on their old folders, or
             check the budget and the tenants, and run 'larkspur confirm-restore'.
       - alert: LarkspurRegistrarStalled
         expr: |

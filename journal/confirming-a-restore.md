@@ -14,7 +14,7 @@ That was the wrong guess. Refusing is right, since the operator who runs `restor
 ## The rule
 
 A restore begins unconfirmed. It saves no [proof of the cloud's count](ledger.md), so the existing invariant lets it request nothing, and it publishes its tenants without their tokens.
-A majority of the registrars or the operator ends that.
+The registrars or the operator end that. At first a majority of the registrars did, and now [it takes them all](#every-registrar).
 
 | question | options | choice |
 | --- | --- | --- |
@@ -47,7 +47,7 @@ What is left is old disks beside registrars that know nothing, which no node can
 - A registrar that turns up late restarts the leader's term for about half a second, as any late informant does. That happens at most once for each.
 - A restore from a survivor's log whose last version had yet to reach most registrars waits for the operator, though nothing was lost.
 
-## What stays
+## A majority that had missed the change
 
 A change is acknowledged once most controllers have it, and reaches the registrars just after. If most registrars were down then, and only they return, they confirm a restore without it.
 Closing that would make a budget cut wait for the registrars, which promise 4 forbids. It is a change after the only backup, with no witness in reach.
@@ -60,4 +60,37 @@ An independent check played this, and the cloud billed $0.50 under a cut to $0.2
 | Accept no token until the cloud has been listed | A cloud's outage would become the callers' |
 | **Reopen the wait if the cloud shows a version above all that the informants know** | Built. The listing comes before any renting, so such a cut is never overspent. It costs a wait after a restore whose registrars had missed only a launch |
 
-What is left is a change that left no mark: a revocation, or a cut that released no machine or all of them.
+That left a change with no mark: a revocation, or a cut that released no machine or all of them.
+
+## Every registrar
+
+This is a question of quorums. A restore is sure to hear of a change only if W + R > N, where W registrars hold the change and R of the N answer.
+We had taken both for majorities. But a cut must take effect with registrars down, so W can be 1, and R must be N. "One lost host makes every restore wait" was the wrong reason to refuse that: the wait costs one command, which the operator who has just run `restore` is there to give.
+
+| option | verdict |
+| --- | --- |
+| A registrar that has restarted vouches for nothing until a leader has briefed it | One that was cut off misses changes too, and can't tell that from its leader's death, which every restore follows. So none could ever vouch |
+| Acknowledge a cut only once most registrars hold it | An emergency cut would seem to fail in an outage, though it is saved and in force. A restore would lose it all the same |
+| Ask every dispatcher too | A backup lists dispatchers that have long gone, and lacks new ones. Most restores would wait, and the one that knows might still go unasked |
+| **Every registrar must confirm** | Built. `TestARevocationOutlivesRegistrarsThatMissedIt` fails with a majority, whether the two were down or cut off |
+
+The wait for the client token, after a backup with no tenants, had the same gap, and now takes every registrar's answer too.
+The wait after a restart of most controllers keeps its majority. A power cut that one host doesn't survive is common, and must need no operator.
+
+**The cost:** a restore with one registrar dead, blank or renamed rents nothing and serves no tenant until `confirm-restore`.
+
+**What stays** is W = 0: no registrar was in reach from the change until the controllers' disks were lost, no dispatcher that knew of it answers, and the cloud has no mark. Every node that the restore can reach is then just as it would be without the change. Only an operator's word at every restore would close that, and the operator may have forgotten the change too.
+
+## A budget of unknown age
+
+A budget that the operator set after a restore outranked whatever the restore heard later. But "after" meant its arrival. A request for a cut to $5 that arrived again in the wait replaced a later cut to $3, and so did an old file that was applied before a late dispatcher spoke.
+
+| option | verdict |
+| --- | --- |
+| Refuse a cut with no ticket during the wait | A cut must never be refused. Nor does it help a file that comes after the confirmation |
+| Keep the stamp of the word that it replaces | A lost cut to $7 would then outrank it, and a second restore would lose the $5 |
+| **Mark it as undated, with the stamp of the last word that it is known to follow** | Built. Against any word after that stamp, from another epoch, the lower amount holds. The mark is in the limits, so it outlasts further restores |
+
+Other changes have no "lower of the two". So during the wait, one with no ticket or base is refused unless it is a revocation, and a file may not change a price or let a revoked tenant in.
+
+**The cost:** a raise by a file after a restore is taken back if a lost cut turns up later. A command or `--overwrite` sets it for good.

@@ -59,7 +59,7 @@ func (c *restoreCommand) Run() error {
 		if r.Confirmed {
 			t.row("You have confirmed those. A later cut or revocation holds only once the controllers hear of it.")
 		} else {
-			t.row("Nothing will be rented, and no tenant's token accepted, until a majority of the registrars confirms those, so start them on their " +
+			t.row("Nothing will be rented, and no tenant's token accepted, until every registrar confirms those, so start them on their " +
 				"old folders. If the folders are lost, repeat any later cut or revocation once the controllers run, and then run 'larkspur confirm-restore'.")
 		}
 	})

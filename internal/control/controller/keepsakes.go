@@ -61,12 +61,12 @@ func (l *leader) vetKeepsake(addr string, data []byte) bool {
 	return false
 }
 
-// hearAnswers ends the waits for which any answer will do, once most registrars have shown all that they know.
+// hearAnswers ends the waits for which any answer will do, once enough registrars have shown all that they know.
 func (l *leader) hearAnswers(d *store.Draft) {
 	switch s := &l.state; {
-	case s.AwaitsRegistrars() && l.members.MostVetted():
+	case s.AwaitsRegistrars() && l.members.Vetted(members.Most):
 		s.ConfirmRestart(d)
-	case s.AwaitsAnyAnswer() && l.members.MostVetted():
+	case s.AwaitsAnyAnswer() && l.members.Vetted(members.All):
 		s.NoteAnswers(d)
 	}
 }

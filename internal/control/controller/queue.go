@@ -157,7 +157,7 @@ func (l *leader) draftOf(r *request) (*store.Draft, error) {
 		return d, nil
 	}
 	if err == nil {
-		err = cmp.Or(edits.CheckOrder(d, r.edit), l.checkRoom(d), l.checkFirstMachines(d))
+		err = cmp.Or(l.checkRoom(d), l.checkFirstMachines(d))
 	}
 	if err != nil && !errors.Is(err, edits.ErrConflict) {
 		err = fmt.Errorf("%w: %w", edits.ErrInvalid, err)

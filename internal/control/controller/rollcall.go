@@ -183,17 +183,18 @@ func (r *rollCall) silent() (names []string) {
 	return names
 }
 
-// mostAnswered reports whether most dispatchers have kept running, or most registrars have answered. One running dispatcher among several
-// isn't enough, since it may have been cut off before the lost versions.
-func (r *rollCall) mostAnswered() bool {
+// enoughAnswered reports whether a quorum of the dispatchers has kept running, or a quorum of the registrars has answered. One running dispatcher
+// among several isn't enough, since it may have been cut off before the lost versions.
+func (r *rollCall) enoughAnswered(quorum members.Quorum) bool {
 	s := &r.c.state
-	return 2*len(r.vouching) > len(s.Membership.Dispatchers) || r.trail.MostAnswered(s.Settings.MemberLists())
+	keptRunning := len(r.vouching) > 0 && quorum(len(r.vouching), len(s.Membership.Dispatchers))
+	return keptRunning || r.trail.Answered(s.Settings.MemberLists(), quorum)
 }
 
 // mayMissLoss reports whether too few have answered to show that the controllers are on old disks. Registrars that have never run know
 // of no version, so a cluster that does without them needn't wait.
 func (r *rollCall) mayMissLoss() bool {
-	return !r.mostAnswered() && !r.c.state.Settings.MemberLists().Unidentified
+	return !r.enoughAnswered(members.Most) && !r.c.state.Settings.MemberLists().Unidentified
 }
 
 // conclude saves a version that begins a new epoch and keeps what the informants know, and then starts to lead.
@@ -257,7 +258,7 @@ func (r *rollCall) beginEpoch(d *store.Draft, silent []string) {
 	}
 	if s.Restoration.Unheard {
 		restoration := s.EditRestoration(d)
-		restoration.Unheard, restoration.Answered = false, r.mostAnswered()
+		restoration.Unheard, restoration.Answered = false, r.enoughAnswered(members.All)
 	}
 }
 

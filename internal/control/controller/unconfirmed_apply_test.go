@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/edits"
 )
 
@@ -23,6 +24,7 @@ func TestAFileBringsNothingBackWhileARestoreIsUnconfirmed(t *testing.T) {
 		modelsFile.with("version: v1", "version: v2"),
 		modelsFile.with("version: v1", "version: {v1: 0.9, v2: 0.1}"),
 		modelsFile + "  - {name: retired}\n",
+		modelsFile.with("usd_per_hour: 8", "usd_per_hour: 9"), // which would undo a raise to 10
 	} {
 		r.refuses(f, edits.ErrConflict, "has yet to be confirmed")
 	}
@@ -33,4 +35,27 @@ func TestAFileBringsNothingBackWhileARestoreIsUnconfirmed(t *testing.T) {
 
 	r.change(edits.Edit{ConfirmRestore: true})
 	r.apply(generous.with("version: v1", "version: v2"))
+}
+
+// Only a dispatcher knows of the cut to $30, and it comes back after the restore has been confirmed.
+func TestAnOldFileUndoesNoCutThatARestoreHearsOfLater(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		budget    string
+		overwrite []string
+		want      catalog.Money
+	}{{"90", nil, 30}, {"120", nil, 30}, {"20", nil, 20}, {"90", []string{"budget_usd_per_hour"}, 90}} {
+		r := foundedFrom(t, plainFile)
+		backup := r.leader().Snapshot()
+		r.change(edits.Edit{Budget: new(30 * catalog.Dollar)})
+		r.RunFor(time.Second)
+		informant := r.dispatchers[0].node
+		informant.Pause()
+		r.restoreWith(aDispatcher, backup)
+		r.RunFor(10 * time.Second)
+		r.change(r.applying(plainFile.with("hour: 100\n", "hour: "+c.budget+"\n"), c.overwrite...))
+		informant.Resume()
+		r.RunFor(10 * time.Second)
+		r.expect(r.latest().Budget == c.want*catalog.Dollar, "after %+v, the budget is $%v", c, r.latest().Budget.USD())
+	}
 }

@@ -112,6 +112,8 @@ func askedAims(last manifest.Fields, file *manifest.Cluster, overwrite []string)
 	}
 }
 
+const budgetField = "budget_usd_per_hour"
+
 func versionField(model string) []string { return []string{"models", model, "version"} }
 
 // refuseUnknownPast refuses every change of a cluster's first file, and says so of the merge's own conflicts, which come first.
@@ -146,7 +148,7 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 	overtaken := s.Restored > 0 && file.Revision < highest
 	mayBeOld := upgraded || overtaken || s.Limits.MayHaveHad(file.Budget)
 	if file.Budget > s.Limits.Budget.Amount && mayBeOld {
-		refuse([]string{"budget_usd_per_hour"}, "that budget may have been cut", s.Limits.Budget.Version)
+		refuse([]string{budgetField}, "that budget may have been cut", s.Limits.Budget.Version)
 	}
 	for _, t := range file.Tenants {
 		if word := s.Limits.Tenants[t.Name]; word.Revoked {
@@ -176,11 +178,22 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 	}
 }
 
-// refuseUntilConfirmed refuses to change the budget, or to raise any version's weight. An unconfirmed restore has yet to hear of later
-// cuts, rollbacks and revisions. The file's change would count as the operator's latest word, and so outlast what the restore then hears.
+// refuseUntilConfirmed refuses to change the budget or a price, to let a revoked tenant in, or to raise any version's weight. An unconfirmed
+// restore has yet to hear of later cuts, rollbacks and revisions.
+// The file's change would count as the operator's latest word, and so outlast what the restore then hears.
 func refuseUntilConfirmed(s *store.State, r *manifest.Report, e *ApplyEdit, inFile map[string]*manifest.Model) {
 	const why = "the controllers' state has yet to be confirmed, so this may undo a cut or a rollback (see 'larkspur status')"
-	r.Refuse([]string{"budget_usd_per_hour"}, why, e.Overwrite) // even a lower one than the backup's may be above a later cut
+	r.Refuse([]string{budgetField}, why, e.Overwrite) // even a lower one than the backup's may be above a later cut
+	for _, t := range e.File.Tenants {
+		if s.Limits.Tenants[t.Name].Revoked {
+			r.Refuse([]string{"tenants", t.Name}, why, e.Overwrite)
+		}
+	}
+	for _, changed := range slices.Clone(r.Changed) {
+		if changed.Path[len(changed.Path)-1] == "usd_per_hour" {
+			r.Refuse(changed.Path, why, e.Overwrite)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(inFile)) {
 		var aims map[string]int
 		if m := s.Settings.Model(name); m != nil {

@@ -123,7 +123,8 @@ func (ed Editor) Write(d *store.Draft, e Edit) error {
 	if d.Empty() {
 		return errors.New("it changes nothing")
 	}
-	return nil
+	d.Change.Undated = e.mayBeOld() && ed.saved.MayLackChanges()
+	return ed.checkOrder(d, &e)
 }
 
 // write is the part of edit that changes the settings, without the checks of the whole. An apply calls it many times.

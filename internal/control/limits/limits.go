@@ -2,7 +2,7 @@
 //
 // Limits only move forward: a word is replaced only by a later one, and a token that has been replaced is void for good.
 // So those of any folders, dispatchers and backups can be merged in any order, any number of times, with one result. Nobody
-// needs to know which of them descends from which. journal/ledger.md has the design.
+// needs to know which of them descends from which. (With undated words, the order can only make the budget lower.) journal/ledger.md has the design.
 package limits
 
 import (
@@ -39,6 +39,22 @@ func (s Stamp) compare(other Stamp) int {
 type Budget struct {
 	Amount catalog.Money `json:"amount"`
 	Stamp
+	// Undated marks a word that came in a file, or in a request that didn't say when it was sent, while later versions may have been
+	// lost. Its stamp shows when it was saved, but it is only known to be newer than the word that Follows names.
+	Undated bool  `json:"undated,omitempty"`
+	Follows Stamp `json:"follows,omitzero"`
+}
+
+// Despite returns the word that holds if another was saved before this one. That is this one, unless it is undated and the other may
+// be the operator's later word. Then the lower amount holds.
+//
+// For example, the operator cuts $10 to $5, and then to $3. A backup with $10 is restored, and the request for $5 arrives again.
+// That word follows the one for $10, so it becomes $3 as soon as the restore hears of the second cut.
+func (b Budget) Despite(other Budget) Budget {
+	if b.Undated && other.Amount >= 0 && other.Epoch != b.Epoch && other.compare(b.Follows) > 0 { // an epoch has one history
+		b.Amount = min(b.Amount, other.Amount)
+	}
+	return b
 }
 
 // Access is a word on a tenant: its token, if it has one, or that it is revoked.
@@ -115,8 +131,10 @@ func (l *Limits) void(token string) {
 func (l *Limits) Merge(other Limits) {
 	l.Revision = max(l.Revision, other.Revision)
 	if b := other.Budget; b.Amount >= 0 && cmp.Or(b.compare(l.Budget.Stamp), cmp.Compare(l.Budget.Amount, b.Amount)) > 0 {
-		l.Budget, l.Former, other.Former = b, other.Former[:min(len(other.Former), maxFormer)], l.Former
+		l.Budget, other.Budget = b, l.Budget
+		l.Former, other.Former = other.Former[:min(len(other.Former), maxFormer)], l.Former
 	}
+	l.Budget = l.Budget.Despite(other.Budget)
 	for _, amount := range slices.Backward(other.Former) { // those that go with the earlier word, as far as there is room
 		if len(l.Former) < maxFormer && !slices.Contains(l.Former, amount) {
 			l.Former = append([]catalog.Money{amount}, l.Former...)

@@ -54,7 +54,7 @@ func TestAnyOrderOfWitnessesKeepsJustTheLatestWords(t *testing.T) {
 			switch name := fmt.Sprint("t", draw.IntN(3)); draw.IntN(4) {
 			case 0:
 				budget = catalog.Money(draw.IntN(10))
-				h.Budget = Budget{budget, at}
+				h.Budget = Budget{Amount: budget, Stamp: at}
 			case 1:
 				if h.tenants.Index(name) >= 0 {
 					latest[name] = ""

@@ -98,7 +98,7 @@ func (c *disaster) expectConfirmed() {
 
 func TestRegistrarsThatStartFirstConfirmARestoreBeforeAnyDispatcherHearsOfIt(t *testing.T) {
 	c := newDisaster(t)
-	c.start("r0", "r1")
+	c.start(firstRegistrars...)
 	c.restoreAndStart(c.backup)
 	c.await("published", 10*time.Second, func() bool { return c.dispatchers["d0"].snapshot != nil })
 	if got := c.dispatchers["d0"].snapshot.Tenants; got[got.Index("kept")].TokenHash == "" {
@@ -118,7 +118,7 @@ func TestARestoreThatTheOperatorHasConfirmedWaitsForNoRegistrar(t *testing.T) {
 	c.expectConfirmed()
 }
 
-func TestARestoreWaitsForAMajorityOfTheRegistrars(t *testing.T) {
+func TestARestoreWaitsForEveryRegistrar(t *testing.T) {
 	for name, meanwhile := range map[string]func(*disaster){
 		"with one leader":          func(*disaster) {},
 		"through a restart":        func(c *disaster) { c.start(firstControllers...) },
@@ -134,6 +134,8 @@ func TestARestoreWaitsForAMajorityOfTheRegistrars(t *testing.T) {
 			meanwhile(c)
 			c.expectUnconfirmed()
 			c.start("r1")
+			c.expectUnconfirmed()
+			c.start("r2")
 			c.expectConfirmed()
 		})
 	}
@@ -146,7 +148,7 @@ func TestTheRegistrarsThatARestoreHasReplacedCanStillConfirmIt(t *testing.T) {
 	c.start(firstRegistrars...)
 	c.restoreAndStart(c.backup)
 	c.expectUnconfirmed()
-	c.start("r0", "r1")
+	c.start("r0", "r1", "r2")
 	c.expectConfirmed()
 }
 

@@ -15,7 +15,8 @@ import (
 // or has a blank folder. So every restore begins unconfirmed: the leader rents nothing, and dispatchers aren't given the backup's tokens.
 // The machines that already run keep serving. Time never ends that wait. Either of these does:
 //
-//   - A majority of the registrars has each shown its keepsake (keepsake.go), and the restore has taken over the limits in it.
+//   - Every registrar has shown its keepsake (keepsake.go), and the restore has taken over the limits in it. A majority isn't enough:
+//     a cut waits for no registrar, so the one that is silent may be the only one that was up at the time.
 //   - The operator says so, with `restore --confirm` or `confirm-restore`.
 //
 // Controllers that have restarted together may be on old disks, which is a restore that nobody has announced. If neither most
@@ -70,7 +71,7 @@ func (s *State) AwaitedConfirmation() string {
 			"Nothing is rented, and no tenant's token from the backup is accepted. Start every registrar on its old folder. If that doesn't end the wait, "+
 			"check the budget and the tenants, repeat any later change, and run 'larkspur confirm-restore'", r.Unconfirmed.Needs, r.KnownUpTo)
 	}
-	return fmt.Sprintf("nothing is rented, and no tenant's token from the backup is accepted, until a majority of the registrars confirms that "+
+	return fmt.Sprintf("nothing is rented, and no tenant's token from the backup is accepted, until every registrar confirms that "+
 		"no later cut or revocation is missing. These are silent, or have no record as recent as the backup: %s. Start them on their old folders. "+
 		"If those are lost, check the budget and the tenants, repeat any later change, and run 'larkspur confirm-restore'",
 		strings.Join(s.MissingWitnesses(), ", "))
@@ -115,8 +116,8 @@ func (s *State) withholdsClientToken() bool {
 }
 
 // AwaitsAnyAnswer reports whether a restore of a backup with no tenants withholds the client token. That token isn't in the backup,
-// but the operator may have added a tenant since, and revoked the default. So it waits for most dispatchers or most registrars to
-// tell what they know, even if that is nothing.
+// but the operator may have added a tenant since, and revoked the default. So it waits for every registrar, or every dispatcher if all
+// have kept running, to tell what they know, even if that is nothing.
 func (s *State) AwaitsAnyAnswer() bool {
 	u := s.Restoration.Unconfirmed
 	return u != nil && len(u.Tokens) == 0 && !u.AfterRestart && !s.Restoration.Answered
@@ -125,7 +126,7 @@ func (s *State) AwaitsAnyAnswer() bool {
 // NoteAnswers writes the end of that wait into a draft.
 func (s *State) NoteAnswers(d *Draft) {
 	s.EditRestoration(d).Answered = true
-	d.Note("most registrars have answered, so the client token no longer waits")
+	d.Note("every registrar has answered, so the client token no longer waits")
 }
 
 // IsNewWitness reports whether the version in a registrar's keepsake lets that registrar confirm the restore, and it has yet to.
@@ -144,8 +145,8 @@ func (s *State) IsNewWitness(addr string, kept *uplink.Used) bool {
 	return slices.Contains(left.Registrars.Voters, addr) // one that was replaced has heard nothing since
 }
 
-// HearWitnesses writes into a draft which registrars confirm the restore, given their keepsakes by address, and ends the wait if they are
-// a majority. The draft must already have heard those keepsakes as informants.
+// HearWitnesses writes into a draft which registrars confirm the restore, given their keepsakes by address, and ends the wait if all
+// do. The draft must already have heard those keepsakes as informants.
 func (s *State) HearWitnesses(d *Draft, kept map[string]*uplink.Used) {
 	if !s.Unconfirmed() || s.AwaitsRegistrars() {
 		return
@@ -155,12 +156,12 @@ func (s *State) HearWitnesses(d *Draft, kept map[string]*uplink.Used) {
 	u.Witnesses = slices.Concat(u.Witnesses, added)
 	voters := s.restorationIn(d).Voters
 	confirming := slices.DeleteFunc(slices.Clone(voters), func(addr string) bool { return !slices.Contains(u.Witnesses, addr) })
-	if 2*len(confirming) > len(voters) && !s.restorationIn(d).lacksWhatCloudShows() {
+	if len(confirming) == len(voters) && len(voters) > 0 && !s.restorationIn(d).lacksWhatCloudShows() {
 		s.EditRestoration(d).Unconfirmed = nil
 		d.Note("the restore is confirmed by registrars %s", strings.Join(confirming, ", "))
 	} else if len(added) > 0 {
 		s.EditRestoration(d).Unconfirmed = &u
-		d.Note("the restore has heard registrar %s, and needs a majority", strings.Join(added, ", "))
+		d.Note("the restore has heard registrar %s, and needs them all", strings.Join(added, ", "))
 	}
 }
 

@@ -158,7 +158,7 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 func (s *State) keepLimits(d *Draft, heard limits.Limits) {
 	words := []catalog.Money{heard.Budget.Amount, cmp.Or(d.Change.Limits, &s.Limits).Budget.Amount}
 	if s.setSinceRestore(s.Limits.Budget.Stamp) {
-		heard.Budget = s.Limits.Budget
+		heard.Budget = s.Limits.Budget.Despite(heard.Budget)
 	}
 	maps.DeleteFunc(heard.Tenants, func(name string, _ limits.Access) bool { return s.setSinceRestore(s.Limits.Tenants[name].Stamp) })
 
@@ -181,7 +181,11 @@ func (s *State) setLimits(d *Draft, is limits.Limits) {
 		return
 	}
 	d.Change.Limits = &is
-	if cut := is.Budget; cut != was.Budget && cut.Amount < s.Settings.Budget {
+	switch cut := is.Budget; {
+	case cut == was.Budget || cut.Amount >= s.Settings.Budget:
+	case cut.Undated:
+		d.Note("the budget stays cut to $%.2f an hour, as in a version that was lost", cut.Amount.USD())
+	default:
 		d.Note("the budget stays cut to $%.2f an hour, as in version %d", cut.Amount.USD(), cut.Version)
 	}
 	if tenants, notes := is.Enforce(d.Settings().Tenants); len(notes) > 0 {

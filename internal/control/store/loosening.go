@@ -3,6 +3,9 @@ package store
 import (
 	"slices"
 	"strings"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/limits"
 )
 
 // LoosensLimits reports whether a draft raises the budget, or lets a revoked tenant in again.
@@ -15,4 +18,20 @@ func (d *Draft) LoosensLimits() bool {
 		name, isTenant := strings.CutPrefix(setting, TenantSetting)
 		return isTenant && d.Base.Limits.Tenants[name].Revoked
 	})
+}
+
+// MayLackChanges reports whether an informant may yet tell of a change that this history lacks.
+func (s *State) MayLackChanges() bool { return s.Restored > 0 || s.Unconfirmed() }
+
+// nextWord returns the operator's word on the budget that a version saves.
+func (s *State) nextWord(amount catalog.Money, at limits.Stamp, undated bool) limits.Budget {
+	last, next := s.Limits.Budget, limits.Budget{Amount: amount, Stamp: at, Undated: undated}
+	switch {
+	case !undated:
+	case last.Undated && (s.setSinceRestore(last.Stamp) || s.Unconfirmed()): // what the last one may predate is still unheard
+		next.Follows = last.Follows
+	default:
+		next.Follows = last.Stamp
+	}
+	return next
 }

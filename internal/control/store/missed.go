@@ -2,11 +2,12 @@ package store
 
 import "larkspur/internal/serve/uplink"
 
-// Registrars that were down when the operator made a cut can't know that they missed it, so they confirm a restore without it. The cloud
+// If every registrar was down when the operator made a cut, none can know that it missed it, so they confirm a restore without it.
+// The cloud
 // can show that they did: a cut marks the machines that it leaves with the latest version, and each launch names one too.
 // So until the cloud has been counted, a version there that is above all that the source and the informants know outweighs the registrars' word.
-// For example, two registrars know version 5, and a machine is marked with version 7. The restore then waits for any informant that
-// knows version 7, such as the third registrar, or for the operator.
+// For example, the registrars know version 5, and a machine is marked with version 7. The restore then waits for any informant that
+// knows version 7, such as a dispatcher, or for the operator.
 
 // hearHowFar writes into a draft that an informant knows all that was saved up to its version.
 func (s *State) hearHowFar(d *Draft, used *uplink.Used, left *legacy) {
@@ -31,7 +32,7 @@ func (s *State) HearCloud(d *Draft, version uint64) bool {
 	if s.Unconfirmed() && !s.AwaitsRegistrars() {
 		*u = *r.Unconfirmed
 	} else {
-		u.Witnesses = r.Voters // a majority has confirmed it before
+		u.Witnesses = r.Voters // they have confirmed it before
 	}
 	u.Needs, s.EditRestoration(d).Unconfirmed = version, u
 	d.Note("the cloud shows a version %d that the restore has yet to hear of", version)

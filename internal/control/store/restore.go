@@ -24,7 +24,7 @@ type restoration struct {
 	Unheard bool `json:"unheard,omitempty"`
 	// Unconfirmed is set until the registrars or the operator have confirmed the restore (confirm.go).
 	Unconfirmed *unconfirmed `json:"unconfirmed,omitempty"`
-	// Answered says that most dispatchers, which had kept running, or most registrars have told the restore what they know.
+	// Answered says that every dispatcher, having kept running, or every registrar has told the restore what it knows.
 	Answered bool `json:"answered,omitempty"`
 	// See consensus.Identity.
 	Restores []uint64 `json:"restores,omitempty"`

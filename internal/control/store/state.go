@@ -75,6 +75,8 @@ type Change struct {
 	Predecessors *ledger.Predecessors `json:"predecessors,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
+	// Undated says that a budget among those may be older than one that this history lacks. See limits.Budget.
+	Undated bool `json:"undated,omitempty"`
 	// Applied is set if the change applies a file. It has that file's manifest.Patch from the last one.
 	Applied *manifest.Fields `json:"applied,omitempty"`
 }
@@ -272,7 +274,7 @@ func (s *State) noteLimits(ch *Change) {
 		if word := s.Limits.Budget.Amount; word > s.Settings.Budget && word != budget && ch.Format > oldformat.Latest { // a restore gave that raise up
 			s.Limits.NoteFormer(word)
 		}
-		s.Limits.Budget = limits.Budget{Amount: budget, Stamp: here}
+		s.Limits.Budget = s.nextWord(budget, here, ch.Undated)
 	}
 	if was := s.Settings.Budget; was != budget && was > 0 && ch.Format > oldformat.Latest {
 		s.Limits.NoteFormer(was)
