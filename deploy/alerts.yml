@@ -65,6 +65,13 @@ groups:
           summary: >-
             A restore rents nothing and accepts no tenant's token until the registrars confirm it. Start them on their old folders, or
             check the budget and the tenants, and run 'larkspur confirm-restore'.
+      - alert: LarkspurOtherConfiguration
+        expr: max by (job) (larkspur_other_configs) > 0
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            Some machines have a configuration that isn't known to be their version's own, so they give no answer in its name. See which
+            with 'larkspur status'. Put the old one back, or if the new one gives the right scores, run 'larkspur accept-config'.
       - alert: LarkspurRegistrarStalled
         expr: |
           min by (job, registrar, addr) (larkspur_registrar_answering_ratio) < 1

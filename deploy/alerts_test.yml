@@ -133,12 +133,14 @@ tests:
       - {series: 'larkspur_controller_leading{job="a"}', values: 1+0x8}
       - {series: 'larkspur_members_await_operator{job="a"}', values: 0 0 1 1 0 0}
       - {series: 'larkspur_restore_unconfirmed{job="a"}', values: 0 0 1 1 0 0}
+      - {series: 'larkspur_other_configs{job="a"}', values: 0 0 2 1 0 0}
     promql_expr_test:
       - expr: count by (alertname, job) (ALERTS{alertstate="firing",severity="page"})
         eval_time: 30s
         exp_samples:
           - {labels: '{alertname="LarkspurRegistrarsAwaitYourWord",job="a"}', value: 1}
           - {labels: '{alertname="LarkspurRestoreUnconfirmed",job="a"}', value: 1}
+          - {labels: '{alertname="LarkspurOtherConfiguration",job="a"}', value: 1}
       - {expr: ALERTS, eval_time: 1m, exp_samples: []}
 
   - name: no machine serves, so all is refused

@@ -27,6 +27,7 @@ func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *cata
 		return c.stopServer
 	}
 	runs, names := c.nameVersion(t, ordered, described, o.Own)
+	names.Type = t
 	t = new(t.Running(runs))
 	o.Described = ordered == catalog.ModelID{} && c.ModelVersion == ""
 	// It first answers its open batches, which tells the dispatcher the queries that the server died under.

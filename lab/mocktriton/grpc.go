@@ -96,6 +96,9 @@ func (c Config) proto() []byte {
 	if steps != nil {
 		message = field(message, ensemble, steps)
 	}
+	if c.Bias == 0 {
+		return message
+	}
 	return field(message, bias, fmt.Append(nil, c.Bias))
 }
 

@@ -320,7 +320,7 @@ func (l *leader) saveConfig(c wire.SoleConfig) bool {
 	if v.Configs[c.Scope] != "" {
 		return false
 	}
-	configs := map[string]string{c.Scope: c.Digest}
+	configs := map[string]wire.Digests{c.Scope: wire.Digests(c.Digest)}
 	maps.Copy(configs, v.Configs)
 	v.Configs = configs
 	return true

@@ -71,8 +71,8 @@ type ModelVersion struct {
 	RatedPart float64 `json:"rated_part,omitempty"`
 	// MemoryGB is its size on shared machines. Dispatchers only hand it back, and clients aren't sent it.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
-	// Configs has the digests of its own configuration, by wire.SoleConfig.Scope. Clients aren't sent it.
-	Configs map[string]string `json:"configs,omitempty"`
+	// Configs has the digests that its machines may have, by wire.ConfigKey. Clients aren't sent it.
+	Configs map[string]wire.Digests `json:"configs,omitempty"`
 }
 
 // VersionUsage counts the queries that one model version was given, or that were refused in its name.

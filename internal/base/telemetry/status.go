@@ -32,6 +32,8 @@ type Status struct {
 	AllIn      catalog.AllIn `json:"all_in"`
 	// RestoreUnconfirmed is set while a restore rents nothing and accepts no token from its backup. It says how to end that.
 	RestoreUnconfirmed string `json:"restore_unconfirmed,omitempty"`
+	// OtherConfigs lists the configurations that aren't known to be their versions' own, and wait for the operator's word.
+	OtherConfigs []OtherConfig `json:"other_configs,omitempty"`
 	// InsureZone says that the pool is to meet the demand without any one zone.
 	InsureZone bool   `json:"insure_zone"`
 	Zones      []Zone `json:"zones,omitempty"`

@@ -1,7 +1,5 @@
 package wire
 
-import "strings"
-
 // A shared machine holds several model versions. These frames pass between it and its dispatcher.
 const (
 	KindOrder    byte = iota + 30 // dispatcher: Order as JSON
@@ -46,34 +44,18 @@ type Wanted struct {
 	Tilt float64 `json:"tilt,omitempty"`
 	// Debut matters only on a machine with Holdings.OneServer.
 	Debut Debut `json:"debut,omitempty"`
-	// Config is the digest of the configuration that the version must have on the machine's server. It is empty if any will do.
-	Config string `json:"config,omitempty"`
-	// ConfigSaved says that the controllers have saved Config as this version's own. Until then a copy whose server states a
-	// configuration is loaded, and listed in Holdings.Configs, but isn't held.
+	// Config has the digests that the version may have on the machine. It is empty if any will do.
+	Config Digests `json:"config,omitempty"`
+	// ConfigSaved says that the controllers have saved Config for this version and this machine's scope. Until then a copy is
+	// loaded, and listed in Holdings.Configs, but isn't held.
 	ConfigSaved bool `json:"config_saved,omitempty"`
 }
 
-// SoleConfig is the configuration of the one version on a machine that isn't shared. It is zero if its server states none.
+// SoleConfig is the configuration of the one version on a machine that isn't shared. It is zero for a simulated machine.
 type SoleConfig struct {
-	// Scope is the same on all the machines whose digests must agree. It starts with the version and a space.
-	Scope  string `json:"scope"`
-	Digest string `json:"digest"`
+	Scope  string `json:"scope"`  // a ConfigKey
+	Digest string `json:"digest"` // a ConfigDigest
 }
-
-// ConfigDigest joins the hash of what runs a model, such as its backend, and the hash of its whole configuration.
-func ConfigDigest(runtime, whole string) string { return runtime + "-" + whole }
-
-// RuntimeOf returns the first part of a ConfigDigest.
-func RuntimeOf(digest string) string {
-	runtime, _, _ := strings.Cut(digest, "-")
-	return runtime
-}
-
-// OwnScope ends the scope of a type whose operator has said that its configurations differ from the other types'.
-const OwnScope = " own"
-
-// ModelScope is the Holdings.ConfigScope of a server on which all of a model's versions have one configuration.
-const ModelScope = "model"
 
 // StandbyShare is the Share of a copy that should get queries only if its cell has others of its version, or no other cell has any.
 const StandbyShare = 1e-6
@@ -114,10 +96,9 @@ type Holdings struct {
 	// Costs and Tilts have what this machine has measured for each held version, by NAME/VERSION. Simulated machines report none.
 	Costs map[string]float64 `json:"costs,omitempty"`
 	Tilts map[string]float64 `json:"tilts,omitempty"`
-	// Configs has the digest of each loaded version's configuration, by NAME/VERSION, if its server states one.
+	// Configs has the ConfigDigest of each loaded version, by NAME/VERSION. Simulated machines report none.
 	Configs map[string]string `json:"configs,omitempty"`
-	// ConfigScope is the same on all the machines whose Configs must agree. A GPU and a CPU may need different configurations
-	// for one version, so it names the machine's type, unless it is ModelScope.
+	// ConfigScope is the machine's, as text.
 	ConfigScope string `json:"config_scope,omitempty"`
 	// Failed lists the order's versions that didn't load, or that broke later. One is tried again only after an order has left it out.
 	Failed []LoadFailure `json:"failed,omitempty"`
@@ -133,6 +114,8 @@ type LoadFailure struct {
 	InLoad bool `json:"in_load,omitempty"`
 	// Absent says that nothing was tried, since the machine's server has a fixed set of models. Another machine may have this one.
 	Absent bool `json:"absent,omitempty"`
+	// OtherConfig is the ConfigDigest that the copy had, if it was refused for that.
+	OtherConfig string `json:"other_config,omitempty"`
 	// Retry says where another try might end well.
 	Retry Retry `json:"retry,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/schedule"
 	"larkspur/internal/base/telemetry"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/members"
 )
@@ -52,6 +53,8 @@ type Change struct {
 	Members *members.Edit `json:"members,omitempty"`
 	// ConfirmRestore ends a restore's wait for the registrars, on the operator's word that it lacks no later cut or revocation.
 	ConfirmRestore bool `json:"confirm_restore,omitempty"`
+	// AcceptConfig lets a version also run with one of the status's OtherConfigs.
+	AcceptConfig *edits.AcceptConfig `json:"accept_config,omitempty"`
 	// BaseVersion is the latest version at the time that the change was first sent. The change is refused, with 409, if
 	// an operator has set any of the same settings since. Client.Change fills it in.
 	BaseVersion *uint64 `json:"base_version,omitempty"`

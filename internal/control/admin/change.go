@@ -66,7 +66,7 @@ func (c *Change) Edit() (edits.Edit, error) {
 		Base: c.BaseVersion, DemandQPS: c.DemandQPS, Auto: c.AutoDemand, InTime: c.InTimeTarget, Protocol: c.Protocol,
 		Drain: c.Drain, Undrain: c.Undrain, RemoveDispatcher: c.RemoveDispatcher, Floor: c.Floor, RemoveFloor: c.RemoveFloor,
 		Model: c.Model, Rollback: c.Rollback, Retire: c.Retire, InsureZone: c.InsureZone, Members: c.Members,
-		ConfirmRestore: c.ConfirmRestore,
+		ConfirmRestore: c.ConfirmRestore, AcceptConfig: c.AcceptConfig,
 	}
 	if err := c.Rollout.edit(&e); err != nil {
 		return e, err

@@ -1,34 +1,67 @@
 package controller
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
-	"larkspur/internal/control/holdings"
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/configs"
+	"larkspur/internal/control/rebuild"
 	"larkspur/internal/control/store"
 )
 
-// followConfigs saves the configuration that each version was first loaded with. Orders name only those that are saved already,
-// since a draft may be thrown away.
+// followConfigs saves the digests of the machines' configurations, as far as package configs admits them.
 func (l *leader) followConfigs(d *store.Draft) {
-	saved := map[string]holdings.Configs{}
+	l.state.ApplyHeardConfigs(d)
+	for reports := l.holdings.UnsavedConfigs(d.Settings().ConfigsOf); len(reports) > 0; {
+		id := reports[0].ModelID
+		n := slices.IndexFunc(reports, func(r configs.Report) bool { return r.ModelID != id })
+		if n < 0 {
+			n = len(reports)
+		}
+		was, _ := d.Settings().ConfigsOf(id)
+		if is := l.judgeOf(d.Settings(), id).Settle(was, reports[:n]); !maps.Equal(is, was) {
+			is.ForgetOldest(func(version string) bool {
+				return version == id.Version || l.holdings.RunsAlone(catalog.ModelID{Model: id.Model, Version: version})
+			})
+			d.SetConfigs(id, is)
+			d.Note("%s keeps the configuration that it was first loaded with", id)
+		}
+		reports = reports[n:]
+	}
+}
+
+func (l *leader) judgeOf(s *store.Settings, id catalog.ModelID) configs.Judge {
+	j := configs.Judge{Version: id.Version, Types: s.TypesRunning(id), Model: s.ConfigsOfModel(id.Model)}
+	switch state := &l.state; {
+	case state.Restored == 0 || (state.KnowsWhatRan() && !state.Unconfirmed()):
+	case state.Unconfirmed() || (state.Gathering && l.presence.Watched(l.presence.Began()) < rebuild.AdoptWithin):
+		j.History = configs.Awaited
+	default:
+		j.History = configs.Lost
+	}
+	return j
+}
+
+// orderConfigs has the orders name the digests that are saved already. It leaves out a draft's, since that may be thrown away.
+func (l *leader) orderConfigs(d *store.Draft) {
+	saved := map[string]configs.Saved{}
 	d.Base.Settings.EachVersion(func(_ *store.Model, v *store.ModelVersion) {
 		if len(v.Configs) > 0 {
 			saved[v.Tag] = v.Configs
 		}
 	})
 	l.holdings.SetConfigs(saved)
-	unsaved := l.holdings.UnsavedConfigs()
-	d.Settings().EachVersion(func(m *store.Model, v *store.ModelVersion) {
-		if reported := unsaved[v.Tag]; reported != nil && !v.Retired {
-			all := holdings.Configs{}
-			maps.Copy(all, v.Configs)
-			for _, scope := range slices.Sorted(maps.Keys(reported)) {
-				all[scope] = cmp.Or(all[scope], holdings.Settle(all, scope, reported[scope]))
-			}
-			d.EditModel(m.Name).Version(v.Version).Configs = all
-			d.Note("%s keeps the configuration that it was first loaded with", v.Tag)
-		}
+}
+
+// OtherConfigs returns the configurations that wait for the operator's word. Only a leader knows any.
+func (c *Controller) OtherConfigs() []configs.Report {
+	l, s := c.leader, &c.state.Settings
+	if l == nil {
+		return nil
+	}
+	return slices.DeleteFunc(l.holdings.UnsavedConfigs(s.ConfigsOf), func(r configs.Report) bool {
+		saved, _ := s.ConfigsOf(r.ModelID)
+		return l.judgeOf(s, r.ModelID).Settle(saved, []configs.Report{r})[r.Key].Has(r.Digest) // the next round saves it
 	})
 }

@@ -167,6 +167,7 @@ func (l *leader) round() {
 		l.fleet.Advance(d, now)
 		l.fleet.TakeBackProtected(d, l.state.SetIn)
 		realmodel.Follow(d, l.presence, l.holdings, l.env.Now(), l.opts.MaySimulate)
+		l.followConfigs(d)
 		l.fleet.DrainRolledBack(d, &l.state)
 		l.fleet.DropRetired(d)
 		l.readGauges(d, now)

@@ -30,7 +30,7 @@ func (l *leader) placeVersions(d *store.Draft, p *poolRound, rerated bool) map[s
 	if !l.ableToPlace(d, now) {
 		return scaledRatings(d.SavedVersionRatings(), d.Base.Rating.Pools[p.tag()].QPS, p.rating.QPS)
 	}
-	l.followConfigs(d)
+	l.orderConfigs(d)
 	due := l.holdings.Due(now) || rerated || !d.Empty()
 	if due {
 		l.holdings.Place(l.versionsToPlace(d, p, l.holdings.Stocking()), l.describeMachines(d, now), d.Settings().TagOfDeclared, now)

@@ -64,6 +64,8 @@ type Edit struct {
 	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`
 	// ConfirmRestore is the operator's word that a restore lacks no later cut or revocation.
 	ConfirmRestore bool `json:"confirm_restore,omitempty"`
+	// AcceptConfig is the operator's word that a version may also run with another configuration.
+	AcceptConfig *AcceptConfig `json:"accept_config,omitempty"`
 	// Members changes the controllers or the registrars. The leader sets Vetted before it queues the edit.
 	Members *members.Edit   `json:"members,omitempty"`
 	Vetted  *members.Vetted `json:"-"`
@@ -149,6 +151,9 @@ func (ed Editor) write(d *store.Draft, e Edit) error {
 	}
 	if e.ConfirmRestore {
 		ed.saved.ConfirmRestore(d)
+	}
+	if err := e.AcceptConfig.write(d); err != nil {
+		return err
 	}
 	if e.Protocol != nil {
 		s.Protocol = *e.Protocol

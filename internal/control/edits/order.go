@@ -54,6 +54,9 @@ func (e *Edit) settings(s *store.Settings) (names []string) {
 	add(e.Workload != nil, store.WorkloadSetting+of)
 	add(e.RemoveFloor != "", store.FloorSetting+e.RemoveFloor+of)
 	add(e.ConfirmRestore, store.ConfirmationSetting)
+	if e.AcceptConfig != nil {
+		add(true, store.ConfigSetting+e.AcceptConfig.String())
+	}
 	add(e.Members != nil, store.MembersSetting)
 	add(e.Drain != "", store.WorkerSetting+e.Drain)
 	add(e.Undrain != "", store.WorkerSetting+e.Undrain)

@@ -4,108 +4,105 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/control/configs"
 )
 
-// A version's first copy decides which configuration the version has. Its machine reports a digest, the leader saves that, and
-// every later order names it. No copy serves until its order names the digest that it has.
+// Each machine reports the digest of its versions' configurations. The leader saves those that package configs admits, and orders
+// name them. No copy serves until its order names the digest that it has.
 
-// Configs has the digests of one version's configuration, by wire.Holdings.ConfigScope.
-type Configs = map[string]string
-
-// SetConfigs gives the tracker the digests that are saved, by version.
-func (t *Tracker) SetConfigs(saved map[string]Configs) {
+// SetConfigs gives the tracker the digests that are saved, by NAME/VERSION.
+func (t *Tracker) SetConfigs(saved map[string]configs.Saved) {
 	if !maps.EqualFunc(saved, t.configs, maps.Equal) {
 		t.configs = saved
 		t.Touch()
 	}
 }
 
-// UnsavedConfigs returns the digests that machines have reported, and that aren't saved, by version. Where machines differ, one
-// whose copy already serves decides, as after a restore from an older backup.
-func (t *Tracker) UnsavedConfigs() map[string]Configs {
-	var reporters []string
-	for name, m := range t.machines {
-		for id := range m.report.Configs {
-			if t.configs[id][m.report.ConfigScope] == "" {
-				reporters = append(reporters, name)
-				break
-			}
-		}
-	}
-	slices.Sort(reporters)
-	unsaved := map[string]Configs{}
-	for _, name := range reporters {
-		report := &t.machines[name].report
-		for id, digest := range report.Configs {
-			if t.configs[id][report.ConfigScope] != "" {
-				continue
-			}
-			if unsaved[id] == nil {
-				unsaved[id] = Configs{}
-			}
-			serves := slices.ContainsFunc(report.Held, func(h wire.Model) bool { return h.String() == id })
-			if serves || unsaved[id][report.ConfigScope] == "" {
-				unsaved[id][report.ConfigScope] = digest
-			}
-		}
-	}
-	return unsaved
-}
-
-// Settle returns the digest to save for a scope that has none, given the version's saved ones and the digest of the scope's first
-// copy. That copy may have read a file which has changed since another type's first copy did. So it must have the same digest as a type
-// that runs the model in the same way, unless the operator has said that one of them has its own.
-func Settle(saved Configs, scope, digest string) string {
-	for _, other := range slices.Sorted(maps.Keys(saved)) {
-		apart := strings.HasSuffix(scope, wire.OwnScope) || strings.HasSuffix(other, wire.OwnScope)
-		if !apart && wire.RuntimeOf(saved[other]) == wire.RuntimeOf(digest) {
-			return saved[other]
-		}
-	}
-	return digest
-}
-
 // configOn returns the wire.Wanted.Config and ConfigSaved of a machine's copy. Where a model's versions share a configuration, a
 // new one must have that of a version in service, even on a machine that doesn't hold that. Otherwise there would be no way back.
-func (t *Tracker) configOn(m *machine, v *version) (digest string, saved bool) {
-	scope := m.report.ConfigScope
-	if own := t.configs[v.ID][scope]; own != "" || scope != wire.ModelScope {
+func (t *Tracker) configOn(m *machine, v *version) (digests wire.Digests, saved bool) {
+	scope, version := m.report.ConfigScope, catalog.ParseModelID(v.ID).Version
+	if own := t.configs[v.ID][wire.ConfigKey(version, scope)]; own != "" || !wire.ParseConfigScope(scope).Numbered {
 		return own, own != ""
 	}
+	if own := t.configs[v.ID].Numbered(); len(own) > 0 {
+		return digests.With(own...), false
+	}
 	for id, other := range t.versions {
-		if other.Model == v.Model && t.configs[id][scope] > digest && t.held(id) { // the greatest, so that each round picks the same
-			digest = t.configs[id][scope]
+		if other.Model == v.Model && len(t.configs[id]) > 0 && t.held(id) {
+			digests = digests.With(t.configs[id].Numbered()...)
 		}
 	}
-	return digest, false
+	return digests, false
 }
 
-// Sole is the version on a machine that isn't shared, with its configuration.
-type Sole struct {
-	catalog.ModelID
-	wire.SoleConfig
-}
-
-func (t *Tracker) setSole(m *machine, s Sole) {
+// setSole notes the configuration of a machine that isn't shared, or with the zero value, that it has none.
+func (t *Tracker) setSole(m *machine, c configs.Copy) {
 	if m.sole.Digest != "" {
 		t.soles[m.sole]--
 		if t.soles[m.sole] == 0 {
 			delete(t.soles, m.sole)
 		}
 	}
-	m.sole = s
-	if s.Digest != "" {
-		t.soles[s]++
+	m.sole = c
+	if c.Digest != "" {
+		t.soles[c]++
 	}
 }
 
-// Soles returns the configurations that such machines have, with the most common first.
-func (t *Tracker) Soles() []Sole {
-	return slices.SortedFunc(maps.Keys(t.soles), func(a, b Sole) int {
-		return cmp.Or(t.soles[b]-t.soles[a], cmp.Compare(a.Model, b.Model), cmp.Compare(a.Scope, b.Scope), cmp.Compare(a.Digest, b.Digest))
+// noteRefusals remembers the digests that a shared machine's copies were refused for, until it has loaded those versions again.
+// Its reports list a failure only while its order lists the version.
+func (m *machine) noteRefusals(h *wire.Holdings) {
+	maps.DeleteFunc(m.refused, func(id, _ string) bool { return h.Configs[id] != "" })
+	for _, f := range h.Failed {
+		if f.OtherConfig == "" {
+			continue
+		}
+		if m.refused == nil {
+			m.refused = map[string]string{}
+		}
+		m.refused[f.String()] = f.OtherConfig
+	}
+}
+
+// UnsavedConfigs returns the configurations that machines have and that aren't saved. For each version, those that serve on a shared
+// machine come first, and then the most common. savedOf returns a version's digests, and whether it is listed.
+func (t *Tracker) UnsavedConfigs(savedOf func(catalog.ModelID) (configs.Saved, bool)) []configs.Report {
+	found := map[configs.Copy]configs.Report{}
+	add := func(c configs.Copy, machines int, serves bool) {
+		if saved, listed := savedOf(c.ModelID); listed && !saved[c.Key].Has(c.Digest) {
+			found[c] = configs.Report{Copy: c, Machines: found[c].Machines + machines, Serves: found[c].Serves || serves}
+		}
+	}
+	for c, machines := range t.soles {
+		add(c, machines, false)
+	}
+	for _, m := range t.machines {
+		for _, digests := range []map[string]string{m.report.Configs, m.refused} {
+			for name, digest := range digests {
+				id := catalog.ParseModelID(name)
+				if key := wire.ConfigKey(id.Version, m.report.ConfigScope); !t.configs[name][key].Has(digest) {
+					add(configs.Copy{ModelID: id, Key: key, Digest: digest}, 1, slices.ContainsFunc(m.report.Held, func(h wire.Model) bool { return h.String() == name }))
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(found), func(a, b configs.Report) int {
+		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Version, b.Version), sets.OneIf(b.Serves)-sets.OneIf(a.Serves),
+			b.Machines-a.Machines, cmp.Compare(a.Key, b.Key), cmp.Compare(a.Digest, b.Digest))
 	})
+}
+
+// RunsAlone reports whether a machine that isn't shared has reported a configuration for a version.
+func (t *Tracker) RunsAlone(id catalog.ModelID) bool {
+	for c := range t.soles {
+		if c.ModelID == id {
+			return true
+		}
+	}
+	return false
 }

@@ -1,10 +1,13 @@
 package holdings
 
 import (
+	"slices"
 	"testing"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/control/configs"
 	"larkspur/internal/control/place"
 )
 
@@ -13,10 +16,10 @@ func (r *rig) report(machine string, h wire.Holdings) {
 }
 
 func TestANewVersionMustHaveItsSiblingsConfigurationOnlyWhereTheyShareOne(t *testing.T) {
-	for scope, want := range map[string]string{wire.ModelScope: "old", "box http": ""} {
+	for scope, want := range map[string]wire.Digests{"box common numbered": "old", "box common": ""} {
 		r := newRig("a")
 		r.wanted = []place.Version{{ID: "m/1", Model: "m", MemoryGB: 1, Load: 0.1, Planned: 0.1}, {ID: "m/2", Model: "m", MemoryGB: 1, Planned: 0.1}}
-		r.SetConfigs(map[string]Configs{"m/1": {scope: "old"}})
+		r.SetConfigs(map[string]configs.Saved{"m/1": {wire.ConfigKey("1", scope): "old"}})
 		held := wire.Order{Number: 1, Versions: []wire.Wanted{{Name: "m", Version: "1"}}}
 		r.report("a", wire.Holdings{Order: held, Held: []wire.Model{{Name: "m", Version: "1"}}, ConfigScope: scope})
 		o := r.round(0)[0].Order
@@ -26,18 +29,38 @@ func TestANewVersionMustHaveItsSiblingsConfigurationOnlyWhereTheyShareOne(t *tes
 	}
 }
 
+// unsaved lists the digests that aren't among some saved ones, in order of preference.
+func (r *rig) unsaved(saved configs.Saved) (digests []string) {
+	for _, report := range r.UnsavedConfigs(func(catalog.ModelID) (configs.Saved, bool) { return saved, true }) {
+		digests = append(digests, report.Digest)
+	}
+	return digests
+}
+
 func TestTheConfigurationThatServesIsSavedBeforeOneThatWaits(t *testing.T) {
 	r := newRig("a", "b", "c", "d")
 	r.report("a", wire.Holdings{ConfigScope: "cpu", Configs: map[string]string{"m/1": "waits"}})
 	r.report("b", wire.Holdings{ConfigScope: "cpu", Configs: map[string]string{"m/1": "serves"}, Held: []wire.Model{{Name: "m", Version: "1"}}})
 	r.report("c", wire.Holdings{ConfigScope: "cpu", Configs: map[string]string{"m/1": "waits"}})
-	r.report("d", wire.Holdings{ConfigScope: "gpu", Configs: map[string]string{"m/1": "its own"}})
-	unsaved := r.UnsavedConfigs()
-	if got := unsaved["m/1"]; got["cpu"] != "serves" || got["gpu"] != "its own" {
-		t.Errorf("it would save %v", unsaved)
+	r.report("d", wire.Holdings{ConfigScope: "gpu", Configs: map[string]string{"m/1": "alone"}})
+	if got := r.unsaved(nil); !slices.Equal(got, []string{"serves", "waits", "alone"}) {
+		t.Errorf("it would save %v", got)
 	}
-	r.SetConfigs(unsaved)
-	if again := r.UnsavedConfigs(); len(again) > 0 {
-		t.Errorf("it would then save %v", again)
+	if got := r.unsaved(configs.Saved{"1 cpu": "serves waits", "1 gpu": "alone"}); len(got) > 0 {
+		t.Errorf("it would then save %v", got)
+	}
+}
+
+// A refused copy rolls its rollout back, and then leaves the machine's reports. The operator must still see its digest.
+func TestARefusedConfigurationIsKnownUntilItsMachineLoadsTheVersion(t *testing.T) {
+	r, saved := newRig("a"), configs.Saved{"1 cpu": "first"}
+	r.report("a", wire.Holdings{ConfigScope: "cpu", Failed: []wire.LoadFailure{{Wanted: wire.Wanted{Name: "m", Version: "1"}, OtherConfig: "changed"}}})
+	r.report("a", wire.Holdings{ConfigScope: "cpu"})
+	if got := r.unsaved(saved); !slices.Equal(got, []string{"changed"}) {
+		t.Errorf("after the failure it knows of %v", got)
+	}
+	r.report("a", wire.Holdings{ConfigScope: "cpu", Configs: map[string]string{"m/1": "first"}})
+	if got := r.unsaved(saved); len(got) > 0 {
+		t.Errorf("after a load it knows of %v", got)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/control/configs"
 	"larkspur/internal/control/place"
 )
 
@@ -48,16 +49,17 @@ type Tracker struct {
 	placed      []place.Machine
 	divided     []place.Version // as of the latest Orders
 	usable      float64
-	realGB      map[sizedType]float64 // see RealMemory
-	configs     map[string]Configs    // see SetConfigs
-	soles       map[Sole]int          // see Soles
+	realGB      map[sizedType]float64    // see RealMemory
+	configs     map[string]configs.Saved // see SetConfigs
+	soles       map[configs.Copy]int     // how many machines that aren't shared have each
 }
 
 type machine struct {
 	whereabouts
 	// pinned is the one version of a machine that isn't shared. In a shared pool it serves that, gets no order, and counts as leaving.
 	pinned                    *catalog.ModelID
-	sole                      Sole
+	sole                      configs.Copy
+	refused                   map[string]string // see noteRefusals
 	machineType               string
 	report                    wire.Holdings
 	order                     wire.Order // the latest, which the report may not show yet
@@ -88,7 +90,7 @@ type version struct {
 func New() *Tracker {
 	return &Tracker{
 		machines: map[string]*machine{}, versions: map[string]*version{}, crashes: map[string]crash{}, debuts: map[string]debut{}, dispatchers: map[string]spell{},
-		realGB: map[sizedType]float64{}, retries: map[string]retry{}, soles: map[Sole]int{},
+		realGB: map[sizedType]float64{}, retries: map[string]retry{}, soles: map[configs.Copy]int{},
 	}
 }
 
@@ -106,7 +108,7 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 			m := t.machine(reported.Name, now)
 			m.machineType, m.own = reported.Type, reported.Own
 			m.attach(dispatcher, now)
-			t.setSole(m, Sole{catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}, reported.Config})
+			t.setSole(m, configs.Copy{ModelID: catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}, Key: reported.Config.Scope, Digest: reported.Config.Digest})
 			m.pinned = nil
 			if !reported.Shared {
 				m.pinned = &catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}
@@ -120,6 +122,7 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 			m.failedAt = now
 		}
 		m.noteLosses(&h.Holdings, now)
+		m.noteRefusals(&h.Holdings)
 		t.noteProofs(&h)
 		t.noteCrashes(&m.report, &h, now)
 		t.noteTries(m, &h.Holdings, now)
@@ -145,7 +148,7 @@ func (m *machine) serves() bool   { return m.isPinned() || len(m.report.Held) > 
 // Forget drops a machine that has gone.
 func (t *Tracker) Forget(name string) {
 	if m := t.machines[name]; m != nil {
-		t.setSole(m, Sole{})
+		t.setSole(m, configs.Copy{})
 	}
 	delete(t.machines, name)
 }

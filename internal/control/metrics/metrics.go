@@ -161,6 +161,7 @@ func (out sink) cluster(s *telemetry.Status) {
 	}
 	out.gauge("budget_cut_pending", "1 while the cloud may still bill above a budget that was cut.", pending)
 	out.gauge("restore_unconfirmed", "1 while a restore waits for the registrars, or for 'larkspur confirm-restore'.", one(s.RestoreUnconfirmed != ""))
+	out.gauge("other_configs", "Configurations on machines that aren't known to be their versions' own, and wait for 'larkspur accept-config'.", float64(len(s.OtherConfigs)))
 	out.gauge("rated_qps", "The saved rating. With several models it is their sum, so compare each load with model_version_rated_qps.", s.RatedQPS)
 	out.gauge("dispatchers_limit_rating", "1 while too few dispatchers hold the rating below the machines'.", one(s.MachinesRatedQPS > 0 && !s.RegistrarsLimitRating))
 	out.gauge("registrars_limit_rating", "1 while the registrars' memory holds the rating below the machines'.", one(s.RegistrarsLimitRating))

@@ -49,7 +49,6 @@ func (f *follower) keepToRealModel(d *store.Draft) {
 	f.confirmFirstVersion(d)
 	f.followWhole(d)
 	f.followUnshared(d)
-	f.followSoleConfigs(d)
 	if d.Settings().SharesMachines && d.Settings().RealModel {
 		f.followSignatures(d)
 		f.followCosts(d)

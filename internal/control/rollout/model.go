@@ -22,6 +22,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/shoppers"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/control/pool"
 )
 
@@ -89,9 +90,9 @@ type Version struct {
 	Cost float64 `json:"cost,omitempty"`
 	// Bytes is what its queries carry, if the model's versions differ in that. The model's Bytes is then the most of those in use.
 	Bytes *catalog.Bytes `json:"bytes,omitempty"`
-	// Configs has the digest of the server configuration that it was first loaded with, by wire.Holdings.ConfigScope. The map is
+	// Configs has the digests of the server configurations that it may run with, by wire.ConfigKey. See package configs. The map is
 	// replaced, and never changed in place.
-	Configs map[string]string `json:"configs,omitempty"`
+	Configs map[string]wire.Digests `json:"configs,omitempty"`
 	// Profiled says that its profiles came with a rollout, so a cloud's own catalog doesn't describe it.
 	Profiled bool `json:"profiled,omitempty"`
 	// Unconfirmed says that an earlier release may have saved it under another name than the one that its machines load.

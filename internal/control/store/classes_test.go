@@ -16,7 +16,7 @@ const (
 		Model.Aliases Model.Features Model.Bytes Model.Traffic Model.Rollout Model.Share Model.GivenShare Model.MinZones
 		Model.Control Model.Seed Model.Salt Model.Proven Model.Canary Model.Bake Settings.Name
 		Version.Tag Version.Goal Version.Before Version.PlacesBefore Version.PlacesSettled Version.DemandQPS Version.MemoryGB
-		Version.Bytes Version.Configs Version.Profiled Version.ByName Version.Dark Version.Retired
+		Version.Bytes Version.Profiled Version.ByName Version.Dark Version.Retired
 		State.Controllers State.NextControllers restoration.GivenRegistrars annals.Applied`
 
 	// observations are made again by the restored leader.
@@ -35,8 +35,9 @@ const (
 		restoration.Source restoration.Informed restoration.Answered restoration.KnownUpTo restoration.SureUpTo restoration.UnsureUpTo restoration.Fallback`
 )
 
-// facts gives, for each, the field of a legacy that tells a restore of it. uplink.Used has the versions' numbers.
+// facts gives, for each, the field of a legacy that tells a restore of it. uplink.Used has the versions' numbers, and the digests.
 var facts = map[string]string{
+	"Version.Configs": "", "restoration.Configs": "",
 	"Config.Lineage": "", "Config.Version": "", "annals.Eras": "Eras", "restoration.Heard": "Eras", "restoration.Billed": "Eras",
 	"Config.Limits": "Limits", "Config.Tag": "Tags", "Config.OtherTags": "Tags", "Config.Requests": "Debts", "Config.Debts": "Debts",
 	"Predecessors.Later": "Later", "restoration.Inherits": "Inherits", "Settings.RealModel": "RealModel", "Model.Name": "DefaultModel",

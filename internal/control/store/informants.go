@@ -207,6 +207,7 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 		r.Billed = r.Billed.with(left.Eras)
 		d.keepDebts(left)
 		d.keepTakenBack(left.TakenBack)
+		s.keepConfigs(d, used.Limits.Configs)
 	}
 	if used.Limits.Types.Profiles.IsZero() { // as in a keepsake, so another informant may yet tell more of this version
 		return

@@ -11,7 +11,7 @@ import (
 )
 
 // A keepsake is a version's number, hash and legacy, which the leader leaves with the registrars. They then witness it as a
-// dispatcher does. It lacks the types and the model versions, which grow with the models.
+// dispatcher does. It lacks the types and the model versions, which grow with the models, but for their configurations' digests.
 type keepsake struct {
 	Used json.RawMessage `json:"used"`
 	Seal []byte          `json:"seal"` // so that a registrar can't make one up
@@ -26,7 +26,7 @@ func (s *State) seal(used []byte) []byte {
 // Keepsake returns the latest version's.
 func (s *State) Keepsake() []byte {
 	used := Encode(uplink.Used{
-		Version: s.Version.Number, Hash: s.Version.Hash, Cluster: s.Cluster, Epoch: s.Epoch, Limits: &uplink.Limits{Origins: Encode(s.legacy())},
+		Version: s.Version.Number, Hash: s.Version.Hash, Cluster: s.Cluster, Epoch: s.Epoch, Limits: &uplink.Limits{Origins: Encode(s.legacy()), Configs: s.Settings.configs()},
 	})
 	return Encode(keepsake{used, s.seal(used)})
 }

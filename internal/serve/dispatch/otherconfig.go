@@ -1,6 +1,10 @@
 package dispatch
 
-import "time"
+import (
+	"time"
+
+	"larkspur/internal/base/wire"
+)
 
 // A version is its weights and its configuration. A machine that isn't shared loads both by itself, from files that may have changed
 // since the version's first machine read them. If its configuration isn't the saved one, it runs a model of its own as far as the
@@ -24,12 +28,12 @@ func (w *worker) fileByConfig(now time.Duration) (mayServe bool) {
 	if has.Digest == "" || w.config.Shared || len(w.held) != 1 {
 		return true
 	}
-	model, saved := w.held[0].model, ""
+	model, saved := w.held[0].model, wire.Digests("")
 	if t := w.d.listing.trackOf(model); t != nil {
 		saved = t.Configs[has.Scope]
 	}
 	if saved != "" {
-		w.filing = filing{vouched: saved == has.Digest}
+		w.filing = filing{vouched: saved.Has(has.Digest)}
 	}
 	model.OtherConfig = has.Digest
 	if w.filing.vouched {

@@ -35,7 +35,7 @@ func TestAMachineWithAnotherConfigurationSharesNoQueryAndNamesNoVersion(t *testi
 	t.Parallel()
 	// The controllers save the digest before the machines join, within their wait, after it, or never.
 	for _, saveAt := range []time.Duration{0, 2 * time.Second, 7 * time.Second, node.Never} {
-		const scope = "1 cpu rest"
+		const scope = "1 cpu"
 		r := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)})
 		scoredBy, kind := map[uint64]map[string]bool{}, r.snapshot.Catalog.Types[0]
 		join := func() {
@@ -48,7 +48,7 @@ func TestAMachineWithAnotherConfigurationSharesNoQueryAndNamesNoVersion(t *testi
 			}
 		}
 		save := func() {
-			versions := []config.ModelVersion{{Version: "1", Weight: config.WholeWeight, Configs: map[string]string{scope: "first"}}}
+			versions := []config.ModelVersion{{Version: "1", Weight: config.WholeWeight, Configs: map[string]wire.Digests{scope: "first"}}}
 			r.snapshot.Models = []config.Model{{Name: twotower.Model.Name, Workload: &r.snapshot.Workload, Versions: versions}}
 			r.publish()
 		}

@@ -59,6 +59,8 @@ type Limits struct {
 	Types catalog.Changes `json:"all_types,omitzero"`
 	// Running lets it keep the machines of a model version that its backup lacks.
 	Running []Running `json:"running,omitempty"`
+	// Configs lets it hold each version to the configuration that it has had.
+	Configs config.ModelConfigs `json:"configs,omitempty"`
 }
 
 // Running is a model version that has machines, or wants some. Its fields are as in config.ModelVersion.
@@ -84,14 +86,16 @@ func (d *Describer) UsedOf(v *config.Snapshot) Used {
 		d.types, d.packed = v.Catalog.Types, catalog.Compare(nil, v.Catalog.Types)
 	}
 	var running []Running
+	var configs config.ModelConfigs
 	for _, m := range v.Models {
 		for _, x := range m.Versions {
+			configs = configs.Add(m.Name, x.Configs)
 			if !x.Dormant {
 				running = append(running, Running{catalog.ModelID{Model: m.Name, Version: x.Version}, x.Weight, x.Tag, x.MemoryGB})
 			}
 		}
 	}
-	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins, d.packed, running}}
+	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins, d.packed, running, configs}}
 }
 
 // SendSnapshot writes a whole config snapshot to a dispatcher, for a leader that keeps no log. One that lists no model gets an

@@ -1,27 +1,30 @@
 package worker
 
 import (
-	"errors"
 	"slices"
 
 	"larkspur/internal/base/wire"
 )
 
 // A version is its weights and its configuration, and a server reads the configuration from a file that may change at any time.
-// So a copy serves only once its order has named the same digest as the copy has. The controllers save the digest of a version's
-// first copy, and name it from then on.
+// So a copy serves only once its order has named the digest that the copy has. Package control/configs says which digests those are.
 
-// errOutvoted is the failure of a copy that was loaded before the version had a saved configuration.
-var errOutvoted = errors.New("another machine has loaded it with another configuration: give every server the same files. " + OwnConfigAdvice)
+// OtherConfigError is the failure of a copy that was refused for its configuration. It holds the copy's wire.ConfigDigest.
+type OtherConfigError string
 
-// OwnConfigAdvice is for a copy that is refused for its configuration.
-const OwnConfigAdvice = "If this type's files differ on purpose, add own_config=true to its URL"
+func (e OtherConfigError) Error() string {
+	return "its configuration on this machine is not known to be the one that the version was first loaded with. Put that one back, " +
+		"and roll a change out as a new version. If this one gives the right scores, run 'larkspur accept-config' with the digest " + string(e)
+}
 
-// ConfigReader is a Loader whose server may state its models' configurations.
+// Unwrap keeps the load from being tried again at once, since each try may pause another version.
+func (OtherConfigError) Unwrap() error { return ErrUnfit }
+
+// ConfigReader is a Loader of real models, which have configurations.
 type ConfigReader interface {
 	// ConfigScope is as in wire.Holdings.
 	ConfigScope() string
-	// ConfigDigest returns the digest of the configuration that a version has just been loaded with. It is empty if there is none.
+	// ConfigDigest returns the digest of the configuration that a version has just been loaded with.
 	ConfigDigest(wire.Model) string
 }
 
@@ -39,10 +42,10 @@ func (s *store) checkConfigs() {
 	for _, v := range slices.Clone(s.held) {
 		switch wanted := s.order.Find(v.key); {
 		case wanted == nil || !wanted.ConfigSaved:
-		case wanted.Config == v.config:
+		case wanted.Config.Has(v.config):
 			s.holding(v.key).unconfirmed = false
 		default:
-			s.fail(*wanted, errOutvoted)
+			s.fail(*wanted, OtherConfigError(v.config))
 			s.retire(v)
 		}
 	}

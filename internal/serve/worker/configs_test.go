@@ -12,7 +12,7 @@ type statingLoader struct {
 	pending []func()
 }
 
-func (*statingLoader) ConfigScope() string            { return wire.ModelScope }
+func (*statingLoader) ConfigScope() string            { return "cpu" }
 func (*statingLoader) ConfigDigest(wire.Model) string { return "mine" }
 
 func (l *statingLoader) Load(v wire.Wanted, done func(wire.Model, error)) {
@@ -25,11 +25,12 @@ func TestACopyServesOnlyOnceItsOrderHasNamedItsConfiguration(t *testing.T) {
 	l := new(statingLoader)
 	s := store{loader: l, inUse: func(uint64) bool { return false }, changed: func() {}}
 	for i, step := range []struct {
-		config         string
+		config         wire.Digests
 		saved          bool
 		serves, failed bool
 	}{
-		{}, {config: "mine"}, {config: "mine", saved: true, serves: true}, {serves: true}, {config: "other", saved: true, failed: true},
+		{}, {config: "mine"}, {config: "mine", saved: true, serves: true}, {serves: true},
+		{config: "mine other", saved: true, serves: true}, {config: "other", saved: true, failed: true},
 	} {
 		v := wire.Wanted{Name: "m", Version: "1", Config: step.config, ConfigSaved: step.saved}
 		s.follow(wire.Order{Number: uint64(i + 1), Versions: []wire.Wanted{v}})
@@ -41,5 +42,8 @@ func TestACopyServesOnlyOnceItsOrderHasNamedItsConfiguration(t *testing.T) {
 		if (err == nil) != step.serves || (len(h.Held) == 1) != step.serves || (len(h.Failed) == 1) != step.failed || (h.Configs["m/1"] == "") != step.failed {
 			t.Errorf("under order %d, a job gets %v and the report is %+v", i+1, err, h)
 		}
+	}
+	if found := s.holdings().Failed[0].OtherConfig; found != "mine" {
+		t.Errorf("the failure gives the digest %q, so the operator can't accept it", found)
 	}
 }

@@ -165,6 +165,8 @@ func (s *store) fail(v wire.Wanted, cause error) {
 	if !known && s.order.Find(v.Key()) != nil {
 		f := wire.LoadFailure{Wanted: v, Reason: wire.ErrorText(cause.Error())}
 		f.Crashed, f.Absent = errors.Is(cause, ErrCrashedServer), errors.Is(cause, ErrAbsent)
+		other, _ := errors.AsType[OtherConfigError](cause)
+		f.OtherConfig = string(other)
 		inLoad := s.loading.Key() == v.Key() || slices.ContainsFunc(s.overdue, func(o wire.Wanted) bool { return o.Key() == v.Key() })
 		switch {
 		case !inLoad || f.Absent || errors.Is(cause, ErrUnfit):

@@ -25,11 +25,13 @@ type serverInfo struct {
 // Config is what Triton's model configuration adds to the metadata.
 type Config struct {
 	// Offered says that the server has a call for the configuration, whether or not it has answered it.
-	Offered  bool
-	MaxBatch int        // the most rows in one call, or 0 for any number
-	Optional []string   // the inputs that a request may leave out
-	Stated   oip.Config // all of it
-	Server   string     // the name in the server's metadata
+	Offered bool
+	// Ungreeted says that the server has denied having the call which lists its extensions. A proxy may say that by mistake.
+	Ungreeted bool
+	MaxBatch  int        // the most rows in one call, or 0 for any number
+	Optional  []string   // the inputs that a request may leave out
+	Stated    oip.Config // all of it
+	Server    string     // the name in the server's metadata
 }
 
 // protocol is REST or gRPC.
@@ -57,8 +59,6 @@ type Client struct {
 	KeepParameters []string
 	// RankingInputs is the URL's setting that lists what a ranking query sends a model that declares no inputs.
 	RankingInputs string
-	// OwnConfig is the URL's setting which says that this type of machine has other configurations than the other types, on purpose.
-	OwnConfig bool
 
 	target   *target
 	protocol protocol
@@ -92,7 +92,7 @@ func (c *Client) Reopen() (*Client, error) {
 
 func newClient(t *target) (c *Client, err error) {
 	c = &Client{Name: t.model, Version: t.version, PerQuery: t.perQuery, PerRow: t.perRow, Repeat: t.repeat, SampleFile: t.sampleFile, target: t}
-	c.KeepParameters, c.RankingInputs, c.OwnConfig = t.keepParameters, t.rankingInputs, t.ownConfig
+	c.KeepParameters, c.RankingInputs = t.keepParameters, t.rankingInputs
 	c.idPrefix = "larkspur-" + rand.Text()[:8] + "-"
 	if t.grpc {
 		c.protocol, err = newGRPC(t)
@@ -115,7 +115,8 @@ func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 	if err != nil && !isUnknownCall(err) { // a server without that call has no extensions
 		return config, fmt.Errorf("reading the server's metadata: %w", err)
 	}
-	if slices.Contains(server.Extensions, "model_configuration") {
+	ungreeted := err != nil
+	if slices.Contains(server.Extensions, configExtension) {
 		// Triton can reserve the configuration for its administrators. Then only the URL can give the limit.
 		config, err = reread(func() (Config, error) { return c.protocol.config(ctx) })
 		if err != nil && !isRefusal(err) {
@@ -123,7 +124,7 @@ func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 		}
 		config.Offered = true
 	}
-	config.Server = server.Name
+	config.Server, config.Ungreeted = server.Name, ungreeted
 	if stated := c.target.maxBatch; config.MaxBatch <= 0 || (stated > 0 && stated < config.MaxBatch) {
 		config.MaxBatch = stated
 	}

@@ -51,6 +51,7 @@ type channel struct {
 	*target
 	conn    *grpc.ClientConn
 	service pb.GRPCInferenceServiceClient
+	setups  setupCache
 }
 
 func newGRPC(t *target) (*channel, error) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"larkspur/internal/base/wire"
 )
 
 // Triton's repository calls name a model, and never a version. A load brings in the versions that the model's version_policy
@@ -64,9 +66,9 @@ func (c *Client) Alive(ctx context.Context) error {
 
 // LoadOptions say what a load must give, and what it must spare.
 type LoadOptions struct {
-	// Digest is that of the configuration which the version must have, if any.
-	Digest string
-	// Settled says that the version has had that configuration before. Otherwise it gets the one in the model's file.
+	// Digests has each Setup.Digest that the version may have. It is empty if any will do.
+	Digests wire.Digests
+	// Settled says that the version has had such a configuration before. Otherwise it gets the one in the model's file.
 	Settled bool
 	// Earlier is the configuration that it had when it was last loaded on this server, if that is known.
 	Earlier Setup
@@ -115,7 +117,7 @@ func (c *Client) loadNumbered(ctx context.Context, ready bool, o LoadOptions) er
 	if err != nil {
 		return err
 	}
-	isOwn := func(s Setup) bool { return o.Settled && s.Digest == o.Digest }
+	isOwn := func(s Setup) bool { return o.Settled && o.Digests.Has(s.Digest) }
 	filed := !o.Settled && !running.pinned // without a pin, the server has taken the configuration from the file
 	if ready && (isOwn(running) || filed || running.whole == nil) {
 		return nil
@@ -141,7 +143,7 @@ func (c *Client) loadNumbered(ctx context.Context, ready bool, o LoadOptions) er
 			return c.protocol.pin(ctx, known, wanted)
 		}
 	}
-	return c.loadAndPin(ctx, o.Digest, wanted)
+	return c.loadAndPin(ctx, o.Digests, wanted)
 }
 
 // makeWay prepares for a load that can't leave the model's other versions as they are. Where they can be pinned again it unloads
@@ -165,9 +167,9 @@ func (c *Client) makeWay(ctx context.Context, running Setup, o LoadOptions) erro
 	return c.unloadAll(ctx)
 }
 
-// loadAndPin loads the model from its files, which is the only way to read its configuration. If that has the digest, or there is
-// none to have, it leaves just the wanted versions loaded, where the server allows that.
-func (c *Client) loadAndPin(ctx context.Context, digest string, wanted []string) error {
+// loadAndPin loads the model from its files, which is the only way to read its configuration. If that has one of the digests, or
+// there are none, it leaves just the wanted versions loaded, where the server allows that.
+func (c *Client) loadAndPin(ctx context.Context, digests wire.Digests, wanted []string) error {
 	if err := c.loadFromFiles(ctx); err != nil {
 		return err
 	}
@@ -175,8 +177,8 @@ func (c *Client) loadAndPin(ctx context.Context, digest string, wanted []string)
 	if err != nil || filed.whole == nil {
 		return err
 	}
-	if digest != "" && filed.Digest != digest {
-		return ErrOtherConfig
+	if err := filed.Check(digests); err != nil {
+		return err
 	}
 	if ready, err := c.versionsIn(ctx, "READY"); err == nil && slices.Equal(slices.Sorted(slices.Values(ready)), slices.Sorted(slices.Values(wanted))) {
 		return nil

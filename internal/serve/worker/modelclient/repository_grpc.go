@@ -22,13 +22,12 @@ const (
 
 	entryNameField, entryVersionField, entryStateField = 1, 2, 3
 
-	configNameField, configVersionField = 1, 2   // of ModelConfigRequest
-	configField                         = 1      // of ModelConfigResponse
-	versionPolicyField, ensembleField   = 3, 15  // of ModelConfig
-	parametersField, backendField       = 14, 17 // of the same
-	stepField                           = 1      // of ModelEnsembling
-	stepModelField, stepVersionField    = 1, 2   // of its Step
-	policyAllField                      = 2      // of ModelVersionPolicy
+	configNameField, configVersionField = 1, 2  // of ModelConfigRequest
+	configField                         = 1     // of ModelConfigResponse
+	versionPolicyField, ensembleField   = 3, 15 // of ModelConfig
+	stepField                           = 1     // of ModelEnsembling
+	stepModelField, stepVersionField    = 1, 2  // of its Step
+	policyAllField                      = 2     // of ModelVersionPolicy
 )
 
 func (ch *channel) index(ctx context.Context) (index []indexEntry, err error) {
@@ -41,7 +40,7 @@ func (ch *channel) index(ctx context.Context) (index []indexEntry, err error) {
 
 func (ch *channel) setup(ctx context.Context, model, version string) (Setup, error) {
 	answer, err := ch.invoke(ctx, "ModelConfig", append(textField(configNameField, model), textField(configVersionField, version)...))
-	return setupFromProto(answer.get(configField)), err
+	return ch.setups.of(model+"/"+version, answer.get(configField), func(b []byte) Setup { return setupFromProto(b) }), err
 }
 
 func (ch *channel) versions(ctx context.Context, model string) ([]string, error) {

@@ -26,19 +26,7 @@ func (r *rest) setup(ctx context.Context, model, version string) (Setup, error) 
 		path += "/versions/" + url.PathEscape(version)
 	}
 	body, err := r.get(ctx, path+"/config")
-	stored, _ := r.setups.Load(path)
-	last, _ := stored.(parsedSetup)
-	if last.body != string(body) {
-		last = parsedSetup{string(body), setupFromJSON(body)}
-		r.setups.Store(path, last)
-	}
-	return last.Setup, err
-}
-
-// parsedSetup spares the check after each batch from parsing the same configuration again.
-type parsedSetup struct {
-	body string
-	Setup
+	return r.setups.of(path, body, setupFromJSON), err
 }
 
 func (r *rest) versions(ctx context.Context, model string) ([]string, error) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -19,10 +20,15 @@ import (
 // ErrOtherConfig is the error of a version that the server runs, or would run, with another configuration than its own.
 var ErrOtherConfig = errors.New("its configuration on the server has changed")
 
+// OtherConfigError is ErrOtherConfig, with the Setup.Digest that the server has.
+type OtherConfigError string
+
+func (OtherConfigError) Error() string { return ErrOtherConfig.Error() }
+func (OtherConfigError) Unwrap() error { return ErrOtherConfig }
+
 // Setup is a loaded model's configuration, as far as loading needs it. It is zero if the server states none.
 type Setup struct {
-	// Digest is equal for two configurations that differ only in how calls are scheduled, and were read by the same protocol.
-	// It has the form that wire.RuntimeOf describes.
+	// Digest is a wire.ConfigDigest with no Start. It is equal for two configurations that differ only in how calls are scheduled.
 	Digest string
 
 	steps    []step // the models that it calls, if it is an ensemble
@@ -33,19 +39,16 @@ type Setup struct {
 	whole map[string]json.RawMessage
 }
 
-// The protocols.
-const REST, GRPC = "rest", "grpc"
-
-// Protocol says how the configuration was read.
-func (s Setup) Protocol() string {
-	if s.whole == nil {
-		return GRPC
+// Check returns an OtherConfigError unless the configuration has one of some digests, or there are none to have.
+func (s Setup) Check(digests wire.Digests) error {
+	if digests != "" && !digests.Has(s.Digest) {
+		return OtherConfigError(s.Digest)
 	}
-	return REST
+	return nil
 }
 
-// schedulingFields are the fields of Triton's ModelConfig that change no answer, with their numbers. Every other field counts for
-// a digest, also one that is newer than this program.
+// schedulingFields are the fields of Triton's ModelConfig that change no answer. Every other field counts for a digest, also one
+// that is newer than this program.
 var schedulingFields = map[string]protowire.Number{
 	"name": 1, "version_policy": 3, "max_batch_size": 4, "instance_group": 7, "metric_tags": 10, "dynamic_batching": 11,
 	"model_warmup": 16, "response_cache": 24, "model_metrics": 26,
@@ -58,13 +61,14 @@ var threadParameters = []string{
 	"TF_NUM_INTRA_THREADS", "TF_NUM_INTER_THREADS", "INFERENCE_NUM_THREADS", "NUM_STREAMS",
 }
 
-// runtimeFields say what runs the model. Two types of machine that differ in them have different files on purpose.
-var runtimeFields = map[string]protowire.Number{"platform": 2, "optimization": 12, "backend": backendField}
+// runtimeFields say what executes the model. Two types of machine may differ in them, as a GPU with TensorRT does from a CPU with ONNX.
+var runtimeFields = []string{"platform", "optimization", "backend", "runtime"}
 
-// tensorFields list the inputs and the outputs. A backend that completes them may do so in another order at each start, so their
-// order counts only for orderedBackend, which can bind tensors by their places.
-var tensorFields = map[string]protowire.Number{"input": 5, "output": 6}
+// usualFiles are the names that Triton gives a model's file if its configuration has none. They follow from the backend.
+var usualFiles = []string{"model.onnx", "model.plan", "model.pt", "model.savedmodel", "model.graphdef", "model.xml", "model.py"}
 
+// A backend that completes the inputs and the outputs may do so in another order at each start. So their order counts only for
+// orderedBackend, which can bind tensors by their places.
 const orderedBackend = "pytorch"
 
 // Setup reads the configuration of the client's version.
@@ -102,14 +106,37 @@ func (c *Client) statesNoConfig(ctx context.Context) bool {
 	return (err == nil || isUnknownCall(err)) && !slices.Contains(server.Extensions, configExtension)
 }
 
+// OffersConfig reports whether the server says, just now, that it has a call for a model's configuration.
+func (c *Client) OffersConfig(ctx context.Context) bool { return c.hasExtension(ctx, configExtension) }
+
 func (c *Client) hasExtension(ctx context.Context, name string) bool {
 	server, _ := c.protocol.greet(ctx) // a server without that call has none
 	return slices.Contains(server.Extensions, name)
 }
 
-func digestOf(runtime, whole []byte) string {
-	first, second := sha256.Sum256(runtime), sha256.Sum256(whole)
-	return wire.ConfigDigest(hex.EncodeToString(first[:4]), hex.EncodeToString(second[:8]))
+func digestOf(settings, runtime any) string {
+	first, second := sha256.Sum256(mustJSON(settings)), sha256.Sum256(mustJSON(runtime))
+	return wire.ConfigDigest{Settings: hex.EncodeToString(first[:8]), Runtime: hex.EncodeToString(second[:4])}.String()
+}
+
+// setupCache spares the check after each batch from parsing the same configuration again.
+type setupCache struct {
+	latest sync.Map // by a name for the model and version: a parsedSetup
+}
+
+type parsedSetup struct {
+	body string
+	Setup
+}
+
+func (c *setupCache) of(name string, body []byte, parse func([]byte) Setup) Setup {
+	stored, _ := c.latest.Load(name)
+	last, _ := stored.(parsedSetup)
+	if last.body != string(body) {
+		last = parsedSetup{string(body), parse(body)}
+		c.latest.Store(name, last)
+	}
+	return last.Setup
 }
 
 // setupFromJSON returns zero unless the body is an object with some field.
@@ -136,6 +163,12 @@ func setupFromJSON(body []byte) (s Setup) {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.UseNumber()
 	_ = decoder.Decode(&fields) // it has just parsed
+	s.Digest = digestOfFields(fields)
+	return s
+}
+
+// digestOfFields returns the digest of a configuration in the form that Triton gives by REST. It changes the fields.
+func digestOfFields(fields object) string {
 	for name := range schedulingFields {
 		delete(fields, name)
 	}
@@ -143,17 +176,23 @@ func setupFromJSON(body []byte) (s Setup) {
 		maps.DeleteFunc(parameters, func(name string, _ any) bool { return slices.Contains(threadParameters, name) })
 	}
 	dropDefaults(fields)
-	for name := range tensorFields {
-		if tensors, _ := fields[name].([]any); fields["backend"] != orderedBackend {
-			slices.SortFunc(tensors, func(a, b any) int { return bytes.Compare(mustJSON(a), mustJSON(b)) })
-		}
-	}
 	runtime := object{}
-	for name := range runtimeFields {
-		runtime[name] = fields[name]
+	for _, name := range []string{"input", "output"} {
+		tensors, _ := fields[name].([]any)
+		if fields["backend"] == orderedBackend {
+			runtime[name] = slices.Clone(tensors)
+		}
+		slices.SortFunc(tensors, func(a, b any) int { return bytes.Compare(mustJSON(a), mustJSON(b)) })
 	}
-	s.Digest = digestOf(mustJSON(runtime), mustJSON(fields))
-	return s
+	moved := slices.Clip(runtimeFields)
+	if file, _ := fields["default_model_filename"].(string); slices.Contains(usualFiles, file) {
+		moved = append(moved, "default_model_filename")
+	}
+	for _, name := range moved {
+		runtime[name] = fields[name]
+		delete(fields, name)
+	}
+	return digestOf(fields, runtime)
 }
 
 // dropDefaults deletes the fields that are zero or empty, and reports whether the value itself is. Triton prints every field that
@@ -163,6 +202,9 @@ func dropDefaults(value any) (isDefault bool) {
 	case object:
 		for name, field := range v {
 			if parameters, _ := field.(object); name == "parameters" && len(parameters) > 0 {
+				for _, parameter := range parameters {
+					dropDefaults(parameter)
+				}
 				continue
 			}
 			if dropDefaults(field) {
@@ -176,17 +218,7 @@ func dropDefaults(value any) (isDefault bool) {
 		}
 		return len(v) == 0
 	}
-	return value == nil || value == false || value == "" || value == json.Number("0")
-}
-
-// mapPaths says where Triton's ModelConfig has maps, by the numbers of the fields that lead to each. A server may encode a map's
-// entries in any order.
-var mapPaths = [][]protowire.Number{
-	{9}, {parametersField}, // cc_model_filenames, parameters
-	{12, 3, 3, 2}, {12, 3, 3, 3, 2}, // the inputs of optimization's CUDA graphs
-	{12, 4, 1, 2}, {12, 4, 2, 2}, // the parameters of optimization's accelerators
-	{15, 1, 3}, {15, 1, 4}, // the input_map and output_map of an ensemble's steps
-	{23, 1, 2}, // the parameters of repository agents
+	return value == nil || value == false || value == "" || value == json.Number("0") || value == "FORMAT_NONE" || value == "PRIORITY_DEFAULT"
 }
 
 // setupFromProto returns zero for an empty ModelConfig.
@@ -201,40 +233,6 @@ func setupFromProto(config encoded) (s Setup) {
 	for _, number := range schedulingFields {
 		config = config.without(number)
 	}
-	parameters := config.all(parametersField)
-	config = config.without(parametersField)
-	for _, entry := range parameters {
-		if !slices.Contains(threadParameters, string(entry.get(mapKeyField))) {
-			config = append(config, textField(parametersField, string(entry))...)
-		}
-	}
-	for _, path := range mapPaths {
-		config = config.sorted(path)
-	}
-	if string(config.get(backendField)) != orderedBackend {
-		for _, number := range slices.Sorted(maps.Values(tensorFields)) {
-			config = config.sorted([]protowire.Number{number})
-		}
-	}
-	var runtime encoded
-	for _, number := range slices.Sorted(maps.Values(runtimeFields)) {
-		runtime = append(runtime, textField(number, string(config.get(number)))...)
-	}
-	s.Digest = digestOf(runtime, config)
+	s.Digest = digestOfFields(configSchema.decode(config))
 	return s
-}
-
-// sorted returns a message in which the entries of the map at a path are in order.
-func (m encoded) sorted(path []protowire.Number) encoded {
-	values, rest := m.all(path[0]), m.without(path[0])
-	if len(path) == 1 {
-		slices.SortFunc(values, func(a, b encoded) int { return bytes.Compare(a, b) })
-	}
-	for _, value := range values {
-		if len(path) > 1 {
-			value = value.sorted(path[1:])
-		}
-		rest = append(rest, textField(path[0], string(value))...)
-	}
-	return rest
 }

@@ -34,7 +34,8 @@ func (c *Client) setupOf(ctx context.Context, model, version string, callers ...
 	if err != nil || len(s.steps) == 0 || slices.Contains(callers, model) {
 		return s, err
 	}
-	runtimes, digests := []string{wire.RuntimeOf(s.Digest)}, []string{s.Digest}
+	own := wire.ParseConfigDigest(s.Digest)
+	settings, runtimes := []string{own.Settings}, []string{own.Runtime}
 	for _, step := range s.steps {
 		number, err := c.versionOf(ctx, step)
 		if err != nil {
@@ -44,9 +45,10 @@ func (c *Client) setupOf(ctx context.Context, model, version string, callers ...
 		if err != nil {
 			return Setup{}, err
 		}
-		runtimes, digests = append(runtimes, wire.RuntimeOf(inner.Digest)), append(digests, number, inner.Digest)
+		parts := wire.ParseConfigDigest(inner.Digest)
+		settings, runtimes = append(settings, number, parts.Settings), append(runtimes, parts.Runtime)
 	}
-	s.Digest = digestOf(mustJSON(runtimes), mustJSON(digests))
+	s.Digest = digestOf(settings, runtimes)
 	return s, nil
 }
 

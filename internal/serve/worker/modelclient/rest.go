@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"larkspur/internal/serve/oip"
@@ -21,7 +20,7 @@ type rest struct {
 	*caller
 	inferPath string
 	binary    atomic.Bool // the server takes raw tensors
-	setups    sync.Map    // by path: the latest parsedSetup
+	setups    setupCache
 }
 
 func newREST(t *target) *rest { return &rest{caller: newCaller(t), inferPath: t.path + "/infer"} }

@@ -32,7 +32,7 @@ var schemes = map[string]struct{ grpc, tls, unix bool }{
 }
 
 // settings are the keys of a URL's query. They are in the URL so that a start command can print them along with it.
-var settings = []string{"token_file", "ca_file", "cert_file", "key_file", "server_name", "max_batch_size", "per_query", "per_row", "repeat", "keep_parameters", "ranking_inputs", "sample_file", "answers_as", "own_config"}
+var settings = []string{"token_file", "ca_file", "cert_file", "key_file", "server_name", "max_batch_size", "per_query", "per_row", "repeat", "keep_parameters", "ranking_inputs", "sample_file", "answers_as"}
 
 var errTokenInClear = errors.New("a token goes to another host only by https or grpcs")
 
@@ -51,7 +51,6 @@ type target struct {
 	rankingInputs    string
 	sampleFile       string
 	answersAs        string
-	ownConfig        bool
 	tokenFile        string
 	authorization    atomic.Pointer[string] // the header's value, or empty
 }
@@ -112,12 +111,6 @@ func (t *target) apply(query url.Values, useTLS bool, hostname string) (err erro
 		t.maxBatch, err = strconv.Atoi(size)
 		if err != nil || t.maxBatch < 1 {
 			return fmt.Errorf("max_batch_size must be 1 or more, and is %q", size)
-		}
-	}
-	if said := query.Get("own_config"); query.Has("own_config") {
-		t.ownConfig, err = strconv.ParseBool(said)
-		if err != nil {
-			return fmt.Errorf("own_config must be true or false, and is %q", said)
 		}
 	}
 	ca, cert, key, name := query.Get("ca_file"), query.Get("cert_file"), query.Get("key_file"), query.Get("server_name")

@@ -8,6 +8,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/modelclient"
 	"larkspur/lab/mocktriton"
 )
@@ -18,6 +22,7 @@ type hiccupingServer struct {
 	status int
 	// The proxy passes so many reads of a configuration. From the next one on, it fails so many calls of any kind.
 	passes, failures atomic.Int32
+	deniesGreeting   atomic.Bool
 }
 
 func startHiccupingServer(t *testing.T, status int) *hiccupingServer {
@@ -40,7 +45,7 @@ func (s *hiccupingServer) proxy(next http.Handler) http.Handler {
 		if strings.HasSuffix(r.URL.Path, "/config") {
 			s.passes.Add(-1)
 		}
-		if s.passes.Load() < 0 && s.failures.Add(-1) >= 0 {
+		if (r.URL.Path == "/v2" && s.deniesGreeting.Load()) || (s.passes.Load() < 0 && s.failures.Add(-1) >= 0) {
 			http.Error(w, "try again", s.status)
 			return
 		}
@@ -101,21 +106,66 @@ func TestAFailedReadOfTheConfigurationIsRepeatedAndIsNoChange(t *testing.T) {
 	}
 }
 
-func TestAServerThatRefusesItsConfigurationTwiceIsNotAskedAgain(t *testing.T) {
-	s := startHiccupingServer(t, http.StatusForbidden)
+func TestNoRunOfRefusalsTurnsTheCheckOff(t *testing.T) {
+	s := startHiccupingServer(t, http.StatusBadRequest)
 	s.fail(0, 1)
 	m, err := Connect(t.Context(), s.url(), Names{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer m.Close()
+	if d := m.digest(); d.Settings != wire.HiddenSettings {
+		t.Errorf("it would join with the digest %s", d)
+	}
 	s.fail(0, 1000)
 	for range 3 {
 		if err := m.checkConfig(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if reads := -s.passes.Load(); reads != 1 {
-		t.Errorf("three checks made %d reads", reads)
+	s.fail(0, 0)
+	if err := m.checkConfig(t.Context()); !errors.Is(err, errChanged) {
+		t.Errorf("once the server shows its configuration, the check gives %v", err)
+	}
+}
+
+func TestAServerThatOnceDeniedHavingExtensionsIsAskedAgain(t *testing.T) {
+	s := startHiccupingServer(t, http.StatusNotFound)
+	s.deniesGreeting.Store(true)
+	m, err := Connect(t.Context(), s.url(), Names{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	before := m.checkGreeting(t.Context())
+	s.deniesGreeting.Store(false)
+	if after := m.checkGreeting(t.Context()); before != nil || !errors.Is(after, errChanged) {
+		t.Errorf("the check gave %v, and once the server had listed its extensions, %v", before, after)
+	}
+}
+
+func TestADigestCoversTheStartCommandAndNotTheProtocol(t *testing.T) {
+	s := startHiccupingServer(t, 0)
+	digest := func(url string, start ...string) wire.ConfigDigest {
+		m, err := Connect(t.Context(), url, Names{Type: &catalog.Type{Start: start}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer m.Close()
+		return m.digest()
+	}
+	first := digest(s.url(), "serve", "--scale=1")
+	if byGRPC, edited := digest("grpc://"+s.GRPC+"/v2/models/a", "serve", "--scale=1"), digest(s.url(), "serve", "--scale=2"); byGRPC != first || edited == first {
+		t.Errorf("the digest is %s, by gRPC %s, and with an edited command %s", first, byGRPC, edited)
+	}
+}
+
+func TestADigestOfAServerThatStatesNoConfigurationCoversItsTensors(t *testing.T) {
+	digest := func(inputs ...tensor.Spec) wire.ConfigDigest {
+		return (&Model{metadata: oip.Metadata{Inputs: inputs}}).digest()
+	}
+	a, b, wider := tensor.Spec{Name: "a", Shape: []int64{2}}, tensor.Spec{Name: "b"}, tensor.Spec{Name: "a", Shape: []int64{3}}
+	if first := digest(a, b); first.Settings != wire.NoSettings || digest(b, a) != first || digest(wider, b) == first {
+		t.Errorf("the digest is %s, in another order %s, and with a wider input %s", first, digest(b, a), digest(wider, b))
 	}
 }

@@ -2,11 +2,13 @@ package oipbackend
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"strings"
+	"slices"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/worker"
 	"larkspur/internal/serve/worker/modelclient"
@@ -15,46 +17,52 @@ import (
 // A version keeps the configuration that its first copy was loaded with. These methods check that after each load, and while the
 // version serves. worker/configs.go says how the machines agree on it.
 
-// The ways out of a configuration that differs.
-const (
-	newVersionsConfig = "its configuration differs from that of the version in service, and the server keeps one for a model. " +
-		"Put the old config.pbtxt back. To change it, make each version a model of its own, with a URL that ends in {model}-{version}"
-	changedConfig = "its configuration on this server is not the one that the version was first loaded with. " +
-		"Put that config.pbtxt back, and roll a change out as a new version, with a URL that ends in {model}-{version}. " + worker.OwnConfigAdvice
-)
+// errNewVersionsConfig refuses a version that would change the configuration of others. Each try may pause one, so none follows at once.
+var errNewVersionsConfig = unfitError("its configuration differs from the one in service, and the server keeps one for all of a model's versions. " +
+	"Put the old config.pbtxt back. To change it, make each version a model of its own, with a URL that ends in {model}-{version}")
+
+type unfitError string
+
+func (e unfitError) Error() string { return string(e) }
+func (unfitError) Unwrap() error   { return worker.ErrUnfit }
+
+// digest identifies what the worker can see of the model's configuration.
+func (m *Model) digest() wire.ConfigDigest {
+	d := wire.ParseConfigDigest(m.setup.Digest)
+	if !d.Stated() {
+		d = wire.ConfigDigest{Settings: wire.NoSettings, Runtime: m.metadataHash()}
+		if m.offersConfig {
+			d.Settings = wire.HiddenSettings
+		}
+	}
+	d.Start = m.names.startHash
+	return d
+}
+
+// metadataHash covers the model's platform and tensors, in any order.
+func (m *Model) metadataHash() string {
+	hash := sha256.New()
+	_, _ = fmt.Fprintf(hash, "%q", m.metadata.Platform) // a hash takes any write
+	for _, specs := range [][]tensor.Spec{m.metadata.Inputs, m.metadata.Outputs} {
+		var each []string
+		for _, s := range specs {
+			each = append(each, fmt.Sprint(s.Name, " ", s.Datatype, s.Shape))
+		}
+		_, _ = fmt.Fprintf(hash, "%q", slices.Sorted(slices.Values(each)))
+	}
+	return fmt.Sprintf("%.4x", hash.Sum(nil))
+}
 
 // ConfigScope implements worker.ConfigReader.
 func (l *loader) ConfigScope() string {
-	if l.sharesConfigs() {
-		return wire.ModelScope
-	}
-	protocol := modelclient.REST
-	if strings.HasPrefix(l.source.template(), modelclient.GRPC) {
-		protocol = modelclient.GRPC
-	}
-	return typeScope(l.machine.Type, protocol, l.ownConfig)
-}
-
-// typeScope names the machines of one type, in any zone, that call their servers by one protocol. A digest depends on that too.
-func typeScope(t *catalog.Type, protocol string, own bool) string {
-	if own {
-		protocol += wire.OwnScope
-	}
-	return t.Family() + " " + protocol
-}
-
-// hasOwnConfig reports whether the URL that a machine's versions are called by, if it has one, says own_config=true.
-func hasOwnConfig(template string) bool {
-	client, err := modelclient.Open(catalog.FirstModel.Expand(template))
-	if err != nil {
-		return false
-	}
-	defer client.Close()
-	return client.OwnConfig
+	t := l.machine.Type
+	return wire.ConfigScope{Type: t.Family(), Started: len(t.Start) > 0, OneServer: l.hasOneServer(), Numbered: l.sharesConfigs()}.String()
 }
 
 // ConfigDigest implements worker.ConfigReader.
-func (l *loader) ConfigDigest(m wire.Model) string { return l.replicas[idOf(m)].setup.Digest }
+func (l *loader) ConfigDigest(m wire.Model) string {
+	return l.replicas[idOf(m)].backend.model.digest().String()
+}
 
 // sharesConfigs reports whether a model's versions have one name on the server, and so one configuration.
 func (l *loader) sharesConfigs() bool {
@@ -63,70 +71,82 @@ func (l *loader) sharesConfigs() bool {
 
 // loadOptions says which configuration a version must load with. If the order names none as saved, a version keeps the one that
 // it had here, and a new one must have that of the versions which it shares a name with.
+//
+// This covers only what a server states. The worker compares the whole digest with its order after the load.
 func (l *loader) loadOptions(r *replica, v wire.Wanted) modelclient.LoadOptions {
-	o := modelclient.LoadOptions{Digest: v.Config, Settled: v.ConfigSaved, Earlier: r.setup}
-	if !o.Settled && r.setup.Digest != "" {
-		o.Digest, o.Settled = r.setup.Digest, true
+	o := modelclient.LoadOptions{Earlier: r.setup}
+	for _, text := range v.Config.All() {
+		if d := wire.ParseConfigDigest(text); d.Stated() {
+			d.Start = ""
+			o.Digests, o.Settled = o.Digests.With(d.String()), v.ConfigSaved
+		}
+	}
+	if !v.ConfigSaved && r.setup.Digest != "" {
+		o.Digests, o.Settled = wire.Digests(r.setup.Digest), true
 	}
 	for _, sibling := range l.siblingsOf(r.id) {
-		if o.Digest == "" {
-			o.Digest = sibling.setup.Digest
+		if o.Digests == "" {
+			o.Digests = wire.Digests(sibling.setup.Digest)
 		}
 	}
 	return o
 }
 
-// setupWith reads the configuration of a backend's version, which must have the digest unless that is empty.
-func (b *backend) setupWith(ctx context.Context, digest string) (modelclient.Setup, error) {
+// setupWith reads the configuration of a backend's version, which must have one of the digests unless there are none.
+func (b *backend) setupWith(ctx context.Context, digests wire.Digests) (modelclient.Setup, error) {
 	setup, err := b.model.client.Setup(ctx)
-	if err == nil && digest != "" && setup.Digest != digest {
-		err = modelclient.ErrOtherConfig
+	if err != nil {
+		return setup, err
 	}
-	return setup, err
+	return setup, setup.Check(digests)
 }
 
-// configError says what to do about a configuration that differs. Each try may pause another version, so none follows at once.
-type configError string
-
-func (e configError) Error() string { return string(e) }
-func (configError) Unwrap() error   { return worker.ErrUnfit }
-
-func explainConfig(err error, o *modelclient.LoadOptions) error {
+// explainConfig says what to do about a load that has failed for its configuration. b is nil if it failed before its trials.
+func (l *loader) explainConfig(err error, t *loadTask, b *backend) error {
+	stated, differs := errors.AsType[modelclient.OtherConfigError](err)
 	switch {
-	case !errors.Is(err, modelclient.ErrOtherConfig):
+	case !differs:
 		return err
-	case o.Settled:
-		return configError(changedConfig)
+	case !t.options.Settled:
+		return errNewVersionsConfig
+	case b != nil:
+		return worker.OtherConfigError(b.model.digest().String())
 	}
-	return configError(newVersionsConfig)
+	d := wire.ParseConfigDigest(string(stated))
+	d.Start = wire.StartHash(l.machine.Type.Start, l.source.template())
+	return worker.OtherConfigError(d.String())
 }
 
-// soleConfig returns the configuration of a machine's only version.
+// soleConfig returns the configuration of a machine's only version. There is none to keep if no answer can name the version.
 func (b *backend) soleConfig() wire.SoleConfig {
-	setup := b.model.setup
-	if setup.Digest == "" {
+	m, digest := b.model, b.model.digest()
+	if m.unnamed && !m.names.byOperator() && !digest.Stated() {
 		return wire.SoleConfig{}
 	}
-	return wire.SoleConfig{Scope: b.Model().Version + " " + typeScope(b.profile, setup.Protocol(), b.model.client.OwnConfig), Digest: setup.Digest}
+	scope := wire.ConfigScope{Type: b.profile.Family(), Started: digest.Start != ""}
+	return wire.SoleConfig{Scope: wire.ConfigKey(b.Model().Version, scope.String()), Digest: digest.String()}
 }
 
 // checkConfig returns nil if the model still has the configuration that it was described with. Triton changes that at any time if it
 // polls its repository, or if someone else loads the model or one of its steps, and no answer shows it. So a batch's scores count
 // only once this has passed after the batch.
 //
-// Triton also refuses the configuration of a model that is being reloaded. So a refusal is final only if it is repeated once the
-// model has scored a batch, which is a trial batch before the worker joins.
+// A server that has refused the read is asked again each time too, since Triton also refuses it while it reloads the model.
 func (m *Model) checkConfig(ctx context.Context) error {
-	unread := m.unread != nil && m.unread.Load()
-	if m.setup.Digest == "" && !unread {
+	if !m.offersConfig {
 		return nil
 	}
 	now, err := m.client.Setup(ctx)
 	if err == nil && now.Digest != m.setup.Digest {
 		return fmt.Errorf("%w: %w", errChanged, modelclient.ErrOtherConfig)
 	}
-	if err == nil && unread {
-		m.unread.Store(false)
-	}
 	return err
+}
+
+// checkGreeting returns nil unless a server that listed no extensions when it was described now offers its configuration.
+func (m *Model) checkGreeting(ctx context.Context) error {
+	if m.ungreeted && m.client.OffersConfig(ctx) {
+		return errChanged
+	}
+	return nil
 }

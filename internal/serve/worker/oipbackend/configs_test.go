@@ -193,7 +193,7 @@ func TestAMachineOfOneVersionDeclaresItsConfigurationAgainWhenThatChanges(t *tes
 	b.configure("a", mocktriton.Config{Bias: otherBias})
 	b.must(b.Load("a", ""))
 	tiny.Eventually(t, "it declares another digest", func() bool { return declared.Load().Digest != first.Digest })
-	if first.Digest == "" || declared.Load().Scope != "1 server rest" {
+	if first.Digest == "" || declared.Load().Scope != "1 server" {
 		t.Errorf("it declared %+v, and then %+v", first, declared.Load())
 	}
 }

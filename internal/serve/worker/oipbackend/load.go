@@ -43,10 +43,10 @@ func (l *loader) load(t *loadTask) loadResult {
 	b, err := l.open(ctx, t)
 	var setup modelclient.Setup
 	if err == nil {
-		setup, err = b.setupWith(ctx, t.options.Digest)
+		setup, err = b.setupWith(ctx, t.options.Digests)
 	}
 	if err != nil {
-		return loadResult{backend: b, err: cmp.Or(context.Cause(ctx), explainConfig(err, &t.options))}
+		return loadResult{backend: b, err: cmp.Or(context.Cause(ctx), l.explainConfig(err, t, b))}
 	}
 	if b.specimens.staleTrial.Load() { // it has resumed, and has no trial batches to time
 		b.slots = l.slots
@@ -67,6 +67,7 @@ func (l *loader) open(ctx context.Context, t *loadTask) (*backend, error) {
 		return nil, err
 	}
 	names := l.machine.Names.For(id, l.source.template())
+	names.Type = l.machine.Type
 	url, err := l.source.load(ctx, id, &names, t.options, t.exited)
 	if err != nil {
 		return nil, err

@@ -43,8 +43,6 @@ type loader struct {
 
 	turns    map[string]chan struct{} // see turnOf
 	blockage blockage
-	// ownConfig is as in modelclient.Client. Where each version prints its URL, it is known only after a load.
-	ownConfig bool
 
 	// These are for blame.go.
 	untested []*worker.Job // of untested versions, waiting for their turn
@@ -70,7 +68,6 @@ func (r *replica) model() wire.Model { return wire.Model{Name: r.id.Model, Versi
 func newLoader(stay context.Context, machine *Shared, from source) *loader {
 	l := &loader{machine: machine, env: machine.env, stay: stay, source: from, slots: newSlots(machine.Type.Slots)}
 	l.replicas, l.turns = map[catalog.ModelID]*replica{}, map[string]chan struct{}{}
-	l.ownConfig = hasOwnConfig(from.template())
 	l.doubtedAt = node.Never
 	if machine.uncured == 1 { // it has just been restarted
 		l.doubtedAt = l.env.Now()
@@ -141,7 +138,6 @@ func (l *loader) ifAlive(next func()) {
 
 func (l *loader) loadEnded(r *replica, v wire.Wanted, result loadResult, done func(wire.Model, error)) {
 	b, err := result.backend, result.err
-	l.ownConfig = l.ownConfig || (b != nil && b.model.client.OwnConfig)
 	if b != nil && (err != nil || l.over) {
 		b.model.Close()
 	}

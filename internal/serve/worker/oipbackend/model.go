@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"reflect"
-	"sync/atomic"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/tensor"
@@ -31,8 +30,11 @@ type Names struct {
 	Described catalog.ModelID
 	// As, unless it is zero, is what the cluster calls a model that has another name on its server. See For.
 	As catalog.ModelID
+	// Type, if it is set, is the machine's, with {model} and {version} still in the start command that the worker runs.
+	Type *catalog.Type
 
-	earlier *[]listener // from before the command that printed the server's URL, if one did
+	startHash string      // the wire.StartHash of that command
+	earlier   *[]listener // from before the command that printed the server's URL, if one did
 }
 
 // Model is one model on one server. It is safe for concurrent use.
@@ -43,8 +45,8 @@ type Model struct {
 	metadata oip.Metadata
 	config   oip.Config
 	setup    modelclient.Setup // see checkConfig
-	// unread is set if the server has refused the configuration that it offers. It holds true until the server has refused again.
-	unread *atomic.Bool
+	// offersConfig and ungreeted are the Offered and Ungreeted of a modelclient.Config.
+	offersConfig, ungreeted bool
 	// weights is nil unless the server names no version, its rows are declared, and its answers show its weights.
 	weights  *codec.Weights
 	unnamed  bool // nothing but its namesake ties the version's name to the server's weights
@@ -62,6 +64,9 @@ func Connect(ctx context.Context, modelURL string, names Names) (*Model, error) 
 	client, err := modelclient.Open(modelURL)
 	if err != nil {
 		return nil, err
+	}
+	if names.Type != nil {
+		names.startHash = wire.StartHash(names.Type.Start, modelURL)
 	}
 	return describe(ctx, client, names, new(namesake))
 }
@@ -102,10 +107,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 			return nil, err
 		}
 	}
-	if config.Offered && m.setup.Digest == "" {
-		m.unread = new(atomic.Bool)
-		m.unread.Store(true)
-	}
+	m.offersConfig, m.ungreeted = config.Offered, config.Ungreeted
 	m.config, options.Habits = config.Stated, tensor.HabitsOf(config.Server)
 	options.MaxRows, options.Optional = config.MaxBatch, config.Optional
 	options.Sample, err = readSample(m.client.SampleFile)

@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
 )
 
 // Under {model}/versions/{version}, a model's versions are siblings: a load of one may unload the others, or give them the
@@ -19,7 +20,7 @@ const drainEvery = 5 * time.Millisecond
 type pausedSibling struct {
 	*replica
 	backend *backend
-	digest  string
+	digest  wire.Digests
 	intact  bool // the server has it as before
 }
 
@@ -35,7 +36,7 @@ func (l *loader) siblingsOf(id catalog.ModelID) (siblings []*replica) {
 
 // pauseSiblings is modelclient.LoadOptions.Pause. It refuses a version that is known to need another configuration than theirs.
 func (l *loader) pauseSiblings(ctx context.Context, t *loadTask) error {
-	id, digest := t.id, t.options.Digest
+	id, digests := t.id, t.options.Digests
 	for {
 		var siblings []pausedSibling
 		var busy, conflicts bool
@@ -43,7 +44,7 @@ func (l *loader) pauseSiblings(ctx context.Context, t *loadTask) error {
 		l.env.Post(func() {
 			defer close(looked)
 			all := l.siblingsOf(id)
-			conflicts = slices.ContainsFunc(all, func(r *replica) bool { return digest != "" && r.setup.Digest != digest })
+			conflicts = slices.ContainsFunc(all, func(r *replica) bool { return r.setup.Check(digests) != nil })
 			if conflicts {
 				return
 			}
@@ -51,7 +52,7 @@ func (l *loader) pauseSiblings(ctx context.Context, t *loadTask) error {
 				r.paused = true
 				l.reportPaused(r)
 				busy = busy || l.worker.HasJobs(r.model()) || r.watchedAt == node.Never
-				siblings = append(siblings, pausedSibling{replica: r, backend: r.backend, digest: r.setup.Digest})
+				siblings = append(siblings, pausedSibling{replica: r, backend: r.backend, digest: wire.Digests(r.setup.Digest)})
 			}
 		})
 		select {
@@ -60,7 +61,7 @@ func (l *loader) pauseSiblings(ctx context.Context, t *loadTask) error {
 			return l.stay.Err()
 		}
 		if conflicts {
-			return configError(newVersionsConfig)
+			return errNewVersionsConfig
 		}
 		t.paused = siblings
 		if !busy {

@@ -29,7 +29,7 @@ func (s *standIn) latest() wire.Order {
 	o := wire.Order{Number: s.number}
 	for _, text := range s.ids {
 		id, config := catalog.ParseModelID(text), s.configs[text]
-		o.Versions = append(o.Versions, wire.Wanted{Name: id.Model, Version: id.Version, Config: config, ConfigSaved: config != ""})
+		o.Versions = append(o.Versions, wire.Wanted{Name: id.Model, Version: id.Version, Config: wire.Digests(config), ConfigSaved: config != ""})
 	}
 	return o
 }

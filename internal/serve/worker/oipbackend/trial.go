@@ -131,7 +131,7 @@ func qualifyByTrials(ctx context.Context, model *Model, profile *catalog.Type, t
 		}
 		versions, quickest = append(versions, by...), min(quickest, time.Since(began))
 	}
-	if len(slices.Compact(versions)) > 1 {
+	if len(slices.Compact(versions)) > 1 || model.checkGreeting(ctx) != nil {
 		return nil, errChanged
 	}
 	if model.Unsure() { // the server may have been unwell then, and recovered for the trials

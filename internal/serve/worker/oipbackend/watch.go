@@ -47,7 +47,7 @@ func (b *backend) watch(done func()) {
 			err = b.model.unchanged(ctx)
 		}
 		if err == nil {
-			err = b.model.checkConfig(ctx)
+			err = cmp.Or(b.model.checkConfig(ctx), b.model.checkGreeting(ctx))
 		}
 		if err == nil && weigh && b.model.weights != nil {
 			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, row) })

@@ -1,0 +1,144 @@
+package configs
+
+import (
+	"slices"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/wire"
+)
+
+// Copy is a version as some machine has loaded it.
+type Copy struct {
+	catalog.ModelID
+	Key    string // a wire.ConfigKey
+	Digest string // a wire.ConfigDigest
+}
+
+// Scope describes the machine.
+func (c Copy) Scope() wire.ConfigScope {
+	_, scope := split(c.Key)
+	return wire.ParseConfigScope(scope)
+}
+
+// Report says how many machines have such a copy.
+type Report struct {
+	Copy
+	Machines int
+	// Serves says that a shared machine answers with it, so some leader has saved its digest before.
+	Serves bool
+}
+
+// History says whether a version that has no saved digest may have had one that a restore has lost.
+type History int
+
+// Its values.
+const (
+	// Whole says that it can't have. The most common digest becomes its first.
+	Whole History = iota
+	// Awaited says that a node which knows the digest may yet be heard. Only a copy that serves gives the version a digest.
+	Awaited
+	// Lost says that no such node is known to be left. The machines' digest becomes its first only if they all agree.
+	Lost
+)
+
+// Judge decides for one version.
+type Judge struct {
+	Version string
+	// Types are those that the catalog has for it now.
+	Types []catalog.Type
+	// Model has the digests of all the model's versions.
+	Model   Saved
+	History History
+}
+
+// Settle returns the saved digests with those of the reports that may be saved. The reports come in order of preference.
+// A scope whose only digests are refused gets wire.NoDigest, so that its machines stop waiting for the leader.
+func (j Judge) Settle(saved Saved, reports []Report) Saved {
+	if len(saved.byScope(j.Version)) > 0 || saved.all(j.Version) != "" {
+		return j.extend(saved, reports)
+	}
+	first := reports[0]
+	if j.History == Awaited && !first.Serves {
+		return saved
+	}
+	settled := j.extend(j.withStarts(saved.with(first.Key, wire.Digests(first.Digest))), reports)
+	disputed := slices.ContainsFunc(reports, func(r Report) bool { return !settled[r.Key].Has(r.Digest) })
+	if j.History == Lost && disputed && !first.Serves {
+		return j.extend(j.withStarts(saved), reports) // which has nothing to agree with
+	}
+	return settled
+}
+
+func (j Judge) extend(saved Saved, reports []Report) Saved {
+	for _, r := range reports {
+		switch {
+		case saved[r.Key].Has(r.Digest):
+		case saved[wire.ConfigKey(j.Version, accepted)].Has(r.Digest) || j.agrees(saved, r.Copy):
+			saved = saved.with(r.Key, saved[r.Key].With(r.Digest))
+		case j.wasAccepted(saved, r.Digest):
+			saved = saved.with(r.Key, saved[r.Key].With(r.Digest)).Accept(j.Version, r.Digest)
+		case saved[r.Key] == "":
+			saved = saved.with(r.Key, wire.NoDigest)
+		}
+	}
+	return saved
+}
+
+// withStarts notes the catalog's start commands. A type's first machine may come much later, after its command has been edited.
+func (j Judge) withStarts(saved Saved) Saved {
+	var hashes wire.Digests
+	for _, t := range j.Types {
+		if len(t.Start) > 0 {
+			hashes = hashes.With(wire.StartHash(t.Start, t.ModelURL))
+		}
+	}
+	if len(hashes.All()) < 2 {
+		return saved
+	}
+	return saved.with(wire.ConfigKey(j.Version, starts), hashes)
+}
+
+// agrees reports whether a copy has the version's configuration, as far as the two can be compared. Each part of its digest must
+// be that of some saved digest, among those that the part can be compared with:
+//
+//	Settings: those of every type, unless either server has no call for them
+//	Runtime:  those of its own type
+//	Start:    those of every type, if both workers start a server for one version, or both for all versions
+//
+// Start may also be that of any type in the catalog at the version's first load, if its own type has none saved.
+func (j Judge) agrees(saved Saved, c Copy) bool {
+	digest, scope := wire.ParseConfigDigest(c.Digest), c.Scope()
+	var settings, runtimes, commands []string
+	hasAny := false
+	for text, digests := range saved.byScope(j.Version) {
+		otherScope := wire.ParseConfigScope(text)
+		for _, text := range digests.All() {
+			other := wire.ParseConfigDigest(text)
+			hasAny = true
+			if other.Settings != wire.NoSettings && digest.Settings != wire.NoSettings {
+				settings = append(settings, other.Settings)
+			}
+			if otherScope.Type == scope.Type {
+				runtimes = append(runtimes, other.Runtime)
+			}
+			if other.Start != "" && digest.Start != "" && otherScope.OneServer == scope.OneServer {
+				commands = append(commands, other.Start)
+			}
+		}
+	}
+	among := func(parts []string, part string) bool { return len(parts) == 0 || slices.Contains(parts, part) }
+	wasListed := saved[wire.ConfigKey(j.Version, starts)].Has(digest.Start)
+	isFirstOfScope := len(saved[c.Key].All()) == 0
+	return hasAny && isFirstOfScope && among(settings, digest.Settings) && among(runtimes, digest.Runtime) && (among(commands, digest.Start) || wasListed)
+}
+
+// wasAccepted reports whether the operator has accepted a digest beside one of this version's, for another version of the model.
+// So a pool whose types have different files on purpose needs a new word only when one of those files changes.
+func (j Judge) wasAccepted(saved Saved, digest string) bool {
+	return slices.ContainsFunc(j.Model.Versions(), func(other string) bool {
+		theirs, words := j.Model.all(other), j.Model[wire.ConfigKey(other, accepted)]
+		return theirs.Has(digest) && slices.ContainsFunc(saved.all(j.Version).All(), func(own string) bool {
+			return theirs.Has(own) && (words.Has(own) || words.Has(digest))
+		})
+	})
+}

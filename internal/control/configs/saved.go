@@ -1,0 +1,128 @@
+// Package configs decides which configurations a model version may run with.
+//
+// A version is its weights and its configuration, and a server reads the configuration from files that may change at any time. So
+// each machine reports a wire.ConfigDigest, and answers in the version's name only if the controllers have saved that digest.
+//
+// The invariant: apart from a version's first digest, a digest is saved only if it agrees with those that are saved already (see
+// Judge.agrees), or if the operator has accepted it.
+package configs
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"larkspur/internal/base/sets"
+	"larkspur/internal/base/wire"
+)
+
+// Saved has the digests of some of one model's versions, by wire.ConfigKey. For example:
+//
+//	"7 cpu started": "6f1c2a9b03d4e5f6-0a1b2c3d-99887766"
+//	"7 gpu started": "6f1c2a9b03d4e5f6-5e6f7a8b-11223344"
+//	"7 (starts)":    "11223344 99887766"
+//
+// Methods that return one leave their receiver as it was.
+type Saved map[string]wire.Digests
+
+// These stand in the place of a scope, in the keys that aren't any machine's.
+const (
+	// accepted has the digests that the operator has accepted.
+	accepted = "(accepted)"
+	// starts has the wire.StartHash of each type that the catalog had at the version's first load, if the types differed.
+	starts = "(starts)"
+)
+
+// maxKeys bounds the keys of an open model, whose one entry has every version that its servers have gone through. Each takes about
+// 60 bytes of a snapshot.
+const maxKeys = 64
+
+func split(key string) (version, scope string) {
+	version, scope, _ = strings.Cut(key, " ")
+	return version, scope
+}
+
+// Versions lists the versions that have any key, in order.
+func (s Saved) Versions() []string {
+	versions := map[string]bool{}
+	for key := range s {
+		version, _ := split(key)
+		versions[version] = true
+	}
+	return sets.Sorted(versions)
+}
+
+// byScope returns a version's sets for machines.
+func (s Saved) byScope(version string) map[string]wire.Digests {
+	found := map[string]wire.Digests{}
+	for key, digests := range s {
+		if v, scope := split(key); v == version && scope != accepted && scope != starts {
+			found[scope] = digests
+		}
+	}
+	return found
+}
+
+// all returns every digest that a version may have on some machine.
+func (s Saved) all(version string) wire.Digests {
+	all := s[wire.ConfigKey(version, accepted)]
+	for _, digests := range s.byScope(version) {
+		all = all.With(digests.All()...)
+	}
+	return all
+}
+
+// Numbered lists the digests for servers on which all of a model's versions have one configuration.
+func (s Saved) Numbered() (digests []string) {
+	for key, set := range s {
+		if wire.ParseConfigScope(key).Numbered {
+			digests = append(digests, set.All()...)
+		}
+	}
+	return digests
+}
+
+// Replace returns the digests with one version's taken from others.
+func (s Saved) Replace(version string, others Saved) Saved {
+	is := Saved{}
+	for key, digests := range s {
+		if v, _ := split(key); v != version {
+			is[key] = digests
+		}
+	}
+	for key, digests := range others {
+		if v, _ := split(key); v == version {
+			is[key] = digests
+		}
+	}
+	return is
+}
+
+func (s Saved) with(key string, digests wire.Digests) Saved {
+	is := Saved{}
+	maps.Copy(is, s)
+	is[key] = digests
+	return is
+}
+
+// Accept returns the digests with one more, which a version may then have on any machine.
+func (s Saved) Accept(version, digest string) Saved {
+	key := wire.ConfigKey(version, accepted)
+	is := s.with(key, s[key].With(digest))
+	for scope, digests := range s.byScope(version) {
+		is[wire.ConfigKey(version, scope)] = digests.With(digest)
+	}
+	return is
+}
+
+// ForgetOldest deletes whole versions until maxKeys are left, apart from those in use. It takes the lowest version for the oldest,
+// and 9 for lower than 10.
+func (s Saved) ForgetOldest(inUse func(version string) bool) {
+	byAge := func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
+	for _, version := range slices.SortedFunc(slices.Values(s.Versions()), byAge) {
+		if len(s) > maxKeys && !inUse(version) {
+			maps.DeleteFunc(s, func(key string, _ wire.Digests) bool { v, _ := split(key); return v == version })
+		}
+	}
+}
