@@ -97,7 +97,8 @@ func (s *State) ApplyHeardConfigs(d *Draft) {
 			d.SetConfigs(id, saved.Replace(version, told))
 			r := s.EditRestoration(d)
 			r.Configs = maps.Clone(r.Configs)
-			if r.Configs[model] = configs.Saved(r.Configs[model]).Replace(version, nil); len(r.Configs[model]) == 0 {
+			r.Configs[model] = configs.Saved(r.Configs[model]).Replace(version, nil)
+			if len(r.Configs[model]) == 0 {
 				delete(r.Configs, model)
 			}
 			if d.Empty() {
