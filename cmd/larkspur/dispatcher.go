@@ -11,6 +11,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/health"
+	"larkspur/internal/base/lifetime"
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
@@ -53,6 +54,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 	defer func() { flushTraces() }()
 	var mustRestart error
 	c.need = gatewayNeed
+	lifetime.Claim("dispatcher " + c.Listen)
 	err := c.run(ctx, node.Dispatcher, c.Pace, func(loop *netloop.Loop) (running, error) {
 		warmBytes := memory.Bound(96 << 20)
 		warmHeap(warmBytes, warmBytes)

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/health"
+	"larkspur/internal/base/lifetime"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/admin"
@@ -56,12 +57,14 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 		c.Credentials = cmp.Or(c.Credentials, up.Credentials)
 	}
 	c.need = gatewayNeed
+	lifetime.Claim("proxy " + c.HTTP + " " + c.GRPC)
 	return c.run(ctx, node.Client, 0, func(loop *netloop.Loop) (running, error) {
 		g, err := gateway.Listen(gateway.Options{HTTP: c.HTTP, GRPC: c.GRPC, Version: version()})
 		if err != nil {
 			return running{}, err
 		}
 		backend := proxy.New(loop, c.Dispatchers, c.Zone)
+		backend.ClosesLast = true
 		g.ServeBackend(loop, backend, gateway.Hooks{})
 		node.Every(loop, proxyWarnEvery, func() {
 			if err := backend.Err(); err != nil {

@@ -9,11 +9,11 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"time"
 
 	"larkspur/internal/base/container"
 	"larkspur/internal/base/health"
+	"larkspur/internal/base/lifetime"
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
@@ -72,7 +72,7 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return running{}, fmt.Errorf("--dir: %w", err)
 		}
-		options.MaxKeys, options.Disk, options.Host = keys, folder, thisHost()
+		options.MaxKeys, options.Disk, options.Host, options.Boot = keys, folder, lifetime.Host(), lifetime.Boot()
 		options.OnReplaced = func() {
 			replaced = errors.New("this registrar's address now leads to another process, which has taken its place")
 			loop.Stop()
@@ -94,13 +94,6 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		folder.Close()
 	}
 	return errors.Join(err, replaced)
-}
-
-// thisHost is as registrar.Options.Host. A Pod keeps its own name on any node, so the chart gives it the node's.
-func thisHost() string {
-	name, _ := os.Hostname() // any part may be missing
-	id, _ := os.ReadFile("/etc/machine-id")
-	return strings.Join([]string{name, strings.TrimSpace(string(id)), os.Getenv("NODE_NAME")}, "/")
 }
 
 // folderOwner tells this registrar from the others that may share the default folder, by flags that a restart keeps.

@@ -1,6 +1,9 @@
 package config
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Lineup says which registrars grant IDs. An ID is won by a majority of the voters, whose memory shows that it is new, together
 // with a majority of the recorders, who need only record it. Outside a handover the two are the same.
@@ -25,8 +28,10 @@ type Handover struct {
 	// Awaited has the registrars that a restore has replaced without a handover. No vote counts until the operator has said that
 	// they have stopped, which empties it.
 	Awaited []string `json:"awaited,omitempty"`
-	// Released is the Number with which the operator last let the IDs of silent gateways and proxies expire.
-	Released uint64 `json:"released,omitempty"`
+	// Released is the Number with which the operator last let the IDs of silent gateways and proxies expire. ReleasedAt is the leader's
+	// wall clock at that time. A registrar may hear of it much later, and must not apply it to those that have fallen silent since.
+	Released   uint64        `json:"released,omitempty"`
+	ReleasedAt time.Duration `json:"released_at,omitempty"`
 	// Identities has the latest that a leader knows of each registrar. They have an order of their own, so Number doesn't rise with them.
 	Identities []Identity `json:"identities,omitempty"`
 }

@@ -1,19 +1,40 @@
 package wire
 
-import "larkspur/internal/base/node"
+import (
+	"larkspur/internal/base/lifetime"
+	"larkspur/internal/base/node"
+)
 
-// KindProxy goes to a dispatcher before the first query. It says that the client passes its answers on to stock clients.
+// KindProxy goes to a dispatcher before the first query. It says that the client passes its answers on to stock clients. It is sent again,
+// with Ended set, as the proxy stops.
 const KindProxy byte = 42
 
-// SendProxy sends it. run tells the proxy's process from every other, and is the same on all of its connections.
-func SendProxy(c node.Conn, run uint64) { le.PutUint64(c.Reserve(KindProxy, 8, 0), run) }
+// Proxy is the body of a KindProxy.
+type Proxy struct {
+	// Run tells the proxy from every other, and is the same on all of its connections.
+	Run  uint64
+	Slot lifetime.Slot
+	// Ended says that each of its answers has arrived or has been dropped, and that it will give no more.
+	Ended bool
+}
 
-// ParseProxy returns the run.
-func ParseProxy(b []byte) (run uint64, err error) {
-	if len(b) != 8 {
-		return 0, ErrMalformed
+const proxyBytes = 8 + lifetime.SlotBytes + 1
+
+// Send writes the frame.
+func (p Proxy) Send(c node.Conn) {
+	b := p.Slot.Append(le.AppendUint64(c.Reserve(KindProxy, proxyBytes, 0)[:0], p.Run))
+	if b = append(b, 0); p.Ended {
+		b[proxyBytes-1] = 1
 	}
-	return le.Uint64(b), nil
+}
+
+// Parse reads the frame.
+func (p *Proxy) Parse(b []byte) error {
+	if len(b) != proxyBytes {
+		return ErrMalformed
+	}
+	*p = Proxy{le.Uint64(b), lifetime.ReadSlot(b[8:]), b[proxyBytes-1] != 0}
+	return nil
 }
 
 // RunOf returns a number for a process that starts now. Another has it only if it has the same name, and starts in the same nanosecond.

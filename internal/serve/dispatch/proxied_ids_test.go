@@ -29,7 +29,7 @@ type proxyGreeting struct {
 
 func (g proxyGreeting) Opened(c node.Conn) {
 	g.Handler.Opened(c)
-	wire.SendProxy(c, g.run)
+	wire.Proxy{Run: g.run}.Send(c)
 }
 
 func (p *stockProxy) Dial(addr string, role node.Role, h node.Handler) node.Conn {

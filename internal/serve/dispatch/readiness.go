@@ -158,7 +158,7 @@ func (d *Dispatcher) countClients(now time.Duration) (heard int) {
 	for i := len(d.clients) - 1; i >= 0; i-- {
 		switch c := d.clients[i]; {
 		case now-c.link.Heard() > closeAfter:
-			c.link.CloseSilent()
+			c.close()
 		case now-c.link.Heard() < partition.CutOffAfter && !c.gateway:
 			heard++
 		}

@@ -50,6 +50,7 @@ func newPool(env node.Env, d Dispatcher) *pool {
 func (p *pool) Close() {
 	p.detour.close()
 	p.router.Close()
+	p.ingress.Close()
 }
 
 // State also keeps up with the dispatcher.

@@ -33,6 +33,7 @@ func (c *Conn) Hop() time.Duration { return c.clock.hop }
 func (c *Conn) Ping(now time.Duration, p *wire.Ping) (late time.Duration) {
 	k := &c.clock
 	k.skew.Observe(p.Now, now)
+	c.noteProxyHeard(k.skew.Local(p.Now))
 	k.hop, k.read = max(p.RoundTrip, 0)/2, p.Read
 	if k.hop > 0 {
 		k.skewHop.Observe(now-k.hop, now)

@@ -48,7 +48,7 @@ type Conn struct {
 	replies       replies
 	won           wire.Won // its queries whose IDs are won, and which it hasn't been told of
 
-	proxy       *proxy            // nil unless it passes its answers on to stock clients
+	proxy       *registrar.Proxy  // nil unless it passes its answers on to stock clients
 	toRegistrar *registrar.Tunnel // nil unless the connection is one
 }
 
@@ -84,7 +84,6 @@ func (c *Conn) Hear(now time.Duration) bool {
 		c.cell.Close()
 		return false
 	}
-	c.noteProxyHeard(now)
 	return true
 }
 
@@ -151,14 +150,11 @@ func (c *Conn) admit(now time.Duration, in *wire.Query) error {
 // id describes an attempt that the peer may have sent as early as sent, on its own clock.
 func (c *Conn) id(key uint64, digest wire.Digest, attempt uint32, sent, by time.Duration) ID {
 	tenant, _ := c.cell.Tenant()
-	id := ID{Tenant: tenant, Key: key, Digest: digest, Attempt: attempt, By: by, Stock: c.proxy != nil}
+	id := ID{Tenant: tenant, Key: key, Digest: digest, Attempt: attempt, By: by, Stock: c.proxy != nil, Proxy: c.proxy}
 	id.SentAfter = min(c.heard, c.clock.local(sent)) - wire.MaxFirstTrip
 	id.Sender = uint32(c.opened) // without tenants, it tells the connections apart
 	if tenant != nil {
 		id.Sender = tenant.Sender()
-	}
-	if c.proxy != nil {
-		c.proxy.trail.Add(id.request().Key)
 	}
 	return id
 }

@@ -67,10 +67,11 @@ type ID struct {
 	Key     uint64
 	Digest  wire.Digest
 	Attempt uint32 // it must differ from other attempts'
-	// Sender, SentAfter, By and Stock are as in registrar.Request.
+	// Sender, SentAfter, By, Stock and Proxy are as in registrar.Request.
 	Sender        uint32
 	SentAfter, By time.Duration
 	Stock         bool
+	Proxy         *registrar.Proxy
 
 	// Moved says that the caller's library has already sent the query to another dispatcher. If that attempt has the ID, it is no
 	// sign that callers repeat their IDs.
@@ -84,6 +85,7 @@ type ID struct {
 func (id *ID) request() registrar.Request {
 	return registrar.Request{
 		Key: registrar.KeyOf(id.Tenant, id.Key, id.Digest), Attempt: id.Attempt, Sender: id.Sender, SentAfter: id.SentAfter, By: id.By, Stock: id.Stock,
+		Proxy: id.Proxy,
 	}
 }
 

@@ -23,7 +23,7 @@ type tokenDialer interface {
 }
 
 func (e overhearing) Dial(addr string, role node.Role, h node.Handler) node.Conn {
-	h = &overheard{Handler: h, session: e.session}
+	h = &overheard{Handler: h, session: e.session, addr: addr}
 	if token := e.session.token; token != "" && e.Self().Role == node.Client {
 		env := e.Env.(tokenDialer)
 		return env.DialAs(env.Credentials().WithToken(token), addr, role, h)
@@ -34,12 +34,14 @@ func (e overhearing) Dial(addr string, role node.Role, h node.Handler) node.Conn
 type overheard struct {
 	node.Handler
 	session *session
+	addr    string
 }
 
 func (h *overheard) Opened(c node.Conn) {
 	h.session.refusals = 0
 	h.Handler.Opened(c)
-	wire.SendProxy(c, h.session.backend.run)
+	h.session.self.Send(c)
+	h.session.conns[h.addr] = c
 }
 
 func (h *overheard) Closed(c node.Conn, err error) {
@@ -47,6 +49,7 @@ func (h *overheard) Closed(c node.Conn, err error) {
 	if err != nil && strings.Contains(err.Error(), auth.ErrUnknownTenant.Error()) {
 		h.session.refusals++
 	}
+	delete(h.session.conns, h.addr)
 	h.Handler.Closed(c, err)
 }
 

@@ -15,10 +15,12 @@ import (
 
 // Backend is the gateway.Backend of a proxy.
 type Backend struct {
+	// ClosesLast says that it is closed only after the connections of all of its callers.
+	ClosesLast bool
+
 	env             node.Env
 	seeds           []string
 	zone            string
-	run             uint64 // as in wire.SendProxy
 	sleep           *node.Sleep
 	own             *session
 	informed        *session            // whose news of the cluster the callers go by
@@ -28,6 +30,7 @@ type Backend struct {
 	reviews, sweeps node.Timer
 	jobs            map[uint64]*gateway.Job // by handle
 	lastHandle      uint64
+	sessions        uint64        // so far
 	defaults        wire.Defaults // the latest that any dispatcher has sent
 }
 
@@ -35,7 +38,6 @@ type Backend struct {
 // Zone is as in route.Options.
 func New(env node.Env, seeds []string, zone string) *Backend {
 	b := &Backend{env: env, seeds: seeds, zone: zone, sleep: new(node.Sleep), others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
-	b.run = wire.RunOf(env)
 	b.own, b.reviews, b.sweeps = b.newSession("", seeds), env.NewTimer(b.review), node.Every(env, sweepEvery, b.sweep)
 	b.informed = b.own
 	return b
@@ -128,9 +130,8 @@ func (b *Backend) Err() error {
 func (b *Backend) Close() {
 	b.reviews.Set(node.Never)
 	b.sweeps.Set(node.Never)
-	b.own.router.Close()
+	b.own.close()
 	for _, token := range sets.Sorted(b.others) {
-		s := b.others[token]
-		s.router.Close()
+		b.others[token].close()
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/lifetime"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/sets"
 	"larkspur/internal/base/wire"
@@ -38,6 +39,9 @@ type session struct {
 	backend *Backend
 	token   string // empty for the proxy's own
 	router  *route.Router
+	// self is how it makes itself known, on each of its connections.
+	self  wire.Proxy
+	conns map[string]node.Conn // the latest to each address
 
 	began, used time.Duration
 	settled     bool           // its first connections have been made, or have failed
@@ -46,7 +50,9 @@ type session struct {
 }
 
 func (b *Backend) newSession(token string, seeds []string) *session {
-	s := &session{backend: b, token: token, began: b.env.Now(), settled: token == ""}
+	s := &session{backend: b, token: token, began: b.env.Now(), settled: token == "", conns: map[string]node.Conn{}}
+	b.sessions++
+	s.self = wire.Proxy{Run: wire.RunOf(b.env) ^ b.sessions<<48, Slot: lifetime.Own()}
 	o := route.Options{Seeds: seeds, Zone: b.zone, Done: s.ended, Sleep: b.sleep}
 	if b.env.Self().Role != node.Client { // whose handshake has a certificate, and no token
 		o.Token = token
@@ -95,6 +101,18 @@ func (s *session) start(j *gateway.Job) {
 	}
 }
 
+// close tells the dispatchers that the session has ended, unless one of its answers may still leave. The registrars otherwise keep its
+// last IDs.
+func (s *session) close() {
+	if s.backend.ClosesLast || !s.router.Holding() {
+		s.self.Ended = true
+		for _, addr := range sets.Sorted(s.conns) {
+			s.self.Send(s.conns[addr])
+		}
+	}
+	s.router.Close()
+}
+
 func (s *session) denied() bool { return s.refusals > 0 && s.router.Live() == 0 }
 
 // review sends or ends the queries that have nothing more to wait for.
@@ -134,7 +152,7 @@ func (b *Backend) sweep() {
 	clear(b.refused)
 	for _, token := range sets.Sorted(b.others) {
 		s := b.others[token]
-		idle := s.settled && s.router.Open() == 0
+		idle := s.settled && s.router.Open() == 0 && !s.router.Holding()
 		if idle && (s.denied() || b.env.Now()-s.used > idleSession) {
 			b.end(s)
 		}
@@ -145,6 +163,6 @@ func (b *Backend) end(s *session) {
 	if s.denied() {
 		b.refused[s.token] = true
 	}
-	s.router.Close()
+	s.close()
 	delete(b.others, s.token)
 }

@@ -1,83 +1,66 @@
 package registrar
 
-// An anchored key doesn't expire: each sweep of its shard makes it young again, and gives it to the disk again. The anchor is part of the
-// key's holder, so it outlasts a restart, and goes with the key to a registrar that copies it. See silence.go for which keys are anchored.
+// An anchored key doesn't expire: each sweep of its shard makes it young again. Anchors follow from the outlets' trails (anchoring.go), so
+// the disk and the copies carry those, and an anchored key goes there like any other.
 
 const (
 	// anchored is a combination of flags that no grant has. With byClient, the grant's attempt stays beside it, and that
 	// attempt's client may still rest on it. Without, it is as a bare key.
 	anchored = bare | shared | renewed
-	// anchoredAge stands for the age of an anchored key in a copy.
-	anchoredAge = 1<<16 - 1
 	// One part in anchorDivisor of a shard's room is set aside for anchors. That is half of what the quota of new keys leaves unused.
-	// A gateway's keys are anchored beyond that too, at the cost of room for new keys. A proxy's aren't, since any client can say that it
-	// is one, and could otherwise fill the table for every tenant.
+	// Keys are anchored beyond that too, at the cost of room for new ones. See outlets.reviewShares.
 	anchorDivisor = 32
 )
 
 func (h holder) isAnchored() bool { return h&anchored == anchored }
 
-// anchor reports whether the table has the key, and it is now anchored. It isn't if its shard already has the most anchors.
-func (t *table) anchor(key Key, most int) bool {
+// capacity is the most keys that the table can have.
+func (t *table) capacity() int { return t.limit * len(t.shards) }
+
+// isCrowded reports whether the anchors take more than is set aside for them.
+func (t *table) isCrowded() bool { return t.anchors > t.capacity()/anchorDivisor }
+
+// anchor anchors a key, if the table has it. The disk gets the key even if it was anchored already.
+func (t *table) anchor(key Key) {
 	s, slot, found := t.find(key)
 	if !found {
-		return false
+		return
 	}
-	s.liftsAnchors = false // or the next sweep would take this anchor too
 	h := s.slots[slot].holder()
-	if h.isAnchored() {
-		return true
+	if !h.isAnchored() {
+		s.anchors++
+		t.anchors++
+		h |= anchored | byClient*holder(flag(h&bare == 0))
 	}
-	t.isCrowded = t.isCrowded || s.anchors >= t.limit/anchorDivisor
-	if s.anchors >= most {
-		return false
+	t.regrant(&s.slots[slot], h)
+}
+
+// refresh makes a key young again, on the disk too. It adds the key if the table lacks it.
+func (t *table) refresh(key Key) {
+	if s, slot, found := t.find(key); found {
+		t.regrant(&s.slots[slot], s.slots[slot].holder()|shared)
+	} else {
+		t.merge(key, bare|shared, 0)
+		t.note(key, bare|shared, 0)
 	}
-	s.anchors++
-	t.regrant(&s.slots[slot], h|anchored|byClient*holder(flag(h&bare == 0)))
-	return true
 }
 
 // free lets a key expire, as if it had just been granted.
 func (t *table) free(key Key) {
 	if s, slot, found := t.find(key); found && s.slots[slot].holder().isAnchored() {
 		s.anchors--
+		t.anchors--
 		t.regrant(&s.slots[slot], bare|shared)
 	}
-}
-
-// liftAnchors has each shard's next sweep free its keys.
-func (t *table) liftAnchors() {
-	for i := range t.shards {
-		t.shards[i].liftsAnchors = true
-	}
-}
-
-// adoptAnchored takes an anchored key from the disk or from another registrar, and reports whether there was room for the key.
-func (t *table) adoptAnchored(key Key) bool {
-	fit, _ := t.merge(key, bare|shared, 0)
-	t.anchor(key, t.limit)
-	return fit
-}
-
-// hasLaterRecord reports whether a later record than the one that is being loaded has already told of the key's anchor, or of its end.
-func (t *table) hasLaterRecord(key Key) bool {
-	s, slot, found := t.find(key)
-	return found && s.slots[slot].holder()&bare != 0
 }
 
 // refreshAnchors comes before a sweep drops the old keys. A shard is swept at least once in 1.5 * roundTicks, which is less than Keep.
 func (t *table) refreshAnchors(s *shard) {
 	for i := 0; s.anchors > 0 && i < len(s.slots); i++ {
-		switch e := &s.slots[i]; {
-		case !e.holder().isAnchored():
-		case s.liftsAnchors:
-			s.anchors--
-			t.regrant(e, bare|shared)
-		case t.age(e) > roundTicks/8: // a shard under load is swept often
+		if e := &s.slots[i]; e.holder().isAnchored() && t.age(e) > roundTicks/8 { // a shard under load is swept often
 			t.regrant(e, e.holder())
 		}
 	}
-	s.liftsAnchors = false
 }
 
 // regrant gives an entry to a holder as of now, on the disk too.

@@ -87,7 +87,7 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 	s.tenure.hearSaved(lineup)
 	s.followRenaming(lineup, addr)
 	if !isFirst && lineup.Released > b.lineup.Released {
-		s.release()
+		s.outlets.release(s.env.Now() - (s.env.WallClock() - lineup.ReleasedAt))
 	}
 	votes := slices.Contains(lineup.Voters(), addr)
 	lacksKeys := isOthers || (votes && s.wasHandedNothing(lineup))
@@ -190,6 +190,7 @@ type Account struct {
 	Stranded  bool          `json:"stranded,omitempty"`
 	// Room is how many IDs a second it can take for good.
 	Room float64 `json:"room,omitempty"`
+	Kept Kept    `json:"kept,omitzero"`
 	// Led says that a leader is connected, and has lately sent it a lineup.
 	Led bool `json:"led,omitempty"`
 	// Keepsake goes only to an Inquiry without a lineup.
@@ -230,7 +231,7 @@ func (n *session) account(q Inquiry) Account {
 		Run: s.run, Room: s.quota.rate, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, leadsOwn),
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 		Voting: s.Voting() && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
-		Identity: cmp.Or(s.tenure.held, s.claim()), Candidate: s.tenure.candidate, Blank: s.isBlank(),
+		Identity: cmp.Or(s.tenure.held, s.claim()), Candidate: s.tenure.candidate, Blank: s.isBlank(), Kept: s.outlets.kept(),
 	}
 }
 

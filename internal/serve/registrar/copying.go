@@ -145,6 +145,8 @@ type source struct {
 	down bool
 	// copied says that its last piece has been taken.
 	copied bool
+	// inDoubt says that its copy may lack some grants. See doubt.go.
+	inDoubt bool
 }
 
 // mayBegin reports whether a copy that begins now would do. One for a handover must have every key that the source granted before
@@ -204,6 +206,9 @@ func (s *source) Closed(node.Conn, error) {
 // Frame takes one piece of a copy, or an answer that says only how far back the source remembers.
 func (s *source) Frame(c node.Conn, kind byte, b []byte) {
 	r, now := s.job.recovery, s.job.recovery.server.advance()
+	if kind == kindTrail && s.asked != node.Never && s.hearTrail(b, s.asked, now) {
+		return
+	}
 	expected := kind == kindKeys && s.asked != node.Never && len(b) >= keysHeader
 	if !expected || !r.server.keys.adoptAll(b[keysHeader:]) {
 		r.env.Log().Warn("a copy from another registrar is malformed, or has more keys than this one may keep", "addr", s.addr)

@@ -50,8 +50,8 @@ type archive struct {
 	unloaded  []block       // of one file, newest first
 	expected  time.Duration // the stamp of the block that should be loaded next
 	givenBack map[Key]bool  // the keys whose next grant to be loaded was returned
-	// trails has the earlier runs' trails, by dispatcher's run, until they are resumed.
-	trails map[uint64]*storedTrail
+	// outlets has what the earlier runs knew of those, by ID, until all has been read.
+	outlets map[uint64]*storedOutlet
 
 	// last is the stamp of the newest block. Nothing is written until that is known.
 	last    time.Duration
@@ -66,7 +66,7 @@ type archive struct {
 
 // useDisk starts to load and keep the keys of the registrar's cluster, and returns the identity that it had there.
 func (s *Server) useDisk(cluster uint64) (identity []byte) {
-	a := &archive{server: s, from: node.Never, until: node.Never, givenBack: map[Key]bool{}, trails: map[uint64]*storedTrail{}}
+	a := &archive{server: s, from: node.Never, until: node.Never, givenBack: map[Key]bool{}, outlets: map[uint64]*storedOutlet{}}
 	s.archive = a
 	if s.opts.Disk != nil {
 		identity, a.older = s.opts.Disk.Use(cluster)
@@ -113,6 +113,7 @@ func (a *archive) load() {
 		}
 		a.noteGap(a.expected)
 		a.older, a.givenBack = nil, nil
+		a.resumeTrails()
 	})
 }
 
@@ -147,17 +148,16 @@ func (a *archive) restore(k *block, ticks int) {
 		key, h, age := readKey(b), holder(le.Uint32(b[keyBytes:])), max(ticks+int(le.Uint16(b[keyBytes+numberBytes:]))-1, 0)
 		switch {
 		case le.Uint16(b[keyBytes+numberBytes:]) == markAge:
-			a.restoreMark(key, h != 0, changes[:end-changeBytes], k.stamp)
+			a.restoreMark(key, h, changes[:end-changeBytes], k.stamp)
 		case h == givenBack:
 			a.givenBack[key] = true
 		case len(a.givenBack) > 0 && a.givenBack[key]:
 			delete(a.givenBack, key)
-		case h.isAnchored():
-			if !s.keys.hasLaterRecord(key) && !s.keys.adoptAnchored(key) {
-				a.overtaken = true
-			}
 		case age > memoryTicks:
 		default:
+			if h.isAnchored() {
+				h = bare
+			}
 			if fit, _ := s.keys.merge(key, h|shared, age); !fit && age <= keepTicks {
 				a.overtaken = true
 			}

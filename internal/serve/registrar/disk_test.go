@@ -18,6 +18,7 @@ type fakeDisk struct {
 	isFull   bool
 	isCopy   bool
 	host     string // that it is mounted on
+	reboots  uint64 // of that host
 	failed   time.Duration
 	delay    time.Duration // before it gives its first file
 

@@ -29,7 +29,7 @@
 //     grants that it did get go back, so that a retry can win.
 //  4. The hold is renewed for as long as the query is open (hold.go), and is released after the response.
 //  5. The key expires at each registrar, Keep after its last grant, or later if there is room. It doesn't while its holder is
-//     silent, and so may be paused with the response in its kernel (silence.go).
+//     silent, and so may be paused with the response in its kernel (outlets.go).
 //
 // # Words
 //

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/lifetime"
 	"larkspur/internal/base/wire"
 )
 
@@ -46,8 +47,8 @@ const (
 const (
 	// kindHello, from a reserver or a registrar, holds a hello.
 	kindHello byte = iota + 1
-	// kindReservation, from a reserver: its clock (8 bytes), its report (12), then for each reservation its key (12), its
-	// sender (4) and its holder (4). With none it is a heartbeat.
+	// kindReservation, from a reserver: its clock (8 bytes), its report (12), the size of its spans (4), those
+	// spans (see spanBytes), then for each reservation its key (12), its sender (4) and its holder (4). With none it is a heartbeat.
 	kindReservation
 	// kindCall, from a registrar, is empty, and kindPresent answers it with a presence. See peers.go.
 	kindCall
@@ -63,9 +64,9 @@ const (
 	// it then finds the time in its socket, beside the results that it would otherwise send on.
 	kindReminder
 	// kindCopy, from a registrar that copies, names the next place that it wants (4 bytes), or is empty to want none. The places are
-	// each shard's recent keys, and then each shard's older ones.
+	// each shard's recent keys, then each shard's older ones, and last the outlets' trails.
 	kindCopy
-	// kindKeys answers it: a pieceHeader, and for each key itself (12 bytes) and its age in ticks or anchoredAge (2).
+	// kindKeys answers it: a pieceHeader, and for each key itself (12 bytes) and its age in ticks (2).
 	kindKeys
 	// kindLineup holds a config.Lineup as JSON. It goes ahead of the votes to a reserver that uses an earlier one.
 	kindLineup
@@ -76,24 +77,38 @@ const (
 	kindCard
 	// kindNewcomer is empty. See Reserver.announce.
 	kindNewcomer
-	// kindProxy, from a reserver: a proxy's run (8 bytes), then keys (12 each) to anchor, since it has fallen silent. With no keys it says
-	// that the proxy is heard. See silence.go.
-	kindProxy
+	// kindOutlets, from a reserver, has records of outletBytes.
+	kindOutlets
+	// kindTrail goes ahead of the last kindKeys of a copy. It has a trailHeader, and keys (12 bytes each).
+	kindTrail
 )
 
 const (
 	// These are the sizes of the frames' parts, in bytes.
-	reservationHeader = 8 + reportBytes
+	reservationHeader = 8 + reportBytes + numberBytes
 	votesHeader       = 60 + seatBytes + reportBytes
 	reportBytes       = 12
 	refusalBytes      = 9
 	giveBackHeader    = 4
 	numberBytes       = 4
-	runBytes          = 8
 	givenBackBytes    = keyBytes + numberBytes
 	reservationBytes  = keyBytes + 2*numberBytes
 	copiedBytes       = keyBytes + 2
 )
+
+// isReservation reports whether a kindReservation is well formed.
+func isReservation(b []byte) bool {
+	if len(b) < reservationHeader {
+		return false
+	}
+	keys := int64(len(b)-reservationHeader) - int64(le.Uint32(b[reservationHeader-numberBytes:]))
+	return keys >= 0 && keys%reservationBytes == 0
+}
+
+func splitReservation(b []byte) (spans, reservations []byte) {
+	end := reservationHeader + int(le.Uint32(b[reservationHeader-numberBytes:]))
+	return b[reservationHeader:end], b[end:]
+}
 
 // hello is what a reserver tells a registrar as their connection opens, and again when any of it changes.
 type hello struct {
@@ -106,6 +121,8 @@ type hello struct {
 	// From is the address of a sender that is a registrar. Run tells the sender's process from others.
 	From string `json:"from,omitempty"`
 	Run  uint64 `json:"run,omitempty"`
+	// Slot is that of a reserver's process.
+	Slot lifetime.Slot `json:"slot,omitzero"`
 	// Remind is asked of only one registrar. If its reminders are lost, TCP holds up that connection's next votes for seconds.
 	Remind bool `json:"remind"`
 	// Roster is the latest that the sender has heard of. Seat came with the last votes on its last connection, SeatAge ago.

@@ -27,7 +27,8 @@ type Hold struct {
 	index    int
 	key      Key
 	holder   holder
-	answered bool // see Answered
+	outlet   uint64 // as in reservation
+	answered bool   // see Answered
 	// until is a time on the node's clock. It is atomic for Until's sake.
 	until atomic.Int64
 	// renewAt is when the next renewal is due.
@@ -58,7 +59,7 @@ func (h *Hold) endRenewal() {
 func (c *Reserver) hold(h *Hold, won *reservation, asked, now time.Duration) {
 	h.Release()
 	h.reserver, h.index, c.holds = c, len(c.holds), append(c.holds, h)
-	h.key, h.holder, h.end = won.key, won.holder, asked+longestHold
+	h.key, h.holder, h.outlet, h.end = won.key, won.holder, won.outlet, asked+longestHold
 	h.extend(now, asked+Window)
 }
 
@@ -102,7 +103,7 @@ func (h *Hold) confirm(ok bool) {
 func (h *Hold) Linger(waits func() bool) {
 	if c := h.reserver; c != nil && h.awaitedTill != 0 {
 		rest := &Hold{waits: waits}
-		c.hold(rest, &reservation{key: h.key, holder: h.holder}, h.Until()-Window, c.env.Now())
+		c.hold(rest, &reservation{key: h.key, holder: h.holder, outlet: h.outlet}, h.Until()-Window, c.env.Now())
 		rest.awaitedTill, rest.end = h.awaitedTill, h.awaitedTill
 	}
 }
@@ -147,7 +148,8 @@ func (h *Hold) worthRenewing(now time.Duration) bool {
 func (c *Reserver) renewHold(h *Hold, now time.Duration) {
 	h.endRenewal()
 	this, asked := &renewal{hold: h}, c.sleep.Stamp(now)
-	cl := reservation{key: h.key, holder: h.holder, answered: h.answered, sentAfter: h.Until() - Window, by: min(h.Until(), now+Patience)}
+	cl := reservation{key: h.key, holder: h.holder, outlet: h.outlet, answered: h.answered}
+	cl.sentAfter, cl.by = h.Until()-Window, min(h.Until(), now+Patience)
 	if h.waits != nil { // no response rests on it any more, so a gap doesn't matter
 		cl.sentAfter, cl.by = node.Never, now+Patience
 	}

@@ -56,7 +56,6 @@ func TestAHoldOutlastsARestartOfEachRegistrarInTurn(t *testing.T) {
 func TestAHoldIsNotRenewedByRegistrarsThatRestartedInItsSleep(t *testing.T) {
 	const length = 2 * LongestMemory
 	c := newCluster(t, 1, 3, 2)
-	c.leaveNoRoomForAnchors()
 	c.RunFor(3 * LongestMemory) // or their new clocks would be ahead of the old
 	h := c.held()
 	c.nodes[0].Pause()
@@ -90,7 +89,6 @@ func TestALapsedHoldNeverStandsAgain(t *testing.T) {
 		},
 	} {
 		c := newCluster(t, 1, 3, 2)
-		c.leaveNoRoomForAnchors()
 		h := c.held()
 		back, from := lose(c), c.Now()
 		c.RunFor(LongestMemory + time.Second)

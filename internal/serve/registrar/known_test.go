@@ -96,22 +96,3 @@ func TestKnownIssueARegistrarWithALargeFolderServesWithin10sWhileAnotherIsDead(t
 	c.RunFor(10 * time.Second)
 	c.expect(0, 7, Won, ms)
 }
-
-func TestKnownIssueASilentProxysIDsAreAlwaysKept(t *testing.T) {
-	known.Issue(t, "only its dispatcher knows which IDs are a proxy's, and any client can say that it is one")
-	for name, fault := range map[string]func(*cluster){
-		"its dispatcher stops before it notices": func(c *cluster) { c.nodes[0].Kill() },
-		"earlier ones have taken the room": func(c *cluster) {
-			c.leaveNoRoomForAnchors()
-			c.nodes[0].Post(func() { c.reservers[0].ProxyIsSilent(1, &Trail{newer: []Key{{Hash: 7}}}) })
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newDiskCluster(t, 1, 3, 2)
-			c.expect(0, 7, Won, ms)
-			fault(c)
-			c.outwait()
-			c.expect(1, 7, Duplicate, ms)
-		})
-	}
-}

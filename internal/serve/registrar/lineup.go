@@ -128,7 +128,7 @@ func (l *link) greet() {
 	c := l.reserver
 	remind := l == c.links[0] && c.voters.majority < c.voters.members.count()
 	node.SendJSON(l.conn, kindHello, hello{
-		Lineup: c.lineup, You: l.addr, Dispatcher: c.env.Self().Name, Run: cmp.Or(c.direct, c).run,
+		Lineup: c.lineup, You: l.addr, Dispatcher: c.env.Self().Name, Run: cmp.Or(c.direct, c).run, Slot: cmp.Or(c.direct, c).slot,
 		Membership: c.membership, Shares: c.shares, Remind: remind,
 		Roster: l.latest.seat.Roster, Seat: l.earlier.seat, SeatAge: c.env.Now() - l.earlier.came,
 	})

@@ -61,7 +61,7 @@ func (l *link) heartbeat() {
 			c.stamp(b)
 		}
 		if h.answered && b.sent > h.Until() {
-			b.reservations = append(b.reservations, reservation{key: h.key, holder: h.holder | shared | renewed, tally: tally{ended: true}})
+			b.reservations = append(b.reservations, reservation{key: h.key, holder: h.holder | shared | renewed, outlet: h.outlet, tally: tally{ended: true}})
 		}
 	}
 	l.send(b)
@@ -71,11 +71,17 @@ func (l *link) heartbeat() {
 func (l *link) send(b *batch) {
 	b.awaited |= l.bit
 	l.owed, l.lastSent = append(l.owed, b), b.sent
-	f := l.conn.Reserve(kindReservation, reservationHeader+reservationBytes*len(b.reservations), 0)
+	if len(b.spans) == 0 {
+		b.spans = appendSpans(b.spans, b.reservations)
+	}
+	keysAt := reservationHeader + len(b.spans)
+	f := l.conn.Reserve(kindReservation, keysAt+reservationBytes*len(b.reservations), 0)
+	le.PutUint32(f[reservationHeader-numberBytes:], uint32(len(b.spans)))
+	copy(f[reservationHeader:], b.spans)
 	le.PutUint64(f, uint64(b.stamp))
 	l.reserver.ownReport().put(f[8:])
 	for i := range b.reservations {
-		at := f[reservationHeader+reservationBytes*i:]
+		at := f[keysAt+reservationBytes*i:]
 		cl := &b.reservations[i]
 		cl.key.put(at)
 		le.PutUint32(at[keyBytes:], cl.sender)
@@ -108,6 +114,7 @@ func (c *Reserver) checkLinks() {
 	c.reviewTunnels(now)
 	c.renew(now)
 	c.announce()
+	c.sendOutletNews()
 	for _, l := range c.links {
 		switch {
 		case l.conn == nil:
@@ -171,7 +178,7 @@ func (l *link) Opened(conn node.Conn) {
 	l.answers.name, l.clock = conn.Peer().Name, c.sleep.Connected(l.addr, c.env.Now())
 	c.followConfig()
 	if l.conn != nil { // or else the registrar has just been dismissed
-		l.opened = true
+		l.opened, cmp.Or(c.direct, c).lastReached = true, c.env.Now()
 		l.greet()
 	}
 }

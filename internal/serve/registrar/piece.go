@@ -40,10 +40,15 @@ func readPieceHeader(b []byte) pieceHeader {
 func (n *session) piece(b, question []byte) []byte {
 	s, t := n.server, n.server.keys
 	places := uint32(2 * len(t.shards))
-	next := places
+	end := places + 1 // the trails come after the shards
+	next := end
 	if len(question) == numberBytes {
-		next = min(le.Uint32(question), places)
+		next = min(le.Uint32(question), end)
 	}
+	if next == 0 {
+		n.copyBegan = s.env.Now()
+	}
+	hasTrailsListed := next >= places
 	b = append(b[:0], make([]byte, keysHeader)...)
 	for slots := 0; next < places && len(b) < pieceKeys*copiedBytes && slots < pieceSlots; next++ {
 		shard, from, to := &t.shards[next%(places/2)], 0, recentTicks
@@ -52,8 +57,14 @@ func (n *session) piece(b, question []byte) []byte {
 		}
 		b, slots = t.appendKeys(b, shard, from, to), slots+len(shard.slots)
 	}
+	if next == places && !hasTrailsListed {
+		n.trails = s.outlets.beginTrailCopy(n.copyBegan)
+	}
+	if next == places && n.sendTrails() {
+		next = end
+	}
 	pieceHeader{
-		remembers: s.recovery.remembers(), next: next % places, pastRecent: next >= places/2,
+		remembers: s.recovery.remembers(), next: next % end, pastRecent: next >= places/2,
 		settled: t.now-s.briefing.since >= settledTicks && (s.recovery.caughtUp() || s.peers.needMe()),
 		noRival: s.peers.haveNoRivalOf(n.from, n.run) && !s.isLoading() && !s.disowns(n.you), short: s.quota.isShort(),
 	}.put(b)
@@ -67,9 +78,7 @@ func (t *table) appendKeys(b []byte, s *shard, from, to int) []byte {
 	for i := range entries {
 		e := &entries[i]
 		age, h := t.age(e), e.holder()
-		if h.isAnchored() {
-			b = le.AppendUint16(append(b, e.key[:]...), anchoredAge)
-		} else if h&renewed != 0 || (age >= from && (h&shared != 0 || age >= settledTicks)) {
+		if h&renewed != 0 || (age >= from && (h&shared != 0 || age >= settledTicks)) {
 			b = le.AppendUint16(append(b, e.key[:]...), uint16(max(age-1, 0))) // the other end's tick may be nearly over
 		}
 	}
@@ -80,11 +89,7 @@ func (t *table) appendKeys(b []byte, s *shard, from, to int) []byte {
 func (t *table) adoptAll(keys []byte) bool {
 	fit := len(keys)%copiedBytes == 0
 	t.each(keys, copiedBytes, func(_ int, key Key, age []byte) {
-		if le.Uint16(age) == anchoredAge {
-			fit = fit && t.adoptAnchored(key)
-		} else {
-			fit = fit && t.adopt(key, min(int(le.Uint16(age)), keepTicks))
-		}
+		fit = fit && t.adopt(key, min(int(le.Uint16(age)), keepTicks))
 	})
 	return fit
 }

@@ -128,6 +128,14 @@ func (q *quota) own(sender uint32) *float64 {
 	return &q.spare
 }
 
+// tenantOf returns a number for the sender's tenant, and its share. Without tenants, all senders are one.
+func (q *quota) tenantOf(sender uint32) (tenant uint32, share float64) {
+	if i, known := q.tenants[sender]; known {
+		return sender, q.buckets[i].share
+	}
+	return 0, float64(flag(len(q.tenants) == 0))
+}
+
 // take reports whether the sender may have one more key, and counts it.
 func (q *quota) take(sender uint32) bool {
 	left := q.own(sender)

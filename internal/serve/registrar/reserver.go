@@ -1,10 +1,12 @@
 package registrar
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/lifetime"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 )
@@ -59,10 +61,14 @@ type Request struct {
 	By time.Duration
 	// Stock says that it comes from a stock client, and so may be older than MaxAge.
 	Stock bool
+	// Proxy is the one through which it has come, if any. The answer to any other stock request is written by this process.
+	Proxy *Proxy
 }
 
-func (r Request) reservation() reservation {
-	return reservation{key: r.Key, holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter, sender: r.Sender, stock: r.Stock}
+func (c *Reserver) reservationOf(r *Request) reservation {
+	return reservation{
+		key: r.Key, holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter, sender: r.Sender, stock: r.Stock, outlet: c.outletOf(r),
+	}
 }
 
 // reservation is a Request or a renewal, from when it is asked for until its verdict.
@@ -76,6 +82,7 @@ type reservation struct {
 	by          time.Duration
 	sentAfter   time.Duration // its query was sent, or its hold renewed, no earlier
 	contestEnds time.Duration // Never until the votes have split
+	outlet      uint64        // as outletOf
 	holder      holder
 	sender      uint32
 	stock       bool
@@ -108,7 +115,8 @@ func (cl *reservation) heldAt(registrar voters, by holder) {
 // batch is the reservations in one frame. It is reused once they have all ended and no registrar owes an answer.
 type batch struct {
 	reservations []reservation
-	open         int // reservations that have not ended
+	spans        []byte // as appendSpans, once it has been sent
+	open         int    // reservations that have not ended
 	// lost counts those that ended without winning. A registrar that answers late has their grants given back then.
 	lost        int
 	sent, stamp time.Duration // on the node's clock, and as node.Sleep stamps that
@@ -147,7 +155,8 @@ type Reserver struct {
 	Expect func(handle uint64)
 
 	env     node.Env
-	run     uint64 // as in hello
+	run     uint64 // as in hello, and so is slot
+	slot    lifetime.Slot
 	verdict func(handle uint64, v Verdict)
 	// links are in the lineup's order.
 	links             []*link
@@ -180,6 +189,8 @@ type Reserver struct {
 	unusedAt    time.Duration // the cluster had granted no key by then
 
 	firstReached time.Duration // a majority; Never until then
+	lastReached  time.Duration // when a connection to a registrar last opened
+	outletNews   []byte        // as in kindOutlets, not yet sent
 
 	// indirect goes through peers, and has this one as its direct. The two share sleep.
 	direct, indirect *Reserver
@@ -208,7 +219,7 @@ type Reserver struct {
 
 // NewReserver connects to the registrars. It calls verdict once for each reservation, and never inside Reserve.
 func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Reserver {
-	c := &Reserver{env: env, run: wire.RunOf(env), verdict: verdict, flushAt: node.Never, expireAt: node.Never, firstReached: node.Never}
+	c := &Reserver{env: env, run: wire.RunOf(env), slot: lifetime.Own(), verdict: verdict, flushAt: node.Never, expireAt: node.Never, firstReached: node.Never}
 	c.started, c.reachedAt, c.unusedAt, c.sleep = env.Now(), env.Now(), -node.Never/2, new(node.Sleep)
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)
@@ -220,7 +231,7 @@ func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Ver
 
 // Reserve asks for a key. If it wins, h stands from just before the verdict, and must be released.
 func (c *Reserver) Reserve(r Request, h *Hold, handle uint64) {
-	cl := r.reservation()
+	cl := c.reservationOf(&r)
 	cl.hold, cl.handle = h, handle
 	c.way().add(cl)
 }
@@ -228,7 +239,7 @@ func (c *Reserver) Reserve(r Request, h *Hold, handle uint64) {
 // ReserveForClient is Reserve for a client that holds the key itself. Its query was sent to some dispatcher before, and it wins
 // whether or not that has reserved the key for the query. With renews, the client has won already, and last asked at r.SentAfter.
 func (c *Reserver) ReserveForClient(r Request, renews bool, tell func(Verdict)) {
-	cl := r.reservation()
+	cl := c.reservationOf(&r)
 	cl.tell, cl.holder = tell, cl.holder|byClient
 	if renews {
 		cl.by = min(cl.by, c.env.Now()+Patience)
@@ -337,11 +348,17 @@ func (c *Reserver) Reached() bool {
 // voting returns the registrars whose votes would count now.
 func (c *Reserver) voting() voters { return c.live & c.briefed & c.counting(&c.depths) }
 
-// Close disconnects. Open and later reservations end Unknown.
+// Close tells the registrars that this process will write no more answers, and disconnects. It must come after the stock callers'
+// connections have been closed. Open and later reservations end Unknown.
 func (c *Reserver) Close() {
+	c.sayEnded()
+	c.disconnect()
+}
+
+func (c *Reserver) disconnect() {
 	c.beat.Set(node.Never)
 	if c.indirect != nil {
-		c.indirect.Close()
+		c.indirect.disconnect()
 	}
 	for _, l := range c.links {
 		l.drop()
@@ -379,7 +396,7 @@ func (c *Reserver) newBatch() *batch {
 	if n := len(c.spare); n > 0 {
 		b := c.spare[n-1]
 		c.spare = c.spare[:n-1]
-		*b = batch{reservations: b.reservations[:0], soonest: node.Never, sentAfter: node.Never}
+		*b = batch{reservations: b.reservations[:0], spans: b.spans[:0], soonest: node.Never, sentAfter: node.Never}
 		return b
 	}
 	return &batch{soonest: node.Never, sentAfter: node.Never}
@@ -404,6 +421,7 @@ func (c *Reserver) send() {
 // that abstains keeps their keys.
 func (c *Reserver) sendBatch(b *batch) {
 	c.stamp(b)
+	cmp.Or(c.direct, c).sendOutletNews()
 	b.voters = c.voters
 	for _, l := range c.links {
 		if c.live&l.bit != 0 && (b.renews || c.Reached()) {

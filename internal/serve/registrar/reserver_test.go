@@ -68,7 +68,7 @@ func (c *cluster) start(i int, fresh bool) *Server {
 	c.registrars[i] = c.Start(node.Peer{Role: node.Registrar, Name: c.addrs[i]})
 	o := Options{Listen: c.addrs[i], Fresh: fresh, MaxKeys: c.maxKeys}
 	if c.disks[i] != nil {
-		o.Disk, o.Host = c.disks[i], c.disks[i].host
+		o.Disk, o.Host, o.Boot = c.disks[i], c.disks[i].host, 1+c.disks[i].reboots
 	}
 	s, err := New(resolver{c.registrars[i], c}, o)
 	if err != nil {
@@ -351,7 +351,6 @@ func TestRetryWinsAfterUnknown(t *testing.T) {
 
 func TestGrantsReadAfterAPauseWinAndFreeNothing(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
-	c.leaveNoRoomForAnchors()
 	first := c.reserve(0, 7, Patience)
 	c.RunFor(virtual.Hop)
 	c.nodes[0].Pause()

@@ -37,6 +37,8 @@ type Options struct {
 	Disk Disk
 	// Host tells this host from others, and outlasts its restarts.
 	Host string
+	// Boot is as lifetime.Boot. It tells a loss of power from a crash.
+	Boot uint64
 	// Fresh has the registrar vote at once. It is for a process that makes a whole cluster, and so knows that there is nothing
 	// to have forgotten.
 	Fresh bool
@@ -82,8 +84,7 @@ type Server struct {
 	strain  strain
 	warnAt  time.Duration
 
-	silent []*silentHolder
-	closed []*session // reservers' that have lately ended, for the sake of their trails
+	outlets outlets
 
 	archive      *archive
 	tenure       tenure
@@ -112,6 +113,7 @@ func New(env node.Env, o Options) (*Server, error) {
 	s.briefing, s.run = briefing{briefed: o.Fresh, heard: map[string]uint64{}}, env.Rand().Uint64()
 	s.peers, s.card = peers{server: s}, &card{Run: s.run}
 	s.roster = roster{id: s.run, lastNewcomer: s.started, standsUntil: s.started + rosterStands, earlier: map[uint64]*rollCall{}}
+	s.outlets = outlets{server: s, byID: map[uint64]*outlet{}}
 	s.archive, s.lastRunHeard = &archive{server: s, from: node.Never}, longAgo
 	if o.Disk != nil {
 		s.keys.notesChanges = true
@@ -147,6 +149,9 @@ func (s *Server) Obstacle() string {
 		return "it " + isApart
 	case len(s.briefing.lineup.Awaited) > 0:
 		return "a restore has replaced registrars that may still run, and waits for 'larkspur members forget'"
+	case s.outlets.inDoubt > 0:
+		return "a loss of power may have taken IDs of gateways or proxies that are now silent. It waits for those, for a copy of the other " +
+			"registrars' IDs, or for 'larkspur members release-ids'"
 	case s.awaitsIdentity():
 		return "it " + whyNoTenure
 	}
@@ -166,12 +171,12 @@ func (s *Server) review() {
 	s.reviewAddress(now)
 	s.reviewTenure()
 	s.reviewReach(now)
-	s.reviewSilence(now)
+	s.outlets.review(now)
 	s.archive.silence += heartbeatEvery
 	if s.awaitsIdentity() {
 		s.warn(now, "this registrar "+whyNoTenure)
 	}
-	if s.votingAt == node.Never && s.counts() && s.hasTenure() && s.hasAllWithinReach() && s.peers.acceptMe(s.briefing.lineup.Voters()) {
+	if s.votingAt == node.Never && s.counts() && s.mayVote() && s.hasAllWithinReach() && s.peers.acceptMe(s.briefing.lineup.Voters()) {
 		s.votingAt = now + silentAfter
 		if s.recovery.firstRun { // no other has restarted, so no reserver need hear of it first
 			s.votingAt = now

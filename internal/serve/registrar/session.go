@@ -29,9 +29,10 @@ type session struct {
 	you, from string
 	run       uint64
 	copies    bool // it has asked for keys
-	// trail has the keys that a reserver has lately been granted, and silence is how long it has sent nothing. See silence.go.
-	trail   Trail
-	silence time.Duration
+	// copyBegan is when it asked for the first keys, and trails is what it has yet to be sent of those.
+	copyBegan time.Duration
+	trails    trailCopy
+	pulse     pulse // of a reserver
 }
 
 func (*session) Opened(node.Conn) {}
@@ -40,17 +41,13 @@ func (n *session) Closed(node.Conn, error) {
 	s := n.server
 	if n.member.number != 0 {
 		s.roster.leave(&n.member)
-		s.closed = append(s.closed, n)
-		if s.sessionOf(n.run) == nil {
-			s.keys.noteEmptyTrail(n.run)
-		}
 	}
 	s.sessions = slices.DeleteFunc(s.sessions, func(o *session) bool { return o == n })
 }
 
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	s, now := n.server, n.server.advance()
-	n.heard, n.silence = now, 0
+	n.heard = now
 	switch role := c.Peer().Role; {
 	case kind == kindHello && role != node.Controller:
 		n.greet(b)
@@ -64,16 +61,17 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		copy(c.Reserve(kindPresent, len(s.scratch), 0), s.scratch)
 	case role != node.Dispatcher:
 		n.drop(kind)
-	case kind == kindReservation && len(b) >= reservationHeader && (len(b)-reservationHeader)%reservationBytes == 0:
-		n.reserve(now, readTime(b), readReport(b[8:]), b[reservationHeader:])
+	case kind == kindReservation && isReservation(b):
+		spans, keys := splitReservation(b)
+		n.reserve(now, readTime(b), readReport(b[8:]), spans, keys)
 	case kind == kindGiveBack && len(b)%givenBackBytes == giveBackHeader:
 		s.takeBack(le.Uint32(b), b[giveBackHeader:])
 	case kind == kindUnused && len(b) == 0:
 		if n.word != nil && n.word.Lineup.Founded == s.briefing.lineup.Founded {
 			s.unused()
 		}
-	case kind == kindProxy && len(b) >= runBytes && (len(b)-runBytes)%keyBytes == 0:
-		s.hearOfProxy(le.Uint64(b), b[runBytes:])
+	case kind == kindOutlets && len(b)%outletBytes == 0:
+		n.hearOutlets(b, now)
 	case kind == kindNewcomer && len(b) == 0:
 		s.roster.lastNewcomer = now
 	default:
@@ -98,7 +96,6 @@ func (n *session) greet(body []byte) {
 	n.reminds, n.lineup, n.word = h.Remind, h.Lineup.Number, &h
 	n.hearWord()
 	n.hearRosters(&h)
-	n.inheritTrail()
 }
 
 // hearRosters takes what a hello says of the present roster, and of the last run's.
@@ -138,7 +135,7 @@ func (s *Server) takeBack(tick uint32, keys []byte) {
 }
 
 // reserve votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
-func (n *session) reserve(now, sent time.Duration, r report, reservations []byte) {
+func (n *session) reserve(now, sent time.Duration, r report, spans, reservations []byte) {
 	s := n.server
 	if n.word != nil && n.word.Lineup.Founded != s.briefing.lineup.Founded {
 		n.hearWord()
@@ -148,29 +145,28 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	waited := now - n.skew.Local(sent)
 	s.noteLag(now, min(waited, Patience), len(reservations)/reservationBytes)
 	s.takeReport(n, r, now)
-	n.noteHeard(now)
-	refusals, noted := s.scratch[:0], len(s.keys.changes)
+	n.hearGateway(now-waited, now)
+	refusals, span := s.scratch[:0], spanReader{outlets: &s.outlets, spans: spans}
 	s.keys.each(reservations, reservationBytes, func(i int, key Key, rest []byte) {
-		v, rival := passed, holder(0)
+		span.advance()
+		v, rival, sender := passed, holder(0), le.Uint32(rest)
 		// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
 		if waited <= Patience {
-			v, rival = s.vote(key, holder(le.Uint32(rest[numberBytes:])), le.Uint32(rest), now)
+			v, rival = s.vote(key, holder(le.Uint32(rest[numberBytes:])), sender, span.outlet, now)
 		}
-		if v == granted {
-			n.trail.Add(key)
-		} else {
+		if v != granted {
 			refusals = le.AppendUint32(append(le.AppendUint32(refusals, uint32(i)), byte(v)), uint32(rival))
+		} else if span.outlet != nil {
+			s.outlets.add(span.outlet, key, sender, now)
 		}
 	})
+	span.finish()
 	s.scratch = refusals
-	if grants := (len(s.keys.changes) - noted) / changeBytes; grants > 0 {
-		s.keys.noteTrail(n.run, grants)
-	}
 	b := n.conn.Reserve(kindVotes, votesHeader+len(refusals), 0)
 	caughtUp := s.recovery.caughtUp()
 	own := standing{
 		uptime: now - s.started, remembers: s.recovery.remembers(), tick: s.keys.now, excess: uint16(s.strain.excess * wholeShare),
-		stranded: s.recovery.stranded(), ready: s.Voting(), briefed: s.counts() && s.hasTenure(), survey: s.overall, oldest: s.oldest(now),
+		stranded: s.recovery.stranded(), ready: s.Voting(), briefed: s.counts() && s.mayVote(), survey: s.overall, oldest: s.oldest(now),
 		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(), seemsDeep: s.archive.older == nil && s.hasKeysFor() >= Keep,
 		blank: s.isBlank(),
 		seat:  s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
@@ -182,8 +178,10 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 
 // vote grants one key, or else returns the attempt that has it. A renewal's key was admitted when it was won, though
 // a client's word for that isn't taken.
-func (s *Server) vote(key Key, h holder, sender uint32, now time.Duration) (v vote, rival holder) {
-	v, rival = s.keys.grant(key, h, func() bool { return h&(renewed|byClient) == renewed || s.quota.take(sender) })
+func (s *Server) vote(key Key, h holder, sender uint32, to *outlet, now time.Duration) (v vote, rival holder) {
+	v, rival = s.keys.grant(key, h, func() bool {
+		return h&(renewed|byClient) == renewed || (s.outlets.admits(to, sender) && s.quota.take(sender))
+	})
 	if v == full {
 		s.warn(now, "IDs come faster than this registrar has memory for")
 	}

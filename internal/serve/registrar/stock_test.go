@@ -32,10 +32,10 @@ func TestAStockAnswersKeyOutlastsItsServersSilenceWithoutAnAnchorTooButIsThenNot
 	for _, stop := range []func(c *cluster){func(c *cluster) { c.nodes[0].Pause() }, func(c *cluster) { c.nodes[0].Kill() }} {
 		for _, stopsAfter := range []time.Duration{0, Window, 100 * time.Second} {
 			c := newCluster(t, 1, 3, 2)
-			c.leaveNoRoomForAnchors()
 			c.stock()
 			c.RunFor(stopsAfter)
 			stop(c)
+			c.proveEnded(0)
 			c.expectKeptFor(LongestMemory - Window)
 			c.RunFor(Window + time.Second)
 			c.expect(1, 7, Won, ms)

@@ -47,17 +47,15 @@ type table struct {
 	// changes has what the disk has yet to be given, in order, if the table notesChanges.
 	changes      []byte
 	notesChanges bool
-	isCrowded    bool // a shard has been asked for more anchors than anchorDivisor allows for, since the server last looked
+	anchors      int // in all shards
 }
 
 type shard struct {
 	slots      []entry
 	used, room int // slots, and how many may be before a sweep
 	// swept is the tick of its last sweep.
-	swept uint32
-	// anchors counts its anchored keys, and liftsAnchors says that its next sweep ends them.
-	anchors      int
-	liftsAnchors bool
+	swept   uint32
+	anchors int // of its keys
 }
 
 // entry is a key. Its fields are bytes, so that it takes 18 and has no padding.

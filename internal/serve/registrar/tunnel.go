@@ -30,7 +30,7 @@ func (c *Reserver) reviewTunnels(now time.Duration) {
 	case c.Peers == nil || c.Reached():
 		c.reachedAt = now
 		if c.indirect != nil && len(c.indirect.sent)+len(c.indirect.filling.reservations) == 0 {
-			c.indirect.Close()
+			c.indirect.disconnect()
 			c.indirect = nil
 		}
 	case c.indirect == nil && now-c.reachedAt >= tunnelAfter && len(c.Peers()) > 0:

@@ -126,7 +126,8 @@ func TestOldFilesAndAbandonedClustersAreDeleted(t *testing.T) {
 	first := filepath.Join(shelf, "000000000000.keys")
 	check(t, os.Chtimes(first, long, long))
 	run(t, dir, "two", "me", "one")
-	run(t, dir, "three", "me", "two")
+	run(t, dir, "three", "me", "two", "one") // the time in which no registrar ran didn't count
+	run(t, dir, "four", "me", "three", "two")
 	for cluster, stays := range []bool{true, false} {
 		check(t, os.Chtimes(shelf, long, long))
 		f := open(t, dir, "b")

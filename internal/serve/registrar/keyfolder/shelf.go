@@ -134,9 +134,13 @@ func (s *shelf) take() (err error) {
 		path := filepath.Join(s.path, name)
 		number, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 10, 63)
 		if info, statErr := os.Stat(path); err == nil && statErr == nil {
-			// From here on its age goes by the monotonic clock.
-			s.files, s.next = append(s.files, file{path, time.Now().Add(-max(time.Since(info.ModTime()), 0))}), number+1
+			s.files, s.next = append(s.files, file{path, info.ModTime()}), number+1
 		}
+	}
+	// The time since the last write doesn't count towards a file's age, since the registrar has yet to read which of its keys must not
+	// expire. From here on the age goes by the monotonic clock.
+	for i, f := range s.files {
+		s.files[i].written = time.Now().Add(-max(s.files[len(s.files)-1].written.Sub(f.written), 0))
 	}
 	return nil
 }
