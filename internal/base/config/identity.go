@@ -21,13 +21,16 @@ type Generation struct {
 	// Starts counts the starts that followed an orderly stop. A folder may move or be copied at such a stop, and the count tells the
 	// one that was started from any that was left behind.
 	Starts uint64 `json:"starts,omitempty"`
+	// Start is drawn at random by the latest of those starts, so that two copies of one stopped folder differ. It is 0 if it isn't known.
+	Start uint64 `json:"start,omitempty"`
 }
 
 // Supersedes reports whether a registrar with the other identity must no longer vote. Two different identities with the same Since
-// supersede each other.
+// supersede each other, and so do two different starts with the same count.
 func (i Identity) Supersedes(other Identity) bool {
 	if i.ID == other.ID {
-		return i.Starts > other.Starts
+		areRivals := i.Starts == other.Starts && i.Start != other.Start && i.Start != 0 && other.Start != 0
+		return i.Starts > other.Starts || areRivals
 	}
 	return i.ID != 0 && i.Since >= other.Since
 }

@@ -96,12 +96,17 @@ func (s *splitter) restart(names ...string) {
 func (s *splitter) replace(addr string) {
 	old := s.near[addr]
 	f := &folder{keepsakes: map[string][]byte{}}
-	kind := pick(s, []string{"an empty folder", "an empty folder", "a snapshot", "an earlier folder", "an orderly move"})
+	kind := pick(s, []string{"an empty folder", "an empty folder", "a snapshot", "an earlier folder", "an orderly move", "a stopped copy"})
 	switch isBehind := slices.Contains(s.behind, old); {
 	case kind == "an orderly move" && !isBehind:
 		s.kill(old)
 		s.registrars[old].Ended()
 		f = s.folderOf(old).copy()
+	case kind == "a stopped copy" && isBehind:
+		s.kill(old)
+		s.registrars[old].Ended()
+		f = s.folderOf(old).copy()
+		s.restart(old)
 	case kind == "a snapshot":
 		f = s.folderOf(old).copy()
 	case kind == "an earlier folder" && len(s.spare[addr]) > 0:

@@ -37,6 +37,7 @@ func TestAnIDThatIsLostWithThePowerIsNotWonWhileItsGatewayIsSilent(t *testing.T)
 		"nothing else": func(*cluster) {},
 		"they crash":   (*cluster).restartAll,
 		"they are stopped in good order": func(c *cluster) {
+			c.leadAll()
 			for i := range c.registrars {
 				c.stop(i)
 				c.start(i, false)
@@ -93,6 +94,7 @@ func TestAnOrderlyRebootLeavesNoDoubt(t *testing.T) {
 	c := newDiskCluster(t, 1, 3, 2)
 	c.RunFor(time.Second)
 	c.nodes[1].Kill()
+	c.leadAll()
 	for i := range c.registrars {
 		c.stop(i)
 		c.disks[i].reboots++

@@ -25,8 +25,12 @@ import (
 //   - The operator's word, on which the leader does the same. It names the identities that wait at that moment, so it is of no use
 //     to any later process.
 //
-// A restart keeps the identity in its folder, and needs only a majority that accepts it. That takes proof that the folder's last
-// process has ended: it either stopped in good order, or ran on this host, where it would still have the folder's lock.
+// A restart keeps the identity in its folder. That takes proof that the folder's last process has ended, and that no other has taken over:
+//
+//   - After a crash, the folder keeps its identity only on the same host, where the last process would still have the folder's lock.
+//     It needs only a majority that accepts it.
+//   - After an orderly stop, it keeps its identity on any host. But it may then have been copied, and neither copy can know. So each such
+//     start counts the identity on, and must have that recorded before it votes. See isRecorded.
 //
 // Peers and the lineup remember each address's latest identity. A process that hears of a later one than its own stops voting, and
 // counts as new. So an old folder that returns doesn't pass for a restart. See journal/registrar-identities.md.
@@ -44,7 +48,8 @@ type record struct {
 	Restored uint64 `json:"restored,omitempty"` // as in the lineup
 	Host     string `json:"host,omitempty"`     // on which the identity was last held
 	// Ended says that the last process to hold it stopped in good order.
-	Ended bool `json:"ended,omitempty"`
+	Ended      bool `json:"ended,omitempty"`
+	Unrecorded bool `json:"unrecorded,omitempty"` // as in tenure
 	// Peers and Generations have the parts of the other addresses' identities.
 	Peers       map[string]uint64            `json:"peers,omitempty"`
 	Generations map[string]config.Generation `json:"generations,omitempty"`
@@ -55,6 +60,8 @@ type tenure struct {
 	saved record
 	kept  config.Identity // from its disk. The ID is 0 if it had none, or that has been refuted
 	held  config.Identity // zero until it may vote
+	// unrecorded says that kept has been counted on after an orderly stop, and has yet to be held. leaderHas says that a lineup has it.
+	unrecorded, leaderHas bool
 	// candidate is the new identity that it asks for, if it needs one. It is shown to the peers once proposed is set, and given is
 	// set once a lineup has it.
 	candidate       config.Identity
@@ -73,7 +80,7 @@ func (s *Server) enter(lineup config.Lineup, dialled string) string {
 	if json.NewDecoder(bytes.NewReader(s.useDisk(lineup.Founded))).Decode(&r) != nil {
 		r = record{}
 	}
-	s.tenure = tenure{saved: r, kept: r.Identity, known: map[string]config.Identity{}}
+	s.tenure = tenure{saved: r, kept: r.Identity, unrecorded: r.Unrecorded, known: map[string]config.Identity{}}
 	s.tenure.insists = slices.Contains(lineup.Addrs, r.Addr) && slices.Contains(lineup.Addrs, dialled)
 	for addr, id := range r.Peers {
 		s.tenure.known[addr] = config.Identity{ID: id, Addr: addr, Generation: r.Generations[addr]}
@@ -94,15 +101,25 @@ func (s *Server) enter(lineup config.Lineup, dialled string) string {
 
 // hear takes an identity that some process has held, or has proposed with its peers' consent.
 func (t *tenure) hear(i config.Identity) {
-	if i.IsNewsAfter(t.known[i.Addr]) {
+	isRivalStart := t.isResuming() && i.Addr == t.kept.Addr && i.Supersedes(t.kept)
+	if isRivalStart || i.IsNewsAfter(t.known[i.Addr]) {
 		t.known[i.Addr] = i
 	}
+}
+
+// isResuming reports whether the registrar waits for its start to be recorded.
+func (t *tenure) isResuming() bool { return t.unrecorded && t.kept.ID != 0 }
+
+// isKept reports whether that is the kept identity, as of the same start.
+func (t *tenure) isKept(i config.Identity) bool {
+	return i.ID == t.kept.ID && i.Generation == t.kept.Generation
 }
 
 // hearSaved takes the identities in a lineup of the registrar's cluster, however old that is.
 func (t *tenure) hearSaved(lineup config.Lineup) {
 	for _, i := range lineup.Identities {
 		t.hear(i)
+		t.leaderHas = t.leaderHas || (t.isResuming() && t.isKept(i))
 		if i.ID == t.candidate.ID {
 			t.candidate, t.given = i, true
 		}
@@ -117,6 +134,8 @@ func (t *tenure) shownAt(addr string) config.Identity {
 	switch {
 	case t.held.Addr == addr:
 		return t.held
+	case t.isResuming() && t.kept.Addr == addr:
+		return t.kept
 	case t.proposed && t.candidate.Addr == addr:
 		return t.candidate
 	}
@@ -164,7 +183,7 @@ func (s *Server) reviewTenure() {
 	if t.held.Addr != b.addr {
 		s.seekIdentity()
 	}
-	s.saveRecord(t.saved.Ended && t.held.ID == 0)
+	s.saveRecord(t.saved.Ended && t.held.ID == 0 && !t.isResuming())
 }
 
 // seekIdentity is for a registrar that holds none at its address.
@@ -179,9 +198,12 @@ func (s *Server) seekIdentity() {
 	if s.isRestart() {
 		// Until it is briefed, it may not have heard of a later identity.
 		if isHandedOver || (votes && b.briefed && s.peers.acceptMe(voters)) {
-			resumed := t.kept
-			resumed.Starts += uint64(flag(t.saved.Ended))
-			s.hold(resumed)
+			if t.saved.Ended {
+				t.kept.Starts, t.kept.Start, t.unrecorded = t.kept.Starts+1, s.env.Rand().Uint64()|1, true
+			}
+			if isHandedOver || !t.unrecorded || s.isRecorded() {
+				s.hold(t.kept)
+			}
 		}
 		return
 	}
@@ -207,6 +229,15 @@ func (s *Server) seekIdentity() {
 	}
 }
 
+// isRecorded reports whether no copy of the folder can be accepted beside this start. A majority must have recorded the start, and besides
+// either the leader or enough holders. The leader saves only the first of two rival starts, and so does each peer. Enough holders include
+// one of every majority, so a start that they have accepted can't have a rival that the leader has.
+func (s *Server) isRecorded() bool {
+	t, voters := &s.tenure, s.briefing.lineup.Voters()
+	has := func(p *peer) bool { return p.last.accepts && t.isKept(p.last.yours) }
+	return 1+s.peers.count(voters, has) >= majorityOf(len(voters)) && (t.leaderHas || s.holdersAreEnough(has))
+}
+
 // drawCandidate picks a new identity that supersedes every one which is known for the address.
 func (s *Server) drawCandidate(addr string) {
 	t := &s.tenure
@@ -219,6 +250,7 @@ func (s *Server) hold(i config.Identity) {
 	t, a := &s.tenure, s.archive
 	a.overtaken = a.overtaken || (s.claim().ID == 0 && a.until <= s.started)
 	t.held, t.kept.ID, t.candidate, t.proposed, t.given = i, 0, config.Identity{}, false, false
+	t.unrecorded, t.leaderHas = false, false
 }
 
 // followRenaming keeps a holder one, if a restore has replaced its address by another that leads to the same process. The leader
@@ -276,8 +308,8 @@ func (s *Server) isReplacement() bool {
 // saveRecord writes the record, if it has changed.
 func (s *Server) saveRecord(ended bool) {
 	t, b := &s.tenure, &s.briefing
-	r := record{cmp.Or(t.held, t.kept), b.lineup.Restored, t.saved.Host, ended, map[string]uint64{}, map[string]config.Generation{}}
-	if t.held.ID != 0 {
+	r := record{cmp.Or(t.held, t.kept), b.lineup.Restored, t.saved.Host, ended, t.isResuming(), map[string]uint64{}, map[string]config.Generation{}}
+	if t.held.ID != 0 || t.isResuming() {
 		r.Host = s.opts.Host
 	}
 	for _, p := range s.peers.all {
@@ -287,7 +319,7 @@ func (s *Server) saveRecord(ended bool) {
 	}
 	was := &t.saved
 	samePeers := maps.Equal(r.Peers, was.Peers) && maps.Equal(r.Generations, was.Generations)
-	if r.Identity != was.Identity || r.Restored != was.Restored || r.Host != was.Host || r.Ended != was.Ended || !samePeers {
+	if r.Identity != was.Identity || r.Restored != was.Restored || r.Host != was.Host || r.Ended != was.Ended || r.Unrecorded != was.Unrecorded || !samePeers {
 		text, _ := json.Marshal(r) // it has only numbers and strings
 		s.opts.Disk.KeepIdentity(text)
 		t.saved = r
@@ -301,7 +333,7 @@ func (s *Server) Ended() {
 		s.outlets.noteOrderlyStop()
 		s.archive.write()
 	}
-	if s.opts.Disk != nil && (s.tenure.held.ID != 0 || s.isRestart()) {
+	if s.opts.Disk != nil && (s.tenure.held.ID != 0 || (s.isRestart() && !s.tenure.unrecorded)) {
 		s.saveRecord(true)
 	}
 }

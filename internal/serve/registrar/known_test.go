@@ -46,22 +46,6 @@ func TestKnownIssueAReplacementOnAFreshSnapshotMakesNoSecondMajority(t *testing.
 	c.expectNoSecondWin(0)
 }
 
-func TestKnownIssueTwoCopiesOfAStoppedFolderMakeNoSecondMajority(t *testing.T) {
-	known.Issue(t, "one side sees a restart, the other sees a move, and neither needs a leader")
-	c := newDiskCluster(t, 1, 3, 1)
-	c.RunFor(time.Second)
-	c.stop(0)
-	moved := c.disks[0].copy()
-	moved.host = "another"
-	c.replaceBehindAPartition(2, 1, moved)
-	c.restart(0)
-	c.cut(1, c.registrars[0], c.registrars[2], c.nodes[1])
-	c.point(c.addrs[0], c.addrs[0], c.registrars[0].Self().Name)
-	c.RunFor(2 * LookBack)
-	c.stockVerdict(0, 7, 0)
-	c.expectNoSecondWin(0)
-}
-
 func TestKnownIssueIDsAreServedWithin10sOfALongOutageOfMostRegistrars(t *testing.T) {
 	known.Issue(t, "no disk can prove that the registrars didn't run on unseen")
 	c := newDiskCluster(t, 1, 3, 1)

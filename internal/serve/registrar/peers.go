@@ -74,14 +74,15 @@ type presence struct {
 }
 
 // presenceHeader is followed by the posts that the registrar knows to be replaced (8 bytes each).
-const presenceHeader, identityBytes = 28 + 2*identityBytes, 24
+const presenceHeader, identityBytes = 28 + 2*identityBytes, 32
 
 func appendIdentity(b []byte, i config.Identity) []byte {
-	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, i.ID), i.Since), i.Starts)
+	return le.AppendUint64(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, i.ID), i.Since), i.Starts), i.Start)
 }
 
 func readIdentity(b []byte, addr string) config.Identity {
-	return config.Identity{ID: le.Uint64(b), Addr: addr, Generation: config.Generation{Since: le.Uint64(b[8:]), Starts: le.Uint64(b[16:])}}
+	g := config.Generation{Since: le.Uint64(b[8:]), Starts: le.Uint64(b[16:]), Start: le.Uint64(b[24:])}
+	return config.Identity{ID: le.Uint64(b), Addr: addr, Generation: g}
 }
 
 // follow makes the peers those of the server's lineup. Its own address is one of them.

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +24,26 @@ func (c *cluster) giveIdentities(first bool) (saved config.Lineup) {
 	c.tell(saved)
 	return saved
 }
+
+// lead does what a leader does at all times: it saves the identities that some registrars show, and passes them back to those.
+func (c *cluster) lead(saved *config.Lineup, reaches func() []*Server) {
+	c.At(c.Now()+time.Second, func() {
+		for _, s := range reaches() {
+			if i := cmp.Or(s.tenure.held, s.claim()); i.IsNewsAfter(saved.IdentityAt(i.Addr)) {
+				others := slices.DeleteFunc(slices.Clone(saved.Identities), func(o config.Identity) bool { return o.Addr == i.Addr })
+				saved.Identities = append(others, i)
+			}
+		}
+		for _, s := range reaches() {
+			if lineup := *saved; s.briefing.addr != "" {
+				s.env.Post(func() { s.learn(lineup, s.briefing.addr) })
+			}
+		}
+		c.lead(saved, reaches)
+	})
+}
+
+func (c *cluster) leadAll() { c.lead(&config.Lineup{Addrs: c.addrs}, c.running) }
 
 // running returns the live registrars to which the addresses now lead.
 func (c *cluster) running() []*Server {
@@ -165,6 +186,7 @@ func TestRestartsOrderlyMovesAndReplacedMinoritiesNeedNoWord(t *testing.T) {
 			c.restart(0)
 		},
 		"all are stopped and moved, twice": func(c *cluster) {
+			c.leadAll()
 			for _, host := range []string{"second", "third"} {
 				for i := range c.disks {
 					c.stop(i)
@@ -174,11 +196,27 @@ func TestRestartsOrderlyMovesAndReplacedMinoritiesNeedNoWord(t *testing.T) {
 			}
 		},
 		"one is stopped and copied to another host while another is frozen": func(c *cluster) {
+			c.leadAll()
 			c.registrars[1].Pause()
 			c.stop(0)
 			c.disks[0] = c.disks[0].copy()
 			c.disks[0].host, c.disks[0].isCopy = "another", true
 			c.restart(0)
+		},
+		"each in turn is stopped and moved, with no leader": func(c *cluster) {
+			for i := range c.disks {
+				c.stop(i)
+				c.disks[i].host = "another"
+				c.RunUntil(time.Minute, c.restart(i).Voting)
+			}
+		},
+		"all are stopped, and crash before a leader has recorded their starts": func(c *cluster) {
+			for i := range c.disks {
+				c.stop(i)
+			}
+			c.restartAll()
+			c.restartAll()
+			c.leadAll()
 		},
 		"each in turn loses its disk": func(c *cluster) {
 			for i := range c.disks {
@@ -212,6 +250,42 @@ func TestACopyFromAnOrderlyStopIsNoRestartOnceTheFolderHasRunAgain(t *testing.T)
 	c.restart(2)
 	if won := c.race(0, 1, 20*time.Second); won[0] == 0 {
 		t.Error("the old majority doesn't serve")
+	}
+}
+
+// The side with the leader serves, unless the leader has heard of the other start first.
+func TestTwoCopiesOfAStoppedFolderMakeNoSecondMajority(t *testing.T) {
+	for _, copied := range []int{1, 2} {
+		for _, leads := range []string{"neither", "the original", "the copy", "the original and then the copy", "the copy and then the original"} {
+			c := newDiskCluster(t, 1, 3, 1)
+			c.RunFor(time.Second)
+			var copies []*fakeDisk
+			for i := range copied {
+				c.stop(i)
+				copies = append(copies, c.disks[i].copy())
+				copies[i].isCopy = true
+			}
+			c.replaceBehindAPartition(2, copied, copies...)
+			for i := range copied {
+				c.restart(i)
+				c.cut(1, c.registrars[i], c.registrars[2], c.nodes[1])
+				for _, addr := range c.addrs[:copied] {
+					c.point(addr, addr, c.addrs[i])
+				}
+			}
+			sides := map[string][]*Server{"the original": c.servers[:2], "the copy": append(c.replacements, c.servers[2])}
+			var led []*Server
+			c.lead(&config.Lineup{Addrs: c.addrs}, func() []*Server { return led })
+			var won [2]int
+			for side := range strings.SplitSeq(leads, " and then ") {
+				led = sides[side]
+				more := c.race(0, 1, 15*time.Second)
+				won[0], won[1] = won[0]+more[0], won[1]+more[1]
+			}
+			if (won[0] > 0) != strings.HasPrefix(leads, "the original") || (won[1] > 0) != strings.HasPrefix(leads, "the copy") {
+				t.Errorf("%d copied, and the leader reaches %s: the sides win %v", copied, leads, won)
+			}
+		}
 	}
 }
 

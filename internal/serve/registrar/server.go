@@ -152,6 +152,9 @@ func (s *Server) Obstacle() string {
 	case s.outlets.inDoubt > 0:
 		return "a loss of power may have taken IDs of gateways or proxies that are now silent. It waits for those, for a copy of the other " +
 			"registrars' IDs, or for 'larkspur members release-ids'"
+	case s.tenure.isResuming():
+		return "it was stopped in good order, so its folder may have been copied. It waits for the leading controller, or the other registrars, " +
+			"to record this start"
 	case s.awaitsIdentity():
 		return "it " + whyNoTenure
 	}
