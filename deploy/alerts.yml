@@ -56,8 +56,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: >-
-            Registrars wait for your word that the ones they replace have stopped for good, and queries that name an ID may all fail
-            until then. See which with 'larkspur members', make sure that they aren't merely cut off, and run 'larkspur members forget'.
+            Registrars wait for your word that some nodes have stopped for good, and queries that name an ID may all fail until then.
+            See which with 'larkspur members', and make sure that they aren't merely cut off or paused. Then run the command that it
+            names: 'larkspur members forget' for replaced registrars, or 'larkspur members release-ids' after a loss of power.
+      - alert: LarkspurKeptIDsAddUp
+        # From 1/32 of the memory on, new IDs may be refused. This is half of that.
+        expr: max by (job) (larkspur_registrar_kept_ratio) > 1 / 64
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            The IDs of silent gateways and proxies are filling the registrars' memory, and new IDs will be refused if that goes on. Make
+            sure that those have stopped for good, and aren't merely paused, and run 'larkspur members release-ids'.
       - alert: LarkspurRestoreUnconfirmed
         expr: max by (job) (larkspur_restore_unconfirmed) == 1
         labels: {severity: page}

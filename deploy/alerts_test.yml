@@ -143,6 +143,19 @@ tests:
           - {labels: '{alertname="LarkspurOtherConfiguration",job="a"}', value: 1}
       - {expr: ALERTS, eval_time: 1m, exp_samples: []}
 
+  - name: kept IDs add up, and are released
+    interval: 1m
+    input_series:
+      - {series: 'larkspur_controller_leading{job="a"}', values: 1+0x12}
+      - {series: 'larkspur_registrar_kept_ratio{job="a",registrar="r0"}', values: 0.01 0.02+0x8 0 0 0}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30s, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="LarkspurKeptIDsAddUp",job="a"}', value: 1}
+      - {expr: ALERTS, eval_time: 12m, exp_samples: []}
+
   - name: no machine serves, so all is refused
     interval: 15s
     input_series:

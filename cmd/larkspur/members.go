@@ -26,7 +26,7 @@ type membersCommand struct {
 	Move     membersMove     `cmd:"" help:"Replace one, running or not, by one that you have started at another address."`
 	Withdraw membersWithdraw `cmd:"" help:"Turn back the change that is under way."`
 	Forget   membersForget   `cmd:"" help:"Give your word that the old registrars for which 'larkspur members' says it waits have stopped for good, and so has every dispatcher that has left the membership. If they are only paused or cut off, an ID can be answered twice."`
-	Release  membersRelease  `cmd:"" name:"release-ids" help:"Give your word that every dispatcher and proxy which is silent has stopped for good, so that the registrars let its last IDs expire."`
+	Release  membersRelease  `cmd:"" name:"release-ids" help:"Give your word that every dispatcher and proxy which is silent has stopped for good, so that the registrars let its last IDs expire, and don't wait for it after a loss of power."`
 }
 
 // memberZoneFlag is embedded by the roles that this command lists.
@@ -83,6 +83,26 @@ func showRegistrars(t table, registrars []telemetry.Registrar) {
 	for _, r := range registrars {
 		t.row("%s\t%s\t%s\t%d of %d dispatchers\t%.1f ms\t%s", r.Name, r.Addr, r.State, r.Answers, r.Asking, r.SlowestMS, cmp.Or(r.Zone, "-"))
 	}
+	showKeptIDs(t, registrars)
+}
+
+// showKeptIDs tells of the registrar whose memory silent gateways and proxies take most of.
+func showKeptIDs(t table, registrars []telemetry.Registrar) {
+	var most telemetry.Registrar
+	for _, r := range registrars {
+		if r.KeptPart > most.KeptPart {
+			most = r
+		}
+	}
+	if most.KeptIDs == 0 {
+		return
+	}
+	effect := ""
+	if most.Crowded {
+		effect = ", so some new IDs may be refused"
+	}
+	t.row("\nkept IDs: %s keeps %d for %d silent gateways or proxies, in %.2g%% of its memory%s. "+
+		"If all of those have stopped for good, run 'larkspur members release-ids'", most.Name, most.KeptIDs, most.KeptFor, 100*most.KeptPart, effect)
 }
 
 func showMembersChange(t table, c *telemetry.MembersChange) {

@@ -22,6 +22,6 @@ type ControllerMember struct {
 type MembersChange struct {
 	Doing    string `json:"doing"`
 	WaitsFor string `json:"waits_for,omitempty"` // empty between two steps
-	// NeedsOperator says that the wait may end only with 'larkspur members forget'.
+	// NeedsOperator says that the wait may end only with the command that WaitsFor names.
 	NeedsOperator bool `json:"needs_operator,omitempty"`
 }

@@ -32,6 +32,12 @@ type Registrar struct {
 	// SlowestMS is its slowest answer in the last RecentSeconds. Over half of the dispatchers waited that long within the
 	// same second, so that one dispatcher's own stall doesn't count.
 	SlowestMS float64 `json:"slowest_ms"`
+	// KeptIDs is how many IDs it keeps from expiring, for KeptFor silent gateways and proxies. They take KeptPart of its memory, from 0 to 1.
+	// Crowded says that this is more than it sets aside for them, so it may refuse new IDs.
+	KeptIDs  int     `json:"kept_ids,omitempty"`
+	KeptFor  int     `json:"kept_for,omitempty"`
+	KeptPart float64 `json:"kept_part,omitempty"`
+	Crowded  bool    `json:"crowded,omitempty"`
 }
 
 // Registrars lists those that any dispatcher uses, by address.

@@ -100,7 +100,7 @@ func (c *cluster) start(names ...string) {
 		case 'r':
 			o := registrar.Options{Listen: name, Disk: c.folders[name], MaxKeys: 1 << 22}
 			if f, ok := o.Disk.(*folder); ok {
-				o.Host = f.host
+				o.Host, o.Boot = f.host, 1+f.reboots
 			}
 			c.registrars[name], err = registrar.New(resolver{n, c}, o)
 		default:

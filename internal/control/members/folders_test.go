@@ -17,6 +17,7 @@ type folder struct {
 	identity, blocks []byte
 	keepsakes        map[string][]byte
 	host             string // that it is mounted on
+	reboots          uint64 // of that host
 }
 
 // copy returns a snapshot of the folder, which has yet to be mounted.

@@ -15,9 +15,11 @@ func (d *Driver) Status() (controllers []telemetry.ControllerMember, change *tel
 		controllers = append(controllers, telemetry.ControllerMember{Name: s.Name, Addr: p.Addr, Admin: s.Admin, Zone: s.Zone, State: stateOf(p, s)})
 	}
 	l := d.cluster.Lists()
-	switch replaced := d.replacementWaitsFor(l); {
+	switch replaced, powerLoss := d.replacementWaitsFor(l), d.powerLossWaitsFor(l); {
 	case replaced != "" && !strings.Contains(d.waitsFor, forget):
 		change = &telemetry.MembersChange{Doing: "replacing registrars", WaitsFor: replaced}
+	case powerLoss != "" && !strings.Contains(d.waitsFor, forget):
+		change = &telemetry.MembersChange{Doing: "recovering from a loss of power", WaitsFor: powerLoss}
 	case l.Changing():
 		change = &telemetry.MembersChange{Doing: l.underWay().String(), WaitsFor: d.waitsFor}
 	case l.Succession.Untold:
@@ -25,7 +27,7 @@ func (d *Driver) Status() (controllers []telemetry.ControllerMember, change *tel
 	default:
 		return controllers, nil
 	}
-	change.NeedsOperator = strings.Contains(change.WaitsFor, forget)
+	change.NeedsOperator = strings.Contains(change.WaitsFor, forget) || strings.Contains(change.WaitsFor, releaseIDs)
 	return controllers, change
 }
 
@@ -59,6 +61,9 @@ func (d *Driver) Registrars(seen []telemetry.Registrar) []telemetry.Registrar {
 			r.State = telemetry.RegistrarJoining
 		}
 		r.Zone = d.contact(addr).account.Zone
+		if a := d.accountAt(addr); a != nil {
+			r.KeptIDs, r.KeptPart, r.KeptFor, r.Crowded = a.Kept.IDs, a.Kept.Part, a.Kept.Silent, a.Kept.Crowded
+		}
 		all = append(all, r)
 	}
 	return all

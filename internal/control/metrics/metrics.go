@@ -143,11 +143,13 @@ func (out sink) troubles(s *telemetry.Status) {
 		}
 	}
 	awaitsWord := s.MembersChange != nil && s.MembersChange.NeedsOperator
-	out.gauge("members_await_operator", "1 while the registrars, or a change of them, wait for 'larkspur members forget'.", one(awaitsWord))
+	out.gauge("members_await_operator", "1 while the registrars, or a change of them, wait for the word that 'larkspur members' names.", one(awaitsWord))
 	for _, r := range s.Registrars {
 		label := []string{"registrar", r.Name, "addr", r.Addr}
 		out.gauge("registrar_answering_ratio", "The share of its dispatchers that a registrar answers.", float64(r.Answers)/float64(r.Asking), label...)
 		out.gauge("registrar_slowest_answer_seconds", "A registrar's slowest answer in the last 30 s.", r.SlowestMS/1000, label...)
+		out.gauge("registrar_kept_ids", "IDs that a registrar keeps from expiring, for silent gateways and proxies.", float64(r.KeptIDs), label...)
+		out.gauge("registrar_kept_ratio", "The share of a registrar's memory that those IDs take.", r.KeptPart, label...)
 	}
 }
 

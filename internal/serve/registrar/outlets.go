@@ -257,8 +257,12 @@ type Kept struct {
 }
 
 func (ol *outlets) kept() Kept {
-	t := ol.server.keys
-	return Kept{t.anchors, float64(t.anchors) / float64(t.capacity()), ol.silent, t.isCrowded(), ol.inDoubt}
+	s, t := ol.server, ol.server.keys
+	k := Kept{IDs: t.anchors, Part: float64(t.anchors) / float64(t.capacity()), Silent: ol.silent, Crowded: t.isCrowded()}
+	if s.env.Now()-s.started > 2*LookBack { // by when those that run have been heard
+		k.Awaited = ol.inDoubt
+	}
+	return k
 }
 
 // reviewShares finds the tenants whose silent proxies take too much. Any client can say that it is a proxy, and vanish. Its keys are kept
