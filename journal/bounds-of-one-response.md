@@ -92,3 +92,5 @@ An independent reader judged the arguments on folders, moves and outages, and pl
 ## Since then
 
 Waiting for the old registrars' dispatchers was broken in three ways, and [new identities now wait for the operator](registrar-identities.md). That closes case 4, but for a clone. Case 3 is closed past K by [keeping a silent gateway's IDs](silent-gateways.md), and stays through a loss.
+
+[A gateway's and a proxy's IDs now stay until there is proof](silent-gateways.md#trails-that-end-only-on-proof), through resets, stopped dispatchers and losses of power. So what is left of case 3 takes an untrue word, or old folders that look like the latest.

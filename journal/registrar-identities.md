@@ -23,7 +23,7 @@ Each inference was there to spare the operator a command. Each earlier fix had a
 | A founding | It is a flag in the replicated state, which the first saved identities or any restore clears |
 | `larkspur members forget` | The operator says so. The leader saves the identities that wait at that moment, which are random, so the word is of no use to a later process |
 
-A folder keeps its identity if its last process has provably ended: on the same host, where it would still have the lock, or anywhere after an orderly stop.
+A folder keeps its identity if its last process has provably ended: on the same host, where it would still have the lock, or anywhere after an orderly stop, once [the start is recorded](#two-copies-of-a-stopped-folder).
 
 ## Attempts to break it
 
@@ -73,10 +73,26 @@ A replacement wins nothing without its peers' grants until it has copied them. A
 
 ## What is left
 
-An untrue word. A clone of a running host with its name and machine ID. Two copies of a stopped folder that are started on two sides of a partition before any other node has heard of either. Old folders that return together where neither a peer nor the lineup knows of their successors. In each, both sides see exactly what a lawful restart shows.
+An untrue word. A clone of a running host with its name and machine ID. Old folders that return together where neither a peer nor the lineup knows of their successors. In each, both sides see exactly what a lawful restart shows.
 
 ## A second look
 
 An independent reader attacked the invariant on paper and on real processes, with partitions. Copies of two folders were started beside the running originals, after an orderly stop and after a kill, and no ID of 100 got two responses in either case. Six random runs then replaced, restarted and restored one side about 200 times, and none of 15,029 IDs that went to both sides got two. One [wait had no name](bugs/a-wait-for-a-dead-registrars-ids-had-no-name.md).
 
-Two copies of a stopped folder remain a hole, and it is a choice. Both must be started behind one partition, with the leader on one side and most dispatchers on the other. To close it, every start after an orderly stop would have to be recorded first, by the leader or by both peers, since the original can't know that it was copied. With no leader, IDs would then stop whenever two registrars are restarted, or one while another is down. That wasn't built. `TestKnownIssueTwoCopiesOfAStoppedFolderMakeNoSecondMajority` shows the hole.
+## Two copies of a stopped folder
+
+Both could be started behind one partition, with the leader on one side and most dispatchers on the other. One looked like a restart and the other like a move, and both voted.
+
+| option | verdict |
+| --- | --- |
+| Only a start on another host needs the leader or both peers | It closes nothing where the leader is on the copy's side. The original can't know that it was copied, and restarts with one peer and most dispatchers |
+| A start on another host needs both peers, and never the leader | It is safe, but a majority that is stopped and moved together would need the word |
+| Dispatchers remember the starts that they have seen | They forget as they restart |
+| A new identity for each such start | A later identity supersedes an earlier, so the copy would displace the original at one peer while the original served on with the other |
+| **Every start after an orderly stop counts the identity on, with a random number, and must be recorded** | Kept. The leader and each peer keep the first of two rivals |
+
+A start is recorded once a majority has it, and also the leader or enough holders (`voters - holders < majority`). Two starts can't both have the leader. If one has the holders, those include a member of the other's majority. The number goes to the folder before anyone sees it, so a crash in between doesn't make a start its own rival.
+
+It costs availability only with no leader: a registrar that is restarted in good order, while another is down or restarting, then waits for one. Crashes and rolling restarts need none. If it is stopped again while it waits, its folder stays tied to that host.
+
+The leader's part is as good as its log. A restore from a backup that predates the original's start forgets it, which is a return of old disks: the copy can then be accepted beside a peer that was cut off throughout.

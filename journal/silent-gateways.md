@@ -6,7 +6,7 @@ A gateway that is paused, or whose host is suspended, may have an answer in its 
 
 That argument overlooked how few IDs are at risk. An answer leaves only within 5 s of a grant, so only the keys of the last 5 s before the silence matter. They are 1/360 of that gateway's part of the memory, and can be kept for good.
 
-## The design
+## The first design
 
 Each registrar keeps the last 6 to 12 s of keys that it has granted to each dispatcher. A dispatcher does the same for each proxy. If the holder is silent with its connection open, for 5 s or 10 s, those keys are *anchored*. A sweep makes an anchored key young again. They are freed once the same process has been heard for 6 s, or by `larkspur members release-ids`.
 
@@ -37,15 +37,64 @@ An independent reader tried to break the argument for what was left. Two of its 
 
 Anchoring all keys of a folder's last seconds would have needed no marks. But each reboot of a host that has both a registrar and a dispatcher would then have left every gateway's IDs for good.
 
+## Trails that end only on proof
+
+That left four ways to a second response. Each came from an inference.
+
+| case | what was inferred |
+| --- | --- |
+| Something resets a paused gateway's connections | That a closed connection means a stopped process |
+| A paused proxy's dispatcher stops within 10 s | That the dispatcher would live to name the proxy's keys |
+| A proxy is paused when the room for anchors is full | That forgetting is better than refusing |
+| Most registrars lose power within a second of a grant | That a folder has every grant |
+
+A fifth turned up in the rewrite. A replacement that copied a key before its gateway fell silent never anchored it. So did a sixth: registrars that were down for over 31 minutes could delete their files before they had read the anchors.
+
+The rule is now the other way round. **A grant stays in the trail of its gateway or proxy until there is proof that its answer can't leave.** Silence and closed connections play no part, and the code for them is gone. Each batch says whose its keys are, so the registrars have the proxies' trails too. Trails go to the disk and into copies with their owners, and anchors are only derived from them.
+
+| proof | why it is one |
+| --- | --- |
+| The process has run for 5.9 s since the grant | Its hold has lapsed or been renewed by then. The time is that at which it sent a frame, so a frame that was held up proves less |
+| It says that it stops | It says so after it has closed its callers' connections |
+| Another process has its lock | Each binds an abstract Unix socket for life. The kernel frees the name only when the process ends |
+| Another runs on a later boot of its host | The kernel that had the answers is gone |
+| `larkspur members release-ids` | It carries its date, so a registrar that hears it late spares those that fell silent since |
+
+| option | verdict |
+| --- | --- |
+| Anchor at every closed connection, and stop there | It leaves IDs for good at each crash, which is why it was turned down before. The lock releases those of every crash that is followed by a restart |
+| Ask a process on the same host whether a process ID is alive | It needs questions and answers, and fails between a Pod's containers, whose process IDs differ. They share a network namespace, and so the lock |
+| Take the dispatcher's name, or its bound port, as the proof | A name proves nothing. A stopping gateway closes its port before its connections |
+| Record each key's tenant in the table | It costs bytes for every key. The trail has the tenant, and is short |
+| Keep trails for the Go client's keys too, as before | The client takes no answer after its hold has lapsed, so they protect nothing. Without them a native batch has no spans, and a registrar appends nothing |
+
+Any client can say that it is a proxy. Its run and its lock are hashed with its tenant's name, so it can speak only for that tenant's proxies.
+
+### A loss of power
+
+| option | verdict |
+| --- | --- |
+| Sync each grant at a majority before its answer leaves | It puts two disks' stalls into every query, and a sync into every batch |
+| Wait for the word after every loss of power | A reboot would then need a person |
+| **Wait only for the gateways and proxies that the folder lists** | The lost IDs are unknown, but their possible owners aren't. After an ordinary power cut each is heard, or is followed by a later boot. A minority copies the others instead |
+
+A registrar that copies one in doubt takes the doubt over. Otherwise replacing the registrars one at a time would have cleared it.
+
+### Costs
+
+- A stock batch has 12 more bytes for each run of keys with one owner, and so has its record on the disk, at 18.
+- A dispatcher sends each registrar 50 bytes a second for each busy proxy, and as much every 15 s for an idle one.
+- A gateway or proxy that crashes, and isn't started again on its host, now leaves its last IDs until the word. `status`, two metrics and an alert show them.
+- If most registrars lose power, and a gateway or proxy doesn't come back, IDs wait for a person.
+
 ## What is left
 
 In each case the first answer waits in a paused kernel, and the copy has a new date.
 
-| case | the argument, and what closing it would take |
+| case | the argument |
 | --- | --- |
-| The ID is lost with most registrars' folders | No node that can be reached has heard of it. The cluster waits for the operator's word, which the manual extends to paused gateways, so this takes an untrue word |
-| Most registrars lose power within a second of the grant | The grant is in no folder, and the reboot looks like any other. Every reboot would have to wait for a word, or every grant for a sync of a majority's disks, which puts their stalls into every query |
-| A proxy's dispatcher stops, or loses most registrars, within 10 s of the pause; the copy comes after 30 minutes | Only that dispatcher knew whose the keys were. Registrars would have to anchor the proxied keys of every dispatcher that stops, and learn from another dispatcher that each proxy runs. That can be built, and hasn't been |
-| A proxy is paused when the bound is reached; the copy comes after 30 minutes | Without the bound, one tenant's client could fill the table for all. It would take a bound for each tenant, beyond which that tenant's proxies get no new IDs. The table doesn't record a key's tenant, so that hasn't been built |
-| Something resets a gateway's connections to most registrars within 5 s of its pause; the copy comes after 30 minutes | To them that is a killed process. Anchoring there would leave IDs for good at every crash of a dispatcher |
-| A Go client's host stops between its last check and its return | To everyone else, that is a program that stops just after it has got its answer |
+| The word is untrue, or the paused host is cloned with its name and machine ID | Each is just what a true word or a reboot shows |
+| Most registrars return with folders from before they first heard of the gateway or proxy, or from while it had been silent for 45 s with no IDs open | No node in reach has heard of the ID or of its owner, so the folders are those of a cluster that should serve. A loss of power does that only within a second of the owner's arrival. Refusing its IDs until a sync would close that, but a registrar with a slow or full disk must go on serving |
+| Most registrars are killed while their disks are stalled, or are full since before the owner came | A stalled folder is just that of a registrar which was paused and then killed. A full one does show that it lacks something, and puts the owners that it lists in doubt. Waiting for those that it can't list would make a restart on one's own folder need the word, and wasn't built |
+
+A Go client whose host stops between its last check and its return was listed here too. Its answer has reached the caller's host by then, so the query has ended, and its ID is covered for the usual 30 minutes.

@@ -114,7 +114,7 @@ func (d *Driver) replacementWaitsFor(l Lists) string {
 	if unheard := d.silentDispatchers(); len(unheard) > 0 {
 		text += ". The leader doesn't hear " + strings.Join(unheard, ", ") + ", which must have stopped too"
 	}
-	return text
+	return text + ". No gateway or proxy may be paused"
 }
 
 // replacedBy names the processes that the operator vouches for, if those identities are given. It is "" if there are none.

@@ -19,7 +19,7 @@ func (d *Driver) Status() (controllers []telemetry.ControllerMember, change *tel
 	case replaced != "" && !strings.Contains(d.waitsFor, forget):
 		change = &telemetry.MembersChange{Doing: "replacing registrars", WaitsFor: replaced}
 	case powerLoss != "" && !strings.Contains(d.waitsFor, forget):
-		change = &telemetry.MembersChange{Doing: "recovering from a loss of power", WaitsFor: powerLoss}
+		change = &telemetry.MembersChange{Doing: "recovering from a loss of power or failing disks", WaitsFor: powerLoss}
 	case l.Changing():
 		change = &telemetry.MembersChange{Doing: l.underWay().String(), WaitsFor: d.waitsFor}
 	case l.Succession.Untold:

@@ -61,6 +61,7 @@ type archive struct {
 	// from is when the earlier runs' keys begin to be complete, and until is when they end. See credible.
 	from, until time.Duration
 	hasAll      bool // as block.hasAll, with no gap since
+	isLacking   bool // a block of the last Keep is missing
 	overtaken   bool // this address has had keys that went to no run on this disk
 }
 
@@ -131,7 +132,7 @@ func (a *archive) follow(k *block, written time.Duration) {
 func (a *archive) noteGap(stamp time.Duration) {
 	env := a.server.env
 	if age := env.WallClock() - stamp; stamp != 0 && age < Keep {
-		a.from, a.hasAll = max(a.from, env.Now()-age), false
+		a.from, a.hasAll, a.isLacking = max(a.from, env.Now()-age), false, true
 	}
 	clear(a.givenBack)
 }

@@ -2,6 +2,7 @@ package registrar
 
 // A registrar that loses power loses the grants of about its last second, which weren't yet synced. If most registrars do, an ID may be in
 // no folder while its answer waits in a paused outlet. Nobody can say which ID that is. But the folder does say which outlets there were.
+// The same goes for a folder that is damaged, or has lately been full.
 //
 // So after a loss of power, each of those outlets is in doubt, and the registrar's votes don't count while any is. The doubt about one
 // outlet ends with any proof that its grants are settled (outlets.go). All of it ends once the registrar has copied enough others that are

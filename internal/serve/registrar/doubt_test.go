@@ -63,6 +63,20 @@ func TestAnIDThatIsLostWithThePowerIsNotWonWhileItsGatewayIsSilent(t *testing.T)
 	}
 }
 
+func TestAnIDThatFullDisksHaveLostIsNotWonWhileItsGatewayIsSilent(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 2)
+	c.RunFor(time.Second)
+	for _, d := range c.disks {
+		d.isFull = true
+	}
+	c.answer(1, 7)
+	c.nodes[1].Pause()
+	c.restartAll()
+	if v := c.stockVerdict(0, 7, 0); v != Unknown {
+		t.Errorf("the key is %v", v)
+	}
+}
+
 func TestIDsAreServedAfterAPowerCutOnceEveryGatewayIsAccountedFor(t *testing.T) {
 	for name, account := range map[string]func(*cluster){
 		"it runs on":           func(c *cluster) { c.nodes[1].Resume() },

@@ -62,6 +62,7 @@ type outlet struct {
 	heard   time.Duration
 	settled time.Duration // every grant up to this time is
 	trail   []*stretch
+	spare   []Key         // for the next stretch, so that steady load allocates little
 	noteAt  time.Duration // when its state should next be given to the disk
 	// inherited has the keys of its trail while the registrar copies others. See unknownOf.
 	inherited map[Key]bool
@@ -96,7 +97,6 @@ type outlets struct {
 	server   *Server
 	byID     map[uint64]*outlet
 	all      []*outlet // the same, in a fixed order
-	spare    [][]Key
 	reviewed time.Duration
 	anchoring
 	// These are as of the last review.
@@ -128,11 +128,8 @@ func (ol *outlets) hear(o *outlet, slot lifetime.Slot, isProxy bool, settled, no
 func (ol *outlets) add(o *outlet, key Key, sender uint32, now time.Duration) {
 	n := len(o.trail)
 	if n == 0 || now-o.trail[n-1].began >= stretchSpan || o.trail[n-1].foreign {
-		st := &stretch{of: o, began: now}
-		if spares := len(ol.spare); spares > 0 {
-			st.keys, ol.spare = ol.spare[spares-1], ol.spare[:spares-1]
-		}
-		o.trail, o.heard, o.absent, n = append(o.trail, st), now, false, n+1
+		o.trail = append(o.trail, &stretch{of: o, began: now, keys: o.spare})
+		o.spare, o.heard, o.absent, n = nil, now, false, n+1
 		if o.isProxy && o.sender == 0 {
 			o.sender, o.noteAt = sender, now
 		}
@@ -143,7 +140,6 @@ func (ol *outlets) add(o *outlet, key Key, sender uint32, now time.Duration) {
 
 // settle takes proof that the outlet's grants up to that time are settled.
 func (ol *outlets) settle(o *outlet, until time.Duration) {
-	const mostSpare = 64
 	if until <= o.settled {
 		return
 	}
@@ -158,8 +154,8 @@ func (ol *outlets) settle(o *outlet, until time.Duration) {
 		case !st.isSettled:
 		case st.anchored != 0:
 			ol.enqueue(st)
-		case len(ol.spare) < mostSpare:
-			ol.spare, st.keys = append(ol.spare, st.keys[:0]), nil
+		default:
+			o.spare, st.keys = st.keys[:0], nil
 		}
 		return st.isSettled
 	})
@@ -205,6 +201,9 @@ func (ol *outlets) review(now time.Duration) {
 		}
 		if o.inherited != nil && ol.server.recovery.caughtUp() {
 			o.inherited = nil
+		}
+		if len(o.trail) == 0 {
+			o.spare = nil
 		}
 		ol.anchorOld(o, now)
 		if !o.absent && len(o.trail) == 0 && !o.inDoubt && now-o.heard > absentAfter {

@@ -150,8 +150,8 @@ func (s *Server) Obstacle() string {
 	case len(s.briefing.lineup.Awaited) > 0:
 		return "a restore has replaced registrars that may still run, and waits for 'larkspur members forget'"
 	case s.outlets.inDoubt > 0:
-		return "a loss of power may have taken IDs of gateways or proxies that are now silent. It waits for those, for a copy of the other " +
-			"registrars' IDs, or for 'larkspur members release-ids'"
+		return "a loss of power or a failing disk may have taken IDs of gateways or proxies that are now silent. It waits for those, " +
+			"for a copy of the other registrars' IDs, or for 'larkspur members release-ids'"
 	case s.tenure.isResuming():
 		return "it was stopped in good order, so its folder may have been copied. It waits for the leading controller, or the other registrars, " +
 			"to record this start"

@@ -127,8 +127,11 @@ func (a *archive) restoreMark(mark Key, kind holder, before []byte, stamp time.D
 // resumeTrails takes over what the disk had of the outlets, once all of it has been read.
 func (a *archive) resumeTrails() {
 	s := a.server
+	failed := s.opts.Disk.FailedUntil()
+	isLacking := a.isLacking || (failed != 0 && s.env.WallClock()-failed < Keep)
 	for _, id := range slices.Sorted(maps.Keys(a.outlets)) {
 		stored := a.outlets[id]
+		stored.inDoubt = stored.inDoubt || (isLacking && stored.hasState && !stored.absent)
 		slices.SortFunc(stored.keys, func(x, y Key) int { return cmp.Or(cmp.Compare(x.Hash, y.Hash), cmp.Compare(x.Rest, y.Rest)) })
 		o := s.outlets.merge(id, stored.outletState)
 		s.outlets.inherit(o, slices.Clone(slices.Compact(stored.keys)), s.started)
