@@ -22,7 +22,7 @@ A kernel sends what it has been given without asking, and a stock client takes i
 
 **Tried.** The survivor's rule helps here too. A short `TCP_USER_TIMEOUT` doesn't: each byte that a slow reader takes starts it again, a suspended kernel runs no timer, and the reset makes the library resend, which is case 2.
 
-**Built.** Keys on disk cover the played case, in which the registrars only restart. Test of the rest: `TestKnownIssueAStoppedGatewaysAnswerOutlastsTheRegistrarsDisks`.
+**Built.** Keys on disk cover the played case, in which the registrars only restart. A loss of the disks now waits for the operator's word (`TestAStoppedGatewaysIDIsNotWonAfterALossOfEveryDisk`).
 
 The kernel already drops an answer that makes no progress. So one that outlasts K needs a suspended host, or a reader that takes a little every minute for half an hour. Linux has no deadline for a socket's bytes. Two ways to bound the slow reader weren't built:
 

@@ -77,6 +77,18 @@ func TestAnIDThatFullDisksHaveLostIsNotWonWhileItsGatewayIsSilent(t *testing.T) 
 	}
 }
 
+// The registrars have lost their identities too, so they wait for the operator's word.
+func TestAStoppedGatewaysIDIsNotWonAfterALossOfEveryDisk(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 2)
+	c.stock().Answered()
+	c.nodes[0].Pause()
+	for i := range c.disks {
+		c.disks[i] = new(fakeDisk)
+	}
+	c.restartAll()
+	c.expectNoSecondWin(0)
+}
+
 func TestIDsAreServedAfterAPowerCutOnceEveryGatewayIsAccountedFor(t *testing.T) {
 	for name, account := range map[string]func(*cluster){
 		"it runs on":           func(c *cluster) { c.nodes[1].Resume() },

@@ -16,7 +16,7 @@ func (c *cluster) replaceBehindAPartition(cutOff, replaced int, disks ...*fakeDi
 	for i, addr := range c.addrs[:replaced] {
 		n := c.Start(node.Peer{Role: node.Registrar, Name: "new-" + addr})
 		disks, rest = append(disks, new(fakeDisk)), append(rest, n)
-		o := Options{Listen: "new-" + addr, Disk: disks[i], Host: disks[i].host, MaxKeys: c.maxKeys}
+		o := Options{Listen: "new-" + addr, Disk: disks[i], Host: disks[i].host, Boot: 1 + disks[i].reboots, MaxKeys: c.maxKeys}
 		c.replacements = append(c.replacements, must(New(resolver{n, c}, o)))
 	}
 	for _, addr := range c.addrs[:replaced] {

@@ -24,18 +24,6 @@ func TestKnownIssueAnUndatedCopyOutlastsTheRegistrarsMemory(t *testing.T) {
 	c.expectNoSecondWin(LeastCover)
 }
 
-func TestKnownIssueAStoppedGatewaysAnswerOutlastsTheRegistrarsDisks(t *testing.T) {
-	known.Issue(t, "the copy comes after a loss, and no node that can be reached has heard of its ID")
-	c := newDiskCluster(t, 1, 3, 2)
-	c.stock().Answered()
-	c.nodes[0].Pause()
-	for i := range c.disks {
-		c.disks[i] = new(fakeDisk)
-	}
-	c.restartAll()
-	c.expectNoSecondWin(0)
-}
-
 func TestKnownIssueAReplacementOnAFreshSnapshotMakesNoSecondMajority(t *testing.T) {
 	known.Issue(t, "on a clone of its host, the snapshot looks like the folder itself after a restart")
 	c := newDiskCluster(t, 1, 3, 1)
