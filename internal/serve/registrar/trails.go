@@ -35,7 +35,7 @@ const (
 	trailHeader = 8 + stateBytes + 16
 )
 
-func (s outletState) append(b []byte) []byte {
+func (s outletState) appendState(b []byte) []byte {
 	return append(le.AppendUint32(s.slot.Append(b), s.sender), flag(s.isProxy), flag(s.ended), flag(s.absent), flag(s.inDoubt))
 }
 
@@ -70,7 +70,7 @@ func (ol *outlets) note(o *outlet) { ol.noteUnder(o, ol.server.opts.Boot) }
 
 func (ol *outlets) noteUnder(o *outlet, boot uint64) {
 	t := ol.server.keys
-	for b := range slices.Chunk(le.AppendUint64(o.outletState.append(nil), boot), keyBytes) {
+	for b := range slices.Chunk(le.AppendUint64(o.appendState(nil), boot), keyBytes) {
 		t.note(readKey(b), markData, markAge)
 	}
 	t.note(Key{Hash: o.id}, markState, markAge)
@@ -202,7 +202,7 @@ func (n *session) sendTrails() (done bool) {
 		if !st.isSettled {
 			keys = st.keys[c.next:min(c.next+left, len(st.keys))]
 		}
-		b := st.of.outletState.append(le.AppendUint64(n.conn.Reserve(kindTrail, trailHeader+keyBytes*len(keys), 0)[:0], st.of.id))
+		b := st.of.appendState(le.AppendUint64(n.conn.Reserve(kindTrail, trailHeader+keyBytes*len(keys), 0)[:0], st.of.id))
 		b = le.AppendUint64(le.AppendUint64(b, uint64(now-st.of.settled)), uint64(now-st.last))
 		for _, key := range keys {
 			b = le.AppendUint32(le.AppendUint64(b, key.Hash), key.Rest)
