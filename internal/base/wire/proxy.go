@@ -23,7 +23,8 @@ const proxyBytes = 8 + lifetime.SlotBytes + 1
 // Send writes the frame.
 func (p Proxy) Send(c node.Conn) {
 	b := p.Slot.Append(le.AppendUint64(c.Reserve(KindProxy, proxyBytes, 0)[:0], p.Run))
-	if b = append(b, 0); p.Ended {
+	b = append(b, 0)
+	if p.Ended {
 		b[proxyBytes-1] = 1
 	}
 }

@@ -110,7 +110,7 @@ func TestASilentGatewaysIDsAreKeptThoughEveryRegistrarStopsAsItIsPaused(t *testi
 			t.Parallel()
 			c := newDiskCluster(t, 1, 3, 2)
 			c.answer(0, 6)
-			c.RunFor(2 * settleSpan)
+			c.RunFor(settleSpan + time.Second)
 			c.answer(0, 7)
 			c.answer(1, 8)
 			c.nodes[0].Pause()
