@@ -172,7 +172,8 @@ func (w *worker) send(now time.Duration, b *batch, frame *wire.Batch) {
 	frame.ID, frame.Sent, frame.FlushDelay, frame.Notes = b.id, now, m.FlushDelay, m.Notes(now)
 	frame.Version = b.holding.key
 	frame.Send(w.conn)
-	w.batches, w.spoke, w.probedAt, w.toldParked = append(w.batches, b), now, now, false
+	w.batches, w.probedAt = append(w.batches, b), now
+	w.pulse.SentBatch(now)
 }
 
 func (s *sink) Drop(p match.Part) { giveUp(s.env.Now(), p, unmatched) }
@@ -201,11 +202,11 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		return errors.New("a result from another model version than its batch named")
 	}
 	probe := b.isProbe()
-	boundTimes(&r, now-b.sent)
-	excess := w.timeTrip(now, b.sent, &r)
+	excess := w.path.TimeResult(now, b.sent, &r, w.duty())
+	d.congestion.excess = append(d.congestion.excess, excess)
 	w.timeResult(now, b, &r, excess)
 	w.endSpans(now, b, &r)
-	switch started, finished := r.Started+w.path.offset, r.Finished+w.path.offset; {
+	switch started, finished := w.path.Local(r.Started), w.path.Local(r.Finished); {
 	case r.End != wire.Scored:
 		b.machine.Cancel(b.ticket, now)
 		w.batches = slices.Delete(w.batches, i, i+1) // first, or its queries would seem to be running here still

@@ -11,6 +11,5 @@ import (
 // the next machine with the same load.
 func (w *worker) blockedByLoad(now time.Duration) bool {
 	loads := w.reported.Loading != wire.Wanted{} || len(w.reported.Overdue) > 0
-	answers := !w.unanswered || now < w.heartbeatAt+w.path.link.Transit()+w.share(silentAfter)
-	return w.reported.OneServer && loads && len(w.held) == 0 && answers
+	return w.reported.OneServer && loads && len(w.held) == 0 && now < w.answerDue()
 }

@@ -10,7 +10,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/bulletin"
-	"larkspur/internal/serve/delay"
+	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/share"
 	"larkspur/internal/serve/uplink"
@@ -40,10 +40,9 @@ type client struct {
 	// link reads its queries, holds their IDs, and writes the replies.
 	link ingress.Conn
 
-	pings          delay.Path    // how much later than the quickest they came
-	pinged         time.Duration // when its latest ping came
+	path           health.ClientPath
 	assured        time.Duration // when it was last sent a sign of life, for a ping or for part of a frame
-	urgency        urgency
+	urgency        health.Urgency
 	seesRegistrars bool // as its last ping said
 }
 

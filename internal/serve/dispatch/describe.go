@@ -17,7 +17,7 @@ func (d *Dispatcher) describeWorkers(now time.Duration, s *config.Summary) {
 			state, reason := w.describe(now)
 			s.Workers = append(s.Workers, config.WorkerReport{
 				Name: w.config.Name, Type: w.config.Type, Own: w.config.Own, State: state, Reason: reason, Model: w.pool(),
-				Speed: math.Round(100*w.machine.Strength()) / 100, TripMS: math.Round(1e4*w.path.trips.Median().Seconds()) / 10,
+				Speed: math.Round(100*w.machine.Strength()) / 100, TripMS: math.Round(1e4*w.path.Trips().Median().Seconds()) / 10,
 			})
 		}
 	}
@@ -32,7 +32,7 @@ func (w *worker) describe(now time.Duration) (state config.WorkerState, reason s
 	d, m := w.d, w.machine
 	slow := func() string { return fmt.Sprintf("its model runs at %.0f%% of its profile's speed", 100*m.Strength()) }
 	long := func() string {
-		return fmt.Sprintf("%.0f%% of its latest trips took long, so its host stalls or its network is slow", 100*w.path.long.Share())
+		return fmt.Sprintf("%.0f%% of its latest trips took long, so its host stalls or its network is slow", 100*w.path.LongShare())
 	}
 	switch {
 	case d.draining[w.config.Name]:
@@ -43,10 +43,10 @@ func (w *worker) describe(now time.Duration) (state config.WorkerState, reason s
 		return config.WorkerDraining, "real models and simulated machines never serve together, and the pool is of the other kind"
 	case w.awaitsName():
 		return config.WorkerBooting, "the controllers have yet to save which model the cluster serves"
-	case now >= w.silentAt() && w.heard > w.silentAt():
+	case now >= w.silentAt() && w.pulse.Heard() > w.silentAt():
 		return config.WorkerSilent, "it answers heartbeats, but its model has not finished an overdue batch"
 	case now >= w.silentAt():
-		return config.WorkerSilent, fmt.Sprintf("nothing has come from it for %v", (now - w.heard).Round(time.Millisecond))
+		return config.WorkerSilent, fmt.Sprintf("nothing has come from it for %v", (now - w.pulse.Heard()).Round(time.Millisecond))
 	case w.ejected():
 		return config.WorkerEjected, "its model fails its batches; the dispatcher's log has the error"
 	case w.config.TooSlow:

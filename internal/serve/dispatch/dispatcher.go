@@ -11,10 +11,9 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
-	"larkspur/internal/serve/delay"
 	"larkspur/internal/serve/dispatch/alarm"
+	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/ingress"
-	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/modelconfig"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/tracing"
@@ -90,14 +89,7 @@ type Dispatcher struct {
 	recent    recent
 	// These measure delay, and protect the cell from it. See path.go, pace.go, limit.go, outliers.go, eject.go, host.go
 	// and hedge.go.
-	usualLink match.Link // for a new machine to start from
-	usualLong float64    // the share of long trips that is usual in the pool, which outliers are judged against
-	// jitter follows the delay that stalls add to all machines' trips.
-	jitter delay.Tail
-	stalls delay.Tail // the same for typical machines alone, since ejection deals with the others
-	// lastTurn is when turn last ran. A result that is read now may have waited in its socket ever since.
-	lastTurn    time.Duration
-	turnGap     time.Duration
+	network     *health.Network
 	congestion  congestion
 	host        host
 	hedgeBudget hedgeBudget
@@ -116,7 +108,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	}
 	d := &Dispatcher{env: env, opts: opts, types: map[string]*catalog.Type{}, cutProfiles: map[cutProfile]*catalog.Type{}, matchAt: node.Never}
 	d.policy = &versions{d: d}
-	d.usualLink = match.Link{Hop: wakeUp, Out: wakeUp / 2, Back: wakeUp}
+	d.network = health.NewNetwork()
 	addr, err := env.Listen(opts.Listen, d.accept)
 	if err != nil {
 		return nil, fmt.Errorf("dispatcher: %w", err)
@@ -193,7 +185,7 @@ func (d *Dispatcher) turn() {
 		}
 	}
 	d.ingress.WriteReplies()
-	d.lastTurn = now
+	d.network.LastTurn = now
 }
 
 // use switches to a newer version. The policy is fixed for the process's life.
@@ -223,6 +215,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 	newDefaults := d.snapshot == nil || d.snapshot.Defaults() != v.Defaults()
 	d.snapshot = v
 	d.shortest, d.longest = v.Deadlines()
+	d.network.Deadline = d.shortest
 	d.untagWorkers(&v.Catalog)
 	d.adoptTypes(&v.Catalog)
 	d.adoptModels(skipped)

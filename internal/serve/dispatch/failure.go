@@ -84,7 +84,7 @@ func (w *worker) unscored(now time.Duration, b *batch, r *wire.Result) {
 		}
 	case wire.Expired:
 		for _, p := range b.parts {
-			if now >= p.Query.Deadline-2*w.path.link.Hop {
+			if now >= p.Query.Deadline-2*w.path.Link.Hop {
 				giveUp(now, p, batchExpired)
 			} else {
 				w.retryOnce(now, p, batchFailed)

@@ -10,7 +10,7 @@ import (
 func (w *worker) gaugeLink(now time.Duration, bytes int, b *batch) {
 	if p := &w.path; p.feed.Wants(bytes) {
 		p.feed.Note(now, node.Backlog(w.conn), bytes, linkProducts(b, bytes))
-		p.link.Rate = p.feed.Limit()
+		p.Link.Rate = p.feed.Limit()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/alarm"
+	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/match"
 )
 
@@ -27,15 +28,11 @@ const (
 	minHealthyBatches = 16
 )
 
-// health tracks whether a machine is alive. A busy one shows that by its results, and an idle one by answering heartbeats.
-type health struct {
+// condition is whether a machine is alive, and has been as fast as its profile.
+type condition struct {
 	alarm                 alarm.Alarm
-	heard, spoke          time.Duration // when a frame last came from it, and when one last went to it
+	pulse                 health.Pulse
 	batchSentAt, probedAt time.Duration // a batch counts as a probe too
-	unanswered            bool          // a heartbeat went out at heartbeatAt, and nothing has come since
-	heartbeatAt           time.Duration
-	heartbeats            []time.Duration // when each heartbeat that is still to be answered was sent, oldest first
-	toldParked            bool            // the latest frame told it that it is parked, so it expects fewer heartbeats
 	// healthyBatches counts the times that it was sent batches while it wasn't slow, up to minHealthyBatches. The last was at healthyAt.
 	healthyBatches int
 	healthyAt      time.Duration
@@ -59,7 +56,7 @@ func (w *worker) state(now time.Duration, retired bool) config.MachineState {
 // A type whose profile barely fits the assumed deadlines is never too slow, since it may still fit the real ones.
 func (w *worker) tooSlow() bool {
 	m, longest := w.machine, w.deadlines().longest
-	return m.Quickest()+2*w.path.link.Hop > longest && 2*m.Type.Quickest() < longest && !w.holdsOneWithin(longest)
+	return m.Quickest()+2*w.path.Link.Hop > longest && 2*m.Type.Quickest() < longest && !w.holdsOneWithin(longest)
 }
 
 // holdsOneWithin reports whether some version's shortest batch would be back in time. On a shared machine a version may take a
@@ -67,7 +64,7 @@ func (w *worker) tooSlow() bool {
 func (w *worker) holdsOneWithin(deadline time.Duration) bool {
 	slowness := float64(w.machine.Quickest()) / float64(w.machine.Type.Quickest())
 	for _, h := range w.held {
-		if match.Scale(w.profileOf(h).Quickest(), slowness)+2*w.path.link.Hop < deadline {
+		if match.Scale(w.profileOf(h).Quickest(), slowness)+2*w.path.Link.Hop < deadline {
 			return true
 		}
 	}
@@ -84,7 +81,7 @@ func (w *worker) report(state config.MachineState) {
 	if !slow && w.healthyBatches < minHealthyBatches && w.healthyAt != w.batchSentAt {
 		w.healthyBatches, w.healthyAt = w.healthyBatches+1, w.batchSentAt
 	}
-	tooSlow, outlier := !w.serving && w.tooSlow(), w.path.long.Outlier()
+	tooSlow, outlier := !w.serving && w.tooSlow(), w.path.Outlier()
 	degraded := tooSlow || (strength < config.DegradedSpeed && w.healthyBatches == minHealthyBatches)
 	speedChanged := slow != c.Slow || degraded != c.Degraded || tooSlow != c.TooSlow
 	healthChanged := speedChanged || outlier != c.Outlier
@@ -111,31 +108,27 @@ func (w *worker) silentAt() time.Duration {
 	if due, busy := w.machine.DueBack(); busy {
 		return due + max(w.share(silentAfter), min(w.batches[0].takes, dropAfter))
 	}
-	if w.unanswered {
-		return w.heartbeatAt + w.path.link.Transit() + w.share(silentAfter)
+	return w.answerDue()
+}
+
+// answerDue returns when a heartbeat's answer is overdue, or node.Never if the machine owes none.
+func (w *worker) answerDue() time.Duration {
+	if since, owed := w.pulse.Unanswered(); owed {
+		return since + w.path.Link.Transit() + w.share(silentAfter)
 	}
 	return node.Never
 }
 
 // Receiving implements node.Receiver. A long result that is still arriving shows that the machine is alive.
-func (w *worker) Receiving(node.Conn) { w.heard, w.unanswered = w.d.env.Now(), false }
-
-// heartbeatDue returns when the machine should next get a heartbeat, which also keeps it from leaving.
-func (w *worker) heartbeatDue() time.Duration {
-	if w.toldParked && w.parked {
-		return w.spoke + wire.ParkedHeartbeatEvery
-	}
-	// A result shows that the machine is alive too, and a heartbeat would wake one that cools down between batches.
-	return min(max(w.spoke, w.heard)+wire.HeartbeatEvery, w.spoke+wire.WorkerPatience/2)
-}
+func (w *worker) Receiving(node.Conn) { w.pulse.Hear(w.d.env.Now()) }
 
 // watch sets the alarm for the next thing that time alone can change.
 func (w *worker) watch() {
 	if w.machine == nil {
-		w.d.alarms.Set(&w.alarm, w.heard+dropAfter)
+		w.d.alarms.Set(&w.alarm, w.pulse.Heard()+dropAfter)
 		return
 	}
-	at := w.heartbeatDue()
+	at := w.pulse.Due(w.parked)
 	for _, c := range w.batches {
 		at = min(at, c.hedgeAt)
 	}
@@ -161,7 +154,7 @@ func (w *worker) Ring(now time.Duration) {
 	// A real model's worker gives a batch up by itself, and only it can tell whether its server has gone down under that.
 	awaited := func(q *query) bool { return !q.Ended || (w.config.Model.Real && now-silentAt < 2*wire.MaxDeadline) }
 	longSilent := now-dropAfter > silentAt && !w.runs(awaited)
-	if longSilent || (w.unanswered && now-dropAfter > w.heartbeatAt) {
+	if since, owed := w.pulse.Unanswered(); longSilent || (owed && now-dropAfter > since) {
 		w.drop(errors.New("it has stopped answering"))
 		return
 	}
@@ -170,18 +163,13 @@ func (w *worker) Ring(now time.Duration) {
 	switch h := w.probeDue(now); {
 	case h != nil:
 		w.probe(now, h)
-	case now >= w.heartbeatDue():
+	case now >= w.pulse.Due(w.parked):
 		kind := wire.KindHeartbeat
-		w.toldParked = w.parked
 		if w.parked {
 			kind = wire.KindPark
 		}
 		wire.SendHeartbeat(w.conn, kind, now)
-		w.heartbeats = append(w.heartbeats, now)
-		w.spoke = now
-		if !w.unanswered {
-			w.unanswered, w.heartbeatAt = true, now
-		}
+		w.pulse.SentHeartbeat(now, w.parked)
 	}
 	w.watch()
 }

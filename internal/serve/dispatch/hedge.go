@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/match"
 )
 
@@ -35,8 +36,8 @@ func (w *worker) hedgeAt(b *batch, end time.Duration) time.Duration {
 		return node.Never
 	}
 	// On an erratic path it doesn't wait out the whole allowance, since that would leave no time.
-	q, link := owner(b.parts[0]), &w.path.link
-	backBy := w.machine.BackBy(end, b.takes) - max(0, link.Out+link.Back-match.Scale(q.limit, maxAllowance))
+	q, link := owner(b.parts[0]), &w.path.Link
+	backBy := w.machine.BackBy(end, b.takes) - max(0, link.Out+link.Back-match.Scale(q.limit, health.MaxAllowance))
 	return max(backBy, q.Deadline-match.Scale(q.limit, hedgeWithin)-2*link.Hop)
 }
 

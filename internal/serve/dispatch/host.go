@@ -10,7 +10,7 @@ import (
 
 // A dispatcher ejects itself when its host stalls more than the other dispatchers' hosts do. It hands its machines to
 // them, and clients follow the weights. Its measure of stalls is the share of its clients' pings that took long (see
-// longTrip). Pings come with or without machines, so they also tell when it may come back. Each dispatcher reports its
+// health.LongTrip). Pings come with or without machines, so they also tell when it may come back. Each dispatcher reports its
 // share to the registrars, which answer with the usual share among all of them.
 //
 // The others must be able to carry the machines. So an ejected dispatcher comes back at once if the stalls follow its
@@ -89,9 +89,9 @@ func (d *Dispatcher) reviewHost(now time.Duration, cellsUsual float64) {
 	usual, inService := d.ingress.Survey().UsualStalls()
 	// Set the share that machines are judged against. It is at least this host's own, whose stalls are not the machines'
 	// fault. The registrars' figure is of no use if it is 1, or if it comes from idle standby dispatchers.
-	d.usualLong = max(usual, h.share)
+	d.network.UsualLong = max(usual, h.share)
 	if usual == 1 || (membership.Cells > 0 && 2*membership.Cells <= inService) {
-		d.usualLong = max(cellsUsual, h.share)
+		d.network.UsualLong = max(cellsUsual, h.share)
 	}
 	othersWell := inService > 0 && usual < outlierFactor*outlierShare
 	bar := outlierFactor*usual + outlierShare

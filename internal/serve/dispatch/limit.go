@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/limit"
 	"larkspur/internal/serve/match"
 )
@@ -23,7 +24,7 @@ import (
 // journal/protections.md has the measurements.
 const (
 	// The hosts count as busy if, for over busyShare of the machines, trips queue for over busyQueueing of the deadline.
-	// At a deadline of 60 ms that is 0.75 ms, or a little over wakeUp.
+	// At a deadline of 60 ms that is 0.75 ms, or a little over health.WakeUp.
 	busyShare, busyQueueing = 0.1, 0.0125
 	// They also count as busier for each review in which this dispatcher's own loop is at work for over busyLoop of the time,
 	// and as wholly busy after one at fullLoop. Half of its work is the batches' writes. A starved host makes them dearer, and
@@ -52,14 +53,14 @@ type congestion struct {
 // sheds reports whether to refuse a query that has already queued for so long. While a queue stands, such a query would
 // most likely be missed after all, with a reply so late that its client hangs up, which costs the hosts more again.
 func (c *congestion) sheds(queued, deadline time.Duration) bool {
-	return (c.queued || c.Engaged()) && queued > match.Scale(deadline, maxAllowance)
+	return (c.queued || c.Engaged()) && queued > match.Scale(deadline, health.MaxAllowance)
 }
 
 // hostsBusy reads each machine's own trips, since only some of the hosts may be.
 func (d *Dispatcher) hostsBusy() bool {
 	busy := 0
 	for _, w := range d.workers {
-		if trips := &w.path.trips; w.serving && trips.Rank(quickShare)-trips.Baseline() > match.Scale(d.turnGap, quickShare)+d.share(busyQueueing) {
+		if trips := w.path.Trips(); w.serving && trips.Rank(quickShare)-trips.Baseline() > match.Scale(d.network.TurnGap, quickShare)+d.share(busyQueueing) {
 			busy++
 		}
 	}
@@ -69,13 +70,13 @@ func (d *Dispatcher) hostsBusy() bool {
 // pathsLengthened reports whether most machines' paths have just turned out to be longer than they were. Until a path has
 // the samples to show that, its extra delay looks like a queue.
 func (d *Dispatcher) pathsLengthened() bool {
-	var baselines []weighted
+	var baselines []health.Weighted
 	for _, w := range d.workers {
-		if w.serving && w.path.trips.Known() {
-			baselines = append(baselines, weighted{w.path.trips.Baseline(), 1})
+		if w.serving && w.path.Trips().Known() {
+			baselines = append(baselines, health.Weighted{Delay: w.path.Trips().Baseline(), Weight: 1})
 		}
 	}
-	c, now := &d.congestion, median(baselines)
+	c, now := &d.congestion, health.Median(baselines)
 	c.path = min(now, cmp.Or(c.path, now))
 	c.path += match.Scale(now-c.path, fastGain)
 	return now-c.path > d.share(busyQueueing)
@@ -92,11 +93,11 @@ func (d *Dispatcher) reviewCongestion() {
 			trips, quick = trips[len(trips)/2:], 2*quickShare
 		}
 		slices.Sort(trips)
-		queueing = trips[int(quick*float64(len(trips)))] - match.Scale(d.turnGap, quick) // less the wait that its own turn gap causes
+		queueing = trips[int(quick*float64(len(trips)))] - match.Scale(d.network.TurnGap, quick) // less the wait that its own turn gap causes
 	}
 	c.excess = c.excess[:0]
 	sample := limit.Sample{
-		Delay:   float64(queueing) / float64(d.share(maxAllowance)),
+		Delay:   float64(queueing) / float64(d.share(health.MaxAllowance)),
 		Missed:  float64(r.missed) / float64(max(r.answered, 1)),
 		Goodput: float64(r.answered-r.missed) / float64(max(r.answered+r.refused, 1)),
 	}
@@ -130,7 +131,7 @@ func (d *Dispatcher) reviewCongestion() {
 	default:
 		c.busy = max(c.busy-slowGain, 0)
 	}
-	c.hosts = match.Hosts{Load: c.busy, Jitter: d.jitter.Quantile(0.99), Stall: d.stalls.Quantile(0.995), Wariness: c.wariness.level}
+	c.hosts = match.Hosts{Load: c.busy, Jitter: d.network.Jitter(), Stall: d.network.Stall(), Wariness: c.wariness.level}
 	c.queued = sample.Delay > 1
 	if c.queued {
 		c.hosts.Load = 1 // for one review, since a stall can look the same

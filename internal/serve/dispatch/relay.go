@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/route"
 )
 
@@ -84,7 +85,7 @@ func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.
 	}
 	// The way back to the client comes out of the other cell's time.
 	hop := q.client.link.Hop()
-	back := wire.WayBack{Usual: q.back.Usual + hop, Margin: q.back.Margin + hop + wakeUp}
+	back := wire.WayBack{Usual: q.back.Usual + hop, Margin: q.back.Margin + hop + health.WakeUp}
 	q.d.relay.router.Send(&route.Query{
 		To:     to,
 		Handle: q.handle, Key: q.trace.key, Due: q.Arrived, Deadline: q.limit, Back: back, ModelVersion: target, Rows: *rows, Reserved: true, Strike: strike,

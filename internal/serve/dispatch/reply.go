@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/health"
 )
 
 // Ready returns the shorter of the time that a scored query has taken, and the time that it has left. The second counts twice,
@@ -15,7 +16,7 @@ func (c *call) Ready(now time.Duration) (spare time.Duration) {
 		return 0
 	}
 	left := c.Deadline - now
-	if h := c.d.congestion.hosts; h.Jitter <= c.d.share(maxAllowance) || h.Load >= 0.5 {
+	if h := c.d.congestion.hosts; h.Jitter <= c.d.share(health.MaxAllowance) || h.Load >= 0.5 {
 		left *= 2
 	}
 	return min(left, now-c.Arrived)

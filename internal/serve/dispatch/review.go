@@ -13,9 +13,6 @@ const (
 	// These are the gains of the moving averages that reviews update. One with fastGain follows a change in about a
 	// second, and one with slowGain in ten.
 	fastGain, slowGain = 0.1, 0.01
-	// The jitter is that of the last ten seconds, or of the last jitterTrips trips, which a full cell makes in two. That
-	// is enough for a 99th percentile, and one long stall then doesn't shorten the batches for half a minute.
-	jitterTrips = 20_000
 	// standbyAfter is how many reviews find a cell without machines before it stands by, with its relay open.
 	standbyAfter = 10
 )
@@ -56,8 +53,7 @@ func (d *Dispatcher) review() {
 	span := max(now-s.reviewed, reviewEvery)
 	s.refused += fastGain * (float64(r.refused)/float64(max(r.queries, 1)) - s.refused)
 	s.load += fastGain * (float64(r.products)/span.Seconds() - s.load)
-	d.jitter.Fade(1-slowGain, jitterTrips)
-	d.stalls.Fade(1-slowGain, jitterTrips)
+	d.network.Fade(1 - slowGain)
 	s.idleReviews++
 	if s.serving > 0 {
 		s.idleReviews = 0
@@ -83,8 +79,8 @@ func (d *Dispatcher) review() {
 	d.spreadMembership()
 	if pacer, ok := d.env.(node.Pacer); ok {
 		qps := max(float64(r.queries)/span.Seconds(), s.capacity/d.snapshot.Workload.MeanSize())
-		d.turnGap = turnGap(qps, cmp.Or(r.shortest, d.shortest), d.pacingLoad()) // the policy hears of it through each path
-		pacer.Pace(d.turnGap)
+		d.network.TurnGap = turnGap(qps, cmp.Or(r.shortest, d.shortest), d.pacingLoad()) // the policy hears of it through each path
+		pacer.Pace(d.network.TurnGap)
 	}
 	*r = recent{}
 }

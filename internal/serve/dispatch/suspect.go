@@ -71,7 +71,7 @@ func (q *query) suspect(now time.Duration, w *worker, how retry.Loss, verdict ca
 		return
 	}
 	crashes, content := &d.policy.lane.crashes, q.content(q.rows())
-	crashes.Note(now, retry.Crash{Content: content, Arrived: q.Arrived, On: lost, First: first, How: how, Silent: now - w.heard})
+	crashes.Note(now, retry.Crash{Content: content, Arrived: q.Arrived, On: lost, First: first, How: how, Silent: now - w.pulse.Heard()})
 	d.tellPeersSoon(now)
 	if first == (retry.Machine{}) {
 		return

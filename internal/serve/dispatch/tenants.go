@@ -283,10 +283,10 @@ func (q *query) countOffered(now time.Duration, missed bool) {
 		}
 	case q.track != nil:
 		q.track.model.offered.add(q.limit, q.Listed(), missed)
-		q.client.urgency.note(d.shortest, q.limit)
+		q.client.urgency.Note(d.shortest, q.limit)
 	default:
 		d.tally.offered.add(q.limit, q.Listed(), missed)
-		q.client.urgency.note(d.shortest, q.limit)
+		q.client.urgency.Note(d.shortest, q.limit)
 	}
 }
 
@@ -327,7 +327,7 @@ func (t *division) review(d *Dispatcher, workload *catalog.Workload, of *track) 
 	t.prices.Reset(t.pool.Deadline, workload.MeanSize())
 	for _, w := range d.workers {
 		if w.serving && (of == nil || w.servesTrack(of)) {
-			t.prices.Add(w.machine.Type, d.usualLink.Transit())
+			t.prices.Add(w.machine.Type, d.network.Usual().Transit())
 		}
 	}
 }

@@ -111,7 +111,7 @@ func (q *query) impossible() bool {
 	if q.limit >= d.shortest {
 		return false
 	}
-	left := q.limit - 2*(q.Way+d.usualLink.Hop)
+	left := q.limit - 2*(q.Way+d.network.Usual().Hop)
 	for _, u := range d.tally.usage {
 		if t := d.types[u.Type]; t != nil && t.Curve.Quickest().Time < left {
 			return float64(q.Size) > d.readiness.capacity*left.Seconds()

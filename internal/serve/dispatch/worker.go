@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/retry"
 )
@@ -30,7 +30,7 @@ type worker struct {
 	path     path
 	// batches are those without a result, in the order sent.
 	batches []*batch
-	health
+	condition
 	holdings
 	opened time.Duration
 
@@ -52,22 +52,20 @@ type worker struct {
 
 func (w *worker) Opened(node.Conn) {
 	w.config.Name, w.retireAt, w.alarm.Owner = w.conn.Peer().Name, node.Never, w
-	w.heard = w.d.env.Now()
-	w.spoke, w.opened = w.heard, w.heard
+	w.opened = w.d.env.Now()
+	w.pulse = health.NewPulse(w.opened)
 	w.d.workers = append(w.d.workers, w)
 	w.watch()
 }
 
 func (w *worker) Frame(_ node.Conn, kind byte, body []byte) {
 	now := w.d.env.Now()
-	if kind == wire.KindHeartbeat && len(w.heartbeats) > 0 {
-		// The answer times the path of an idle machine. Answers that a stall held up come together, and are one sample.
-		if len(w.batches) == 0 && now-w.heard > wakeUp/2 {
-			w.observeTrip(now, now-w.heartbeats[0])
+	if kind == wire.KindHeartbeat {
+		if trip, isSample := w.pulse.Answer(now); isSample && len(w.batches) == 0 { // it times the path of an idle machine
+			w.path.Observe(now, trip, w.duty())
 		}
-		w.heartbeats = slices.Delete(w.heartbeats, 0, 1)
 	}
-	w.heard, w.unanswered = now, false
+	w.pulse.Hear(now)
 	if err := w.handle(now, kind, body); err != nil {
 		w.drop(err)
 		return
@@ -167,7 +165,8 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 			break
 		}
 	}
-	w.path.link, w.batchSentAt, w.probedAt = w.d.usualLink, now, now
+	w.path.Join(w.d.network)
+	w.batchSentAt, w.probedAt = now, now
 	w.newMachine(now)
 	w.machine.Inherit(now, &a)
 	w.takeReport(a.Holdings)
@@ -179,7 +178,7 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 
 // newMachine starts the machine's predictions again from its profile.
 func (w *worker) newMachine(now time.Duration) {
-	w.machine = match.NewMachine(w.profile(), &w.path.link, now)
+	w.machine = match.NewMachine(w.profile(), &w.path.Link, now)
 	w.machine.Owner, w.healthyBatches = w, 0
 	w.widenIfFast()
 }
@@ -241,8 +240,8 @@ func (w *worker) reconsider() {
 	// that the pool is real, so that every cell stops making scores up by the time that any gives true ones.
 	unwanted := now >= w.retireAt || w.config.Model.Real != d.snapshot.RealModel || w.awaitsName()
 	retired := unwanted || (len(d.draining) > 0 && d.draining[w.config.Name])
-	if !w.parked && w.path.parkedFor > 0 {
-		w.unpark()
+	if !w.parked && w.path.WasParked() {
+		w.path.Unpark(w.duty())
 	}
 	state, served := w.state(now, retired), w.serving
 	filed := w.fileByConfig(now)

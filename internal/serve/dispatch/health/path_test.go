@@ -1,4 +1,4 @@
-package dispatch
+package health
 
 import (
 	"testing"
@@ -11,21 +11,21 @@ const usualDeadline = 60 * time.Millisecond
 
 func TestOnlyDelaysThatRecurWidenAClientsMargin(t *testing.T) {
 	const recurring = 2 * time.Millisecond
-	c, now := &client{d: &Dispatcher{shortest: usualDeadline}}, time.Duration(0)
+	c, now := new(ClientPath), time.Duration(0)
 	ping := func(times int, late time.Duration) time.Duration {
 		for range times {
 			now += wire.PingEvery
-			c.timePing(now, late)
+			c.Observe(now, late)
 		}
-		return c.margin(usualDeadline)
+		return c.Allowance(usualDeadline)
 	}
 	ping(1, 0)
 	now += time.Second
 	for held := time.Second; held > 0; held -= wire.PingEvery {
-		c.timePing(now, held)
+		c.Observe(now, held)
 	}
 	for i := range 20 {
-		if got := ping(min(i, 1), 0); got != wakeUp {
+		if got := ping(min(i, 1), 0); got != WakeUp {
 			t.Fatalf("%d pings after one stall the margin is %v", i, got)
 		}
 	}
@@ -35,21 +35,22 @@ func TestOnlyDelaysThatRecurWidenAClientsMargin(t *testing.T) {
 	if got := ping(10, time.Second); got != usualDeadline/10 {
 		t.Errorf("delays of a second got a margin of %v", got)
 	}
-	if got := c.margin(20 * time.Millisecond); got != 5*time.Millisecond {
+	if got := c.Allowance(20 * time.Millisecond); got != 5*time.Millisecond {
 		t.Errorf("they got a deadline of 20 ms a margin of %v", got)
 	}
-	if got := ping(16, 0); got != wakeUp {
+	if got := ping(16, 0); got != WakeUp {
 		t.Errorf("pings in time left a margin of %v", got)
 	}
 }
 
 func TestAMachinesAllowanceFollowsMostResultsAndNotOne(t *testing.T) {
-	w := &worker{d: &Dispatcher{shortest: usualDeadline}}
+	var p Path
+	p.Join(&Network{Deadline: usualDeadline})
 	trips := func(times int, trip time.Duration) time.Duration {
 		for range times {
-			w.observeTrip(0, trip)
+			p.Observe(0, trip, Duty{Deadline: usualDeadline})
 		}
-		return w.path.link.Transit()
+		return p.Link.Transit()
 	}
 	calm := trips(1, time.Millisecond)
 	if got := trips(1, time.Second); got != calm {
