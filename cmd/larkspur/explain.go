@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -45,12 +46,24 @@ func traceOf(e *config.Explanation) string {
 	return e.TraceID
 }
 
+// modelOf returns a query's NAME/VERSION, or as much of that as is known.
+func modelOf(e *config.Explanation) string {
+	return cmp.Or(strings.TrimSuffix(e.Model+"/"+e.ModelVersion, "/"), "-")
+}
+
 func (c *explainCommand) Run(ctx context.Context) error {
 	found, err := c.find(ctx)
 	return c.print(found, err, func(t table) {
 		for _, e := range found {
+			if e.AtGateway {
+				t.row("%s's gateway gave an attempt for %s the outcome %s at %.1f ms, whatever a cell did with its rows",
+					e.Dispatcher, modelOf(&e), e.Outcome, milliseconds(e.Answered))
+				t.row("  cause: %s", e.Cause)
+				continue
+			}
 			t.row("%s, on version %d: %d products, due in %g ms; received at %.1f ms, %s at %.1f ms",
 				e.Dispatcher, e.Version, e.Products, milliseconds(e.Deadline), milliseconds(e.Received), e.Outcome, milliseconds(e.Answered))
+			t.row("  model: %s", modelOf(&e))
 			if e.Scored > 0 {
 				t.row("  a short answer, for the first %d products", e.Scored)
 			}

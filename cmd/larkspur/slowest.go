@@ -32,7 +32,7 @@ func (c *slowestCommand) Run(ctx context.Context) error {
 			t.row("The leader has heard of no query in the last %v.", c.Within)
 			return
 		}
-		t.row("KEY\tAGO\tDISPATCHER\tPRODUCTS\tOUTCOME\tMISS\tTOOK\t" + hopColumns(func(h wire.Hop) string { return strings.ToUpper(h.String()) }) + "TRACE")
+		t.row("KEY\tAGO\tDISPATCHER\tMODEL\tPRODUCTS\tOUTCOME\tMISS\tTOOK\t" + hopColumns(func(h wire.Hop) string { return strings.ToUpper(h.String()) }) + "TRACE")
 		for _, q := range queries {
 			hops := hopColumns(func(h wire.Hop) string {
 				if took, made := q.Hops[h.String()]; made {
@@ -40,7 +40,7 @@ func (c *slowestCommand) Run(ctx context.Context) error {
 				}
 				return "-"
 			})
-			t.row("%s\t%v\t%s\t%d\t%s\t%s\t%.1f\t"+hops+"%s", q.Key, q.Ago.Round(time.Second), q.Dispatcher, q.Products,
+			t.row("%s\t%v\t%s\t%s\t%d\t%s\t%s\t%.1f\t"+hops+"%s", q.Key, q.Ago.Round(time.Second), q.Dispatcher, modelOf(&q.Explanation), q.Products,
 				q.Outcome, cmp.Or(q.Miss, "-"), milliseconds(q.Answered), cmp.Or(traceOf(&q.Explanation), "-"))
 		}
 		t.row("\nTimes are in ms. For a query's batches and machines: larkspur explain --key %s", queries[0].Key)

@@ -13,6 +13,13 @@ type Explanation struct {
 	TraceID  string `json:"trace_id,omitempty"`
 	Recorded bool   `json:"recorded,omitempty"`
 
+	// Model and ModelVersion are those that answered it, or else those that it was for, as far as they are known.
+	Model        string `json:"model,omitempty"`
+	ModelVersion string `json:"model_version,omitempty"`
+	// AtGateway marks an attempt whose ID the dispatcher's gateway couldn't win, so that its caller got this outcome. If a cell had been
+	// given its rows, that cell explains it too, with an outcome that the caller never got.
+	AtGateway bool `json:"at_gateway,omitempty"`
+
 	Dispatcher string        `json:"dispatcher"`
 	Version    uint64        `json:"version"`
 	Products   int           `json:"products"`

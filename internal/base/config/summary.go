@@ -23,6 +23,9 @@ type Summary struct {
 	Holdings []Holdings `json:"holdings,omitempty"`
 	// Unlisted has the versions of listed models whose workers were turned away, since the configuration lacks those versions.
 	Unlisted []catalog.ModelID `json:"unlisted,omitempty"`
+	// Unfit counts, as rejected, the queries that the gateway called invalid because a version doesn't take their inputs. They are only
+	// shown to the operator. No version was given them, so they are no load, and say nothing of a canary.
+	Unfit []VersionUsage `json:"unfit,omitempty"`
 	// Described is the default model's version that one of those workers took from its own catalog, as in wire.Hello.
 	Described string `json:"described,omitempty"`
 	// Offered counts valid queries as they end, refused ones too, but not duplicates.

@@ -50,7 +50,7 @@ func (t *Totals) add(s *config.Summary) {
 	}
 	t.Offered += s.Lent.Queries
 	t.addTenants(s.Tenants)
-	t.Versions = addVersions(t.Versions, s.Versions...)
+	t.Versions = addVersions(addVersions(t.Versions, s.Versions...), s.Unfit...)
 	t.Hedged, t.Ejections = t.Hedged+s.Hedged, t.Ejections+s.Ejections
 	missed := s.Outcomes
 	missed[wire.Predicted] = min(s.Late, s.Outcomes[wire.Predicted])
@@ -134,6 +134,7 @@ func (m *Meter) Observe(now time.Duration, dispatcher string, s *config.Summary)
 	src.zones = append(src.zones, s.Zones...)
 	m.totals.add(s)
 	addVersions(m.spells[len(m.spells)-1].counts, s.Versions...)
+	addVersions(m.spells[len(m.spells)-1].counts, s.Unfit...)
 	for miss, n := range s.Misses {
 		m.totals.Misses[miss] += n
 	}

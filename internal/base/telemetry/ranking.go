@@ -37,6 +37,8 @@ func (m *Model) trouble(v *ModelVersion) (severity, string) {
 		return unserved, "has no machine"
 	case v.Recent.InTimeShare() < promised:
 		return missing, fmt.Sprintf("has missed %d of %d queries", v.Recent.Missed, v.Recent.Queries)
+	case v.Recent.Queries == 0 && v.Recent.OfferedQPS > 0:
+		return missing, "has lately called every query invalid"
 	case copies.Failed > 0:
 		return failedCopy, "failed on " + copies.Failure
 	case v.Over:

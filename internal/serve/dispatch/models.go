@@ -27,8 +27,9 @@ type listing struct {
 	split      bool
 	table      *config.Table[*track]
 	tracks     []*track
-	unlisted   []catalog.ModelID // for the next summary
-	described  string            // likewise
+	unlisted   []catalog.ModelID     // for the next summary
+	described  string                // likewise
+	unfit      []config.VersionUsage // likewise
 }
 
 // listedModel is one model.
@@ -331,6 +332,7 @@ func (q *query) count(missed bool, took time.Duration) {
 func (l *listing) summarize(s *config.Summary) {
 	s.Unlisted, s.Described = l.unlisted, l.described
 	l.unlisted, l.described = nil, ""
+	s.Unfit, l.unfit = l.unfit, nil
 	for _, t := range l.tracks {
 		s.Offered = t.model.offered.take(s.Offered, t.model.Name)
 		if m := t.model; m.places != nil {

@@ -36,7 +36,9 @@ type trace struct {
 	scored                       uint16 // as in wire.Reply
 	cause                        cause
 	miss                         wire.Miss
-	recorded                     bool // it has spans
+	recorded                     bool        // it has spans
+	track                        *track      // of the listed version that it was for
+	scorer                       *wire.Model // that its answer names, or nil
 	charged                      *config.Machine
 	hops                         [wire.Hops]micros
 	batches                      [tracedBatches]tracedBatch
@@ -88,6 +90,10 @@ func (r *traces) at(i int) *trace {
 func (r *traces) add(q *query, now time.Duration) {
 	t := &q.trace
 	t.version, t.products, t.cause, t.sender = q.d.snapshot.Version, uint16(q.Listed()), q.cause, q.party.Sender()
+	t.track, t.scorer = q.track, nil
+	if q.cause == scored || q.cause == rejected {
+		t.scorer = q.model
+	}
 	t.scored = uint16(q.scoredIfShort())
 	t.deadline, t.answered = toMicros(q.limit), toMicros(now-q.Arrived)
 	t.hops, q.timing.traced = q.hops(t.answered-q.timing.ready), r.count
@@ -132,6 +138,11 @@ func (d *Dispatcher) explain(t *trace) config.Explanation {
 		Received: t.received.duration(), Answered: t.answered.duration(),
 		Outcome: why.outcome.String(), Cause: string(why.text), BatchCount: int(t.batchCount),
 		Scored: int(t.scored), Miss: t.miss.String(), Hops: map[string]time.Duration{},
+	}
+	if t.scorer != nil {
+		e.Model, e.ModelVersion = t.scorer.Name, t.scorer.Version
+	} else if t.track != nil {
+		e.Model, e.ModelVersion = t.track.usage.Model, t.track.usage.Version
 	}
 	if t.id != [16]byte{} {
 		e.TraceID = hex.EncodeToString(t.id[:])

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/health"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
@@ -63,6 +64,8 @@ type Hooks struct {
 	Explain func(key uint64) []config.Explanation
 	// Refused is told of queries that the gateway ended, and that no dispatcher has counted with that outcome.
 	Refused func(outcome wire.Outcome, queries uint64)
+	// Unfit is told which listed model they were for, if they were invalid because it doesn't take their inputs.
+	Unfit func(id catalog.ModelID, queries uint64)
 	// TenantRefused is told whose they were, by wire.Query.Sender, if they were refused for want of room.
 	TenantRefused func(sender uint32, queries uint64)
 }
@@ -123,6 +126,7 @@ type Gateway struct {
 	served         atomic.Int64                 // connections that the fronts have, from before a stop
 	calls, lasting atomic.Int64                 // bytes: of all calls, and what they have grown by
 	refusals       [wire.Outcomes]atomic.Uint64 // since the last report
+	unfit          unfitQueries
 }
 
 // newGateway returns a gateway with no listeners or fronts.
@@ -171,6 +175,9 @@ func (g *Gateway) Addrs() (rest, grpc string) { return g.rest.addr(), g.grpc.add
 func (g *Gateway) Serve(env node.Env, d Dispatcher) {
 	if g.rest != nil || g.grpc != nil {
 		p := newPool(env, d)
+		if d.Explain != nil {
+			d.Explain = p.explain
+		}
 		g.ServeBackend(env, p, d.Hooks)
 		g.steer(p)
 	}

@@ -81,6 +81,7 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	defer ids.Release()
 	j.Query, f = s.readQuery(ids.Bytes(), r, deadline)
 	if f != nil {
+		g.unfit.note(s.listed, r.Version, f)
 		return f
 	}
 	if !j.request.rest && !j.request.binary {

@@ -30,7 +30,8 @@ type pool struct {
 	// awaitsRegistrars is until when a gateway that has never reached them isn't ready.
 	awaitsRegistrars time.Duration
 
-	detour detour
+	detour    detour
+	overruled overruled
 	// jobs are the accepted ones that haven't ended, by handle. The router knows a job by that.
 	jobs       map[uint64]*pooled
 	lastHandle uint64

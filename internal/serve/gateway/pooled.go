@@ -33,7 +33,8 @@ func (j *pooled) Start(time.Duration)  { j.pool.send(j) }
 func (j *pooled) Defer(time.Duration)  {} // the job keeps its rows until they are sent
 func (j *pooled) Refuse(time.Duration) { j.pool.shed(j, j.Shed) }
 
-func (j *pooled) Cancel(_ time.Duration, why ingress.Failure) {
+func (j *pooled) Cancel(now time.Duration, why ingress.Failure) {
+	j.pool.overruled.add(j.Job, why, now)
 	j.result = route.LocalResult(0, why.Outcome(), why.Text())
 	if why == ingress.Duplicate {
 		j.result.Body = nil // the error's name says it all

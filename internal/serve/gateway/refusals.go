@@ -27,6 +27,7 @@ func (g *Gateway) refused(f *failure) *failure {
 // reportRefusals adds the counts to the dispatcher's own, which reach the metrics. It runs on the loop.
 func (g *Gateway) reportRefusals() {
 	g.reportTenants()
+	g.unfit.report(g.hooks.Unfit)
 	for outcome := range g.refusals {
 		if n := g.refusals[outcome].Swap(0); n > 0 && g.hooks.Refused != nil {
 			g.hooks.Refused(wire.Outcome(outcome), n)
