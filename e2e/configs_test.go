@@ -9,33 +9,38 @@ import (
 	"time"
 
 	"larkspur/client"
+	"larkspur/internal/base/telemetry"
 	"larkspur/internal/base/wire"
+	"larkspur/lab/mocktriton"
 )
+
+// nextAnswer waits for an answer from the model m0, and returns the version that it names.
+func (s *sharedShop) nextAnswer() (version string) {
+	s.Helper()
+	s.await("an answer", func() bool {
+		c, err := client.Dial(s.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: 2 * time.Second})
+		if err != nil {
+			return false
+		}
+		defer c.Close()
+		r, err := c.Score(s.Context(), client.Query{Model: "m0", Products: []uint64{1}, Features: []float32{200, 0}})
+		if err == nil {
+			version = r.ModelVersion
+		}
+		return err == nil
+	})
+	return version
+}
 
 func TestAnEditedStartCommandAnswersInNoVersionsNameUntilItIsAccepted(t *testing.T) {
 	u := newUser(t)
 	s, _ := newSharedShop(u, startKey(u, `http, "{model}", "{version}"`))
 	s.renter = u.startRenter(u.write("first.yaml", strings.TrimSuffix(rentedShop, "}")+", models: [{name: m0}]}"), "controller")
-	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: 2 * time.Second})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	nextAnswer := func() (version string) {
-		s.await("an answer", func() bool {
-			r, err := c.Score(t.Context(), client.Query{Model: "m0", Products: []uint64{1}, Features: []float32{200, 0}})
-			if err == nil {
-				version = r.ModelVersion
-			}
-			return err == nil
-		})
-		return version
-	}
 	startWorker := func(catalog string) *command {
 		return u.start("worker", "--dispatchers", s.dispatcher.addr("addr"), "--catalog", catalog, "--runs=m0/1")
 	}
 	first := startWorker(u.path("catalog.yaml"))
-	s.await("the version's answer", func() bool { return nextAnswer() == "1" })
+	s.await("the version's answer", func() bool { return s.nextAnswer() == "1" })
 	first.signal(syscall.SIGTERM)
 	first.succeed()
 
@@ -44,7 +49,7 @@ func TestAnEditedStartCommandAnswersInNoVersionsNameUntilItIsAccepted(t *testing
 		t.Fatal(err)
 	}
 	startWorker(u.write("edited.yaml", strings.Replace(string(catalog), `"{version}"`, `"{version}", --scale=2`, 1)))
-	if version := nextAnswer(); version != wire.UnknownVersion {
+	if version := s.nextAnswer(); version != wire.UnknownVersion {
 		t.Fatalf("the edited command answers as version %s", version)
 	}
 	var command []string
@@ -53,8 +58,58 @@ func TestAnEditedStartCommandAnswersInNoVersionsNameUntilItIsAccepted(t *testing
 		return command != nil
 	})
 	s.operate(command[1:]...).succeed()
-	s.await("the version's answer", func() bool { return nextAnswer() == "1" })
+	s.await("the version's answer", func() bool { return s.nextAnswer() == "1" })
 	if status := s.operate("status").succeed(); strings.Contains(status, "accept-config") {
 		t.Errorf("after the word, the status is\n%s", status)
 	}
+}
+
+// Every node that has used the version's digest restarts, and the server with the changed file then reports first.
+func TestARestoreFromBeforeAVersionsFirstLoadKeepsItsConfiguration(t *testing.T) {
+	u := newUser(t)
+	s, _ := newSharedShop(u, "max_count: 4")
+	settings := u.write("first.yaml", strings.TrimSuffix(rentedShop, "}")+", models: [{name: m0}]}")
+	peer, registrar := freeAddr(t), u.start("registrar", "--listen=127.0.0.1:0").addr("addr")
+	var controller *command
+	startCluster := func(flags ...string) {
+		controller = u.start(append([]string{"controller", "--controllers", peer, "--index=0", "--dir", u.path("log"), "--settings", settings, "--registrars", registrar}, flags...)...)
+		s.renter = renter{u, controller.addr("admin"), u.start("dispatcher", "--controllers", peer, "--listen=127.0.0.1:0", "--http=127.0.0.1:0")}
+		u.await("a leader", func() bool { return s.operate("versions").exit() == 0 })
+	}
+	startWorker := func() *command {
+		server, err := mocktriton.Start(mocktriton.Options{Repository: s.repository})
+		if err != nil || server.Load("m0", "") != nil {
+			t.Fatal("the server didn't start: ", err)
+		}
+		t.Cleanup(server.Close)
+		return u.start("worker", "--dispatchers", s.dispatcher.addr("addr"), "--catalog", u.path("catalog.yaml"), "--model", "grpc://"+server.GRPC+"/v2/models/m0")
+	}
+	startCluster("--new-cluster")
+	s.operate("backup", u.path("backup")).succeed()
+	first := startWorker()
+	s.await("the version's answer", func() bool { return s.nextAnswer() == "1" })
+
+	for _, c := range []*command{first, s.dispatcher, controller} {
+		c.signal(syscall.SIGKILL)
+		c.exit()
+	}
+	if err := s.repository.Configure("m0", mocktriton.Config{Bias: 0.5}); err != nil {
+		t.Fatal(err)
+	}
+	u.start("restore", "--dir", u.path("log"), "--force", "--confirm", u.path("backup")).succeed()
+	startCluster()
+	changed := startWorker()
+	s.awaitStatus("the changed file in the status", func(status telemetry.Status, _ telemetry.Type) bool { return len(status.OtherConfigs) == 1 })
+	if version := s.nextAnswer(); version != wire.UnknownVersion {
+		t.Fatalf("the changed file answers as version %s", version)
+	}
+
+	changed.signal(syscall.SIGTERM)
+	changed.succeed()
+	if err := s.repository.Configure("m0", mocktriton.Config{}); err != nil {
+		t.Fatal(err)
+	}
+	startWorker()
+	s.await("the version's answer", func() bool { return s.nextAnswer() == "1" })
+	s.awaitStatus("the end of the alert", func(status telemetry.Status, _ telemetry.Type) bool { return len(status.OtherConfigs) == 0 })
 }

@@ -102,9 +102,7 @@ type ConfigScope struct {
 	Type string
 	// Started says that their workers start their servers.
 	Started bool
-	// OneServer is as in Holdings.
-	OneServer bool
-	// Numbered says that all of a model's versions have one name on that server, and so one configuration.
+	// Numbered says that all of a model's versions have one name on their server, and so one configuration.
 	Numbered bool
 }
 
@@ -114,7 +112,7 @@ type scopeFlag struct {
 }
 
 func (s *ConfigScope) flags() []scopeFlag {
-	return []scopeFlag{{" started", &s.Started}, {" common", &s.OneServer}, {" numbered", &s.Numbered}}
+	return []scopeFlag{{" started", &s.Started}, {" numbered", &s.Numbered}}
 }
 
 func (s ConfigScope) String() string {

@@ -21,8 +21,8 @@ func TestAStartHashCountsEveryArgumentButTheServersPort(t *testing.T) {
 }
 
 func TestAConfigScopeIsReadAsItWasWritten(t *testing.T) {
-	for bits := range 8 {
-		scope := ConfigScope{Type: "gpu", Started: bits&1 != 0, OneServer: bits&2 != 0, Numbered: bits&4 != 0}
+	for bits := range 4 {
+		scope := ConfigScope{Type: "gpu", Started: bits&1 != 0, Numbered: bits&2 != 0}
 		if got := ParseConfigScope(scope.String()); got != scope {
 			t.Errorf("%q is read as %+v", scope, got)
 		}

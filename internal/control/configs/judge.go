@@ -103,7 +103,7 @@ func (j Judge) withStarts(saved Saved) Saved {
 //
 //	Settings: those of every type, unless either server has no call for them
 //	Runtime:  those of its own type
-//	Start:    those of every type, if both workers start a server for one version, or both for all versions
+//	Start:    those of every type, if both workers have started their servers
 //
 // Start may also be that of any type in the catalog at the version's first load, if its own type has none saved.
 func (j Judge) agrees(saved Saved, c Copy) bool {
@@ -111,17 +111,17 @@ func (j Judge) agrees(saved Saved, c Copy) bool {
 	var settings, runtimes, commands []string
 	hasAny := false
 	for text, digests := range saved.byScope(j.Version) {
-		otherScope := wire.ParseConfigScope(text)
+		isOwnType := wire.ParseConfigScope(text).Type == scope.Type
 		for _, text := range digests.All() {
 			other := wire.ParseConfigDigest(text)
 			hasAny = true
 			if other.Settings != wire.NoSettings && digest.Settings != wire.NoSettings {
 				settings = append(settings, other.Settings)
 			}
-			if otherScope.Type == scope.Type {
+			if isOwnType {
 				runtimes = append(runtimes, other.Runtime)
 			}
-			if other.Start != "" && digest.Start != "" && otherScope.OneServer == scope.OneServer {
+			if other.Start != "" && digest.Start != "" {
 				commands = append(commands, other.Start)
 			}
 		}

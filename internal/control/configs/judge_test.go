@@ -38,7 +38,7 @@ func TestALaterDigestIsSavedOnlyIfItAgreesInAllThatCanBeCompared(t *testing.T) {
 		"another type's command":                {"none-tensors-" + cpu, "cpu started", "none-tensors-" + gpu, false},
 		"an edited command on a later type":     {"none-tensors-" + cpu, "gpu started", "none-tensors-" + edited, false},
 		"a server that something else starts":   {"none-tensors-" + cpu, "cpu", "none-tensors", true},
-		"one server for all versions":           {"a-onnx-" + cpu, "cpu started common", "a-onnx-" + edited, true},
+		"one server for all versions":           {"a-onnx-" + cpu, "cpu started numbered", "a-onnx-" + edited, false},
 	} {
 		saved, later := j.Settle(nil, []Report{report("1", "cpu started", c.first)}), report("1", c.scope, c.later)
 		if got := j.admits(saved, later); got != c.want {
@@ -84,7 +84,7 @@ func TestWithNoWordAVersionNeverHasTwoSettingsNorATypeTwoRuntimes(t *testing.T) 
 		for range 6 {
 			var reports []Report
 			for range 1 + random.IntN(3) {
-				reports = append(reports, report("1", pick("cpu", "cpu common", "gpu", "gpu common"), pick("a", "b", "hidden")+pick("-x", "-y")))
+				reports = append(reports, report("1", pick("cpu", "cpu numbered", "gpu", "gpu numbered"), pick("a", "b", "hidden")+pick("-x", "-y")))
 			}
 			saved = j.Settle(saved, reports)
 		}

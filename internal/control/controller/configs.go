@@ -13,7 +13,7 @@ import (
 // followConfigs saves the digests of the machines' configurations, as far as package configs admits them.
 func (l *leader) followConfigs(d *store.Draft) {
 	l.state.ApplyHeardConfigs(d)
-	for reports := l.holdings.UnsavedConfigs(d.Settings().ConfigsOf); len(reports) > 0; {
+	for reports := l.holdings.UnsavedConfigs(d.Settings().ConfigsOf, l.env.Now()); len(reports) > 0; {
 		id := reports[0].ModelID
 		n := slices.IndexFunc(reports, func(r configs.Report) bool { return r.ModelID != id })
 		if n < 0 {
@@ -60,7 +60,7 @@ func (c *Controller) OtherConfigs() []configs.Report {
 	if l == nil {
 		return nil
 	}
-	return slices.DeleteFunc(l.holdings.UnsavedConfigs(s.ConfigsOf), func(r configs.Report) bool {
+	return slices.DeleteFunc(l.holdings.UnsavedConfigs(s.ConfigsOf, l.env.Now()), func(r configs.Report) bool {
 		saved, _ := s.ConfigsOf(r.ModelID)
 		return l.judgeOf(s, r.ModelID).Settle(saved, []configs.Report{r})[r.Key].Has(r.Digest) // the next round saves it
 	})

@@ -20,7 +20,7 @@ func (r *rig) reportConfigs(file *string) {
 	r.edit = func(s *config.Summary) {
 		for i := range s.Holdings {
 			h := &s.Holdings[i]
-			h.ConfigScope, h.Configs = "cpu common numbered", map[string]string{}
+			h.ConfigScope, h.Configs = "cpu numbered", map[string]string{}
 			for _, held := range h.Held {
 				h.Configs[held.String()] = *file
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/sets"
@@ -54,24 +55,41 @@ func (t *Tracker) setSole(m *machine, c configs.Copy) {
 	}
 }
 
-// noteRefusals remembers the digests that a shared machine's copies were refused for, until it has loaded those versions again.
-// Its reports list a failure only while its order lists the version.
-func (m *machine) noteRefusals(h *wire.Holdings) {
-	maps.DeleteFunc(m.refused, func(id, _ string) bool { return h.Configs[id] != "" })
-	for _, f := range h.Failed {
+// refusal is the digest that a shared machine's copy was refused for.
+type refusal struct {
+	digest string
+	at     time.Duration // when it was last reported
+}
+
+// refusalMemory is how long a refusal is remembered once its machine no longer reports it. A machine reports a failure only while its
+// order lists the version, and a rollout that the failure has rolled back must leave the operator time to read the digest.
+const refusalMemory = 10 * time.Minute
+
+// noteRefusals follows a machine's report. A load of the version ends its refusal.
+func (m *machine) noteRefusals(h *wire.Holdings, now time.Duration) {
+	for _, f := range slices.Concat(m.report.Failed, h.Failed) {
 		if f.OtherConfig == "" {
 			continue
 		}
 		if m.refused == nil {
-			m.refused = map[string]string{}
+			m.refused = map[string]refusal{}
 		}
-		m.refused[f.String()] = f.OtherConfig
+		m.refused[f.String()] = refusal{f.OtherConfig, now}
 	}
+	maps.DeleteFunc(m.refused, func(id string, _ refusal) bool { return h.Configs[id] != "" })
+}
+
+// nowAdmits reports whether a machine's copy was refused for a digest that has been saved since. It can then be tried again at once.
+func (t *Tracker) nowAdmits(m *machine, id string) bool {
+	return slices.ContainsFunc(m.report.Failed, func(f wire.LoadFailure) bool {
+		return f.OtherConfig != "" && f.String() == id && !f.Config.Has(f.OtherConfig) &&
+			t.configs[id][wire.ConfigKey(f.Version, m.report.ConfigScope)].Has(f.OtherConfig)
+	})
 }
 
 // UnsavedConfigs returns the configurations that machines have and that aren't saved. For each version, those that serve on a shared
 // machine come first, and then the most common. savedOf returns a version's digests, and whether it is listed.
-func (t *Tracker) UnsavedConfigs(savedOf func(catalog.ModelID) (configs.Saved, bool)) []configs.Report {
+func (t *Tracker) UnsavedConfigs(savedOf func(catalog.ModelID) (configs.Saved, bool), now time.Duration) []configs.Report {
 	found := map[configs.Copy]configs.Report{}
 	add := func(c configs.Copy, machines int, serves bool) {
 		if saved, listed := savedOf(c.ModelID); listed && !saved[c.Key].Has(c.Digest) {
@@ -81,13 +99,20 @@ func (t *Tracker) UnsavedConfigs(savedOf func(catalog.ModelID) (configs.Saved, b
 	for c, machines := range t.soles {
 		add(c, machines, false)
 	}
+	addShared := func(m *machine, name, digest string) {
+		id := catalog.ParseModelID(name)
+		if key := wire.ConfigKey(id.Version, m.report.ConfigScope); !t.configs[name][key].Has(digest) {
+			serves := slices.ContainsFunc(m.report.Held, func(h wire.Model) bool { return h.String() == name })
+			add(configs.Copy{ModelID: id, Key: key, Digest: digest}, 1, serves)
+		}
+	}
 	for _, m := range t.machines {
-		for _, digests := range []map[string]string{m.report.Configs, m.refused} {
-			for name, digest := range digests {
-				id := catalog.ParseModelID(name)
-				if key := wire.ConfigKey(id.Version, m.report.ConfigScope); !t.configs[name][key].Has(digest) {
-					add(configs.Copy{ModelID: id, Key: key, Digest: digest}, 1, slices.ContainsFunc(m.report.Held, func(h wire.Model) bool { return h.String() == name }))
-				}
+		for name, digest := range m.report.Configs {
+			addShared(m, name, digest)
+		}
+		for name, r := range m.refused {
+			if now < r.at+refusalMemory || slices.ContainsFunc(m.report.Failed, func(f wire.LoadFailure) bool { return f.OtherConfig == r.digest }) {
+				addShared(m, name, r.digest)
 			}
 		}
 	}

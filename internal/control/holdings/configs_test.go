@@ -3,6 +3,7 @@ package holdings
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
@@ -16,7 +17,7 @@ func (r *rig) report(machine string, h wire.Holdings) {
 }
 
 func TestANewVersionMustHaveItsSiblingsConfigurationOnlyWhereTheyShareOne(t *testing.T) {
-	for scope, want := range map[string]wire.Digests{"box common numbered": "old", "box common": ""} {
+	for scope, want := range map[string]wire.Digests{"box numbered": "old", "box": ""} {
 		r := newRig("a")
 		r.wanted = []place.Version{{ID: "m/1", Model: "m", MemoryGB: 1, Load: 0.1, Planned: 0.1}, {ID: "m/2", Model: "m", MemoryGB: 1, Planned: 0.1}}
 		r.SetConfigs(map[string]configs.Saved{"m/1": {wire.ConfigKey("1", scope): "old"}})
@@ -31,7 +32,7 @@ func TestANewVersionMustHaveItsSiblingsConfigurationOnlyWhereTheyShareOne(t *tes
 
 // unsaved lists the digests that aren't among some saved ones, in order of preference.
 func (r *rig) unsaved(saved configs.Saved) (digests []string) {
-	for _, report := range r.UnsavedConfigs(func(catalog.ModelID) (configs.Saved, bool) { return saved, true }) {
+	for _, report := range r.UnsavedConfigs(func(catalog.ModelID) (configs.Saved, bool) { return saved, true }, r.now) {
 		digests = append(digests, report.Digest)
 	}
 	return digests
@@ -59,8 +60,29 @@ func TestARefusedConfigurationIsKnownUntilItsMachineLoadsTheVersion(t *testing.T
 	if got := r.unsaved(saved); !slices.Equal(got, []string{"changed"}) {
 		t.Errorf("after the failure it knows of %v", got)
 	}
+	r.now += refusalMemory
+	if got := r.unsaved(saved); len(got) > 0 {
+		t.Errorf("long after the failure it knows of %v", got)
+	}
+	r.now = 0
 	r.report("a", wire.Holdings{ConfigScope: "cpu", Configs: map[string]string{"m/1": "first"}})
 	if got := r.unsaved(saved); len(got) > 0 {
 		t.Errorf("after a load it knows of %v", got)
+	}
+}
+
+func TestARefusedCopyIsTriedAgainAsSoonAsItsConfigurationIsAccepted(t *testing.T) {
+	r := newRig("a")
+	r.SetConfigs(map[string]configs.Saved{"m/1": {"1 cpu": "first"}})
+	r.report("a", wire.Holdings{ConfigScope: "cpu"})
+	order := r.round(0)[0].Order
+	r.report("a", wire.Holdings{ConfigScope: "cpu", Order: order, Failed: []wire.LoadFailure{{Wanted: order.Versions[0], OtherConfig: "changed"}}})
+	clears := func(orders []config.Order) bool { return len(orders) > 0 && len(orders[0].Versions) == 0 }
+	if clears(r.round(time.Second)) {
+		t.Error("it is tried again with nothing changed")
+	}
+	r.SetConfigs(map[string]configs.Saved{"m/1": {"1 cpu": "changed first"}})
+	if orders := r.round(time.Second); !clears(orders) {
+		t.Errorf("after the word, the orders are %v", orders)
 	}
 }

@@ -59,7 +59,7 @@ type machine struct {
 	// pinned is the one version of a machine that isn't shared. In a shared pool it serves that, gets no order, and counts as leaving.
 	pinned                    *catalog.ModelID
 	sole                      configs.Copy
-	refused                   map[string]string // see noteRefusals
+	refused                   map[string]refusal // by version
 	machineType               string
 	report                    wire.Holdings
 	order                     wire.Order // the latest, which the report may not show yet
@@ -122,7 +122,7 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 			m.failedAt = now
 		}
 		m.noteLosses(&h.Holdings, now)
-		m.noteRefusals(&h.Holdings)
+		m.noteRefusals(&h.Holdings, now)
 		t.noteProofs(&h)
 		t.noteCrashes(&m.report, &h, now)
 		t.noteTries(m, &h.Holdings, now)

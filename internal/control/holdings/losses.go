@@ -56,6 +56,9 @@ func (m *machine) noteLoss(id string, l loss) {
 
 // retryAt returns when a machine's failed copy of a version is due for another try.
 func (t *Tracker) retryAt(m *machine, id string) time.Duration {
+	if t.nowAdmits(m, id) {
+		return 0
+	}
 	if r, retried := m.retries[id]; retried {
 		return r.here
 	}

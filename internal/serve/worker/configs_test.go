@@ -47,3 +47,21 @@ func TestACopyServesOnlyOnceItsOrderHasNamedItsConfiguration(t *testing.T) {
 		t.Errorf("the failure gives the digest %q, so the operator can't accept it", found)
 	}
 }
+
+func TestAMachineWhoseEveryCopyIsRefusedHoldsUpARollingRestart(t *testing.T) {
+	l := new(statingLoader)
+	s := store{loader: l, inUse: func(uint64) bool { return false }, changed: func() {}}
+	for i, saved := range []wire.Digests{"other", "", "mine other"} {
+		o := wire.Order{Number: uint64(i + 1)}
+		if saved != "" {
+			o.Versions = []wire.Wanted{{Name: "m", Version: "1", Config: saved, ConfigSaved: true}}
+		}
+		s.follow(o)
+		for ; len(l.pending) > 0; l.pending = l.pending[1:] {
+			l.pending[0]()
+		}
+		if s.warm != saved.Has("mine") {
+			t.Errorf("with the digests %q, it is warm: %v", saved, s.warm)
+		}
+	}
+}

@@ -45,6 +45,7 @@ type store struct {
 	failed  []wire.LoadFailure
 	calling bool // an Unload is under way, or a Load that isn't overdue
 	warm    bool // an order has been carried out to its end
+	refused bool // a copy has been refused for its configuration
 }
 
 type loaded struct {
@@ -166,7 +167,7 @@ func (s *store) fail(v wire.Wanted, cause error) {
 		f := wire.LoadFailure{Wanted: v, Reason: wire.ErrorText(cause.Error())}
 		f.Crashed, f.Absent = errors.Is(cause, ErrCrashedServer), errors.Is(cause, ErrAbsent)
 		other, _ := errors.AsType[OtherConfigError](cause)
-		f.OtherConfig = string(other)
+		f.OtherConfig, s.refused = string(other), s.refused || other != ""
 		inLoad := s.loading.Key() == v.Key() || slices.ContainsFunc(s.overdue, func(o wire.Wanted) bool { return o.Key() == v.Key() })
 		switch {
 		case !inLoad || f.Absent || errors.Is(cause, ErrUnfit):
@@ -234,6 +235,9 @@ func (s *store) loadNext() {
 		}
 	}
 	awaitsWord := slices.ContainsFunc(s.held, func(v loaded) bool { return v.unconfirmed })
+	if s.refused && len(s.held) == 0 { // so a rolling restart with an edited command stops at its first machine
+		return
+	}
 	s.warm = s.warm || (s.order.Number > 0 && len(s.overdue) == 0 && !awaitsWord)
 }
 

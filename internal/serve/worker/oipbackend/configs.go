@@ -56,7 +56,7 @@ func (m *Model) metadataHash() string {
 // ConfigScope implements worker.ConfigReader.
 func (l *loader) ConfigScope() string {
 	t := l.machine.Type
-	return wire.ConfigScope{Type: t.Family(), Started: len(t.Start) > 0, OneServer: l.hasOneServer(), Numbered: l.sharesConfigs()}.String()
+	return wire.ConfigScope{Type: t.Family(), Started: len(t.Start) > 0, Numbered: l.sharesConfigs()}.String()
 }
 
 // ConfigDigest implements worker.ConfigReader.
