@@ -5,81 +5,51 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/blame"
 	"larkspur/internal/serve/match"
 )
 
-// A control is a probe with a caller's rows that the version has scored, which the worker changes slightly so that no cache has them.
-// A witness that scores it is well (verdict.go). Neither a trial batch nor another caller's query shows that, since a sick server may
-// answer those from a cache.
-const (
-	// A version keeps the rows of one part for controls. It takes newer ones every specimenEvery, and much smaller ones at once.
-	specimenEvery = time.Second
-	// specimenLasts is how long rows show that some machine of the version is well.
-	specimenLasts = time.Minute
-	// Rows of over usualSpecimenBytes are renewed as much more seldom, and all versions together keep at most mostLargeSpecimens of those.
-	usualSpecimenBytes, mostLargeSpecimens = 1 << 20, 64 << 20
-)
-
-// specimen is the rows for a version's controls.
-type specimen struct {
-	rows    wire.Rows // with a Count of 0 if there are none
-	bytes   int
-	unsplit bool
-	at      time.Duration
-}
-
-func (s *specimen) isFresh(now time.Duration) bool {
-	return s.rows.Count > 0 && now-s.at <= specimenLasts
-}
-
-// noteSpecimen offers a part that has just been scored to its version.
+// noteSpecimen offers a part that has just been scored to its version, for its controls. See blame.Specimen.
 func noteSpecimen(now time.Duration, p match.Part) {
 	q := owner(p)
-	s := &q.version.specimen
-	if s.rows.Count > 0 && now-s.at < specimenEvery*time.Duration(1+s.bytes/usualSpecimenBytes) && 2*p.Count > s.rows.Count {
+	if !q.version.specimen.Wants(now, p.Count) {
 		return
 	}
-	rows := appendRows(nil, p)[0]
-	if size := rows.PayloadBytes(); size <= usualSpecimenBytes || size+q.d.policy.largeSpecimens(q.version) <= mostLargeSpecimens {
-		rows.MoveTo(make([]byte, size))
-		*s = specimen{rows, size, isWholeList(p), now}
-	}
+	q.version.specimen.Keep(now, appendRows(nil, p)[0], isWholeList(p), func() (others int) {
+		for _, v := range q.d.policy.list {
+			if v != q.version {
+				others += v.specimen.LargeBytes()
+			}
+		}
+		return others
+	})
 }
 
-func (vs *versions) largeSpecimens(except *version) (bytes int) {
-	for _, v := range vs.list {
-		if v != except && v.specimen.bytes > usualSpecimenBytes {
-			bytes += v.specimen.bytes
+// Control sends a control to the first to be free of the witnesses that need one. It needn't wait for a confined tenant's slot: the
+// rejections that call for controls have waited, and a machine runs one at a time.
+func (a accused) Control(witnesses []blame.Witness) bool {
+	var untested []patient
+	for _, x := range witnesses {
+		if p := x.Owner.(patient); p.h.serving && !x.HasHadControl() {
+			untested = append(untested, p)
 		}
 	}
-	return bytes
-}
-
-// awaitsControl reports whether one of the witnesses runs a control. It sends one to the first to be free of those that need it, if there is time.
-func (q *query) awaitsControl(now time.Duration, witnesses []witness) bool {
-	untested := slices.DeleteFunc(slices.Clone(witnesses), func(x witness) bool { return !x.h.serving || x.hasHadControl() })
-	if slices.ContainsFunc(untested, witness.runsControl) {
+	if slices.ContainsFunc(untested, patient.runsControl) {
 		return true
 	}
-	slices.SortStableFunc(untested, func(a, b witness) int { return cmp.Compare(a.w.machine.FreeAt(now), b.w.machine.FreeAt(now)) })
-	for _, x := range untested {
-		if s := &x.h.version.specimen; s.rows.Count > 0 && max(now, x.w.machine.FreeAt(now))+x.w.predict(x.h, s.rows.Count) < q.Deadline {
-			x.sendControl(now, s)
+	freeAt := func(p patient) time.Duration { return p.w.machine.FreeAt(a.now) }
+	slices.SortStableFunc(untested, func(x, y patient) int { return cmp.Compare(freeAt(x), freeAt(y)) })
+	for _, p := range untested {
+		if s := &p.h.version.specimen; s.Products() > 0 && max(a.now, freeAt(p))+p.w.predict(p.h, s.Products()) < a.q.Deadline {
+			p.w.sendProbe(a.now, p.h, s.Products(), s.Control()).control = true
+			p.w.freed(a.now)
+			p.w.watch()
 			return true
 		}
 	}
 	return false
 }
 
-func (x witness) runsControl() bool {
-	return slices.ContainsFunc(x.w.batches, func(b *batch) bool { return b.control && b.holding == x.h })
-}
-
-// sendControl needn't wait for a confined tenant's slot. The rejections that call for controls have waited, and a machine runs one at a time.
-func (x witness) sendControl(now time.Duration, s *specimen) {
-	b := x.w.sendProbe(now, x.h, s.rows.Count, &wire.Batch{Control: true, Unsplit: s.unsplit, Parts: []wire.Rows{s.rows}})
-	b.control = true
-	x.w.freed(now)
-	x.w.watch()
+func (p patient) runsControl() bool {
+	return slices.ContainsFunc(p.w.batches, func(b *batch) bool { return b.control && b.holding == p.h })
 }

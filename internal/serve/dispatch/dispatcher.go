@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/alarm"
+	"larkspur/internal/serve/dispatch/blame"
 	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/modelconfig"
@@ -76,6 +77,7 @@ type Dispatcher struct {
 	batches batchPool
 	alarms  alarm.Wheel
 	relay   relay
+	blame   *blame.Memory
 	configs *modelconfig.Fetcher // nil until one is asked for
 	// unplaced has the queries that wait for a machine, and until the next review, those that have stopped waiting.
 	unplaced []*query
@@ -108,6 +110,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	}
 	d := &Dispatcher{env: env, opts: opts, types: map[string]*catalog.Type{}, cutProfiles: map[cutProfile]*catalog.Type{}, matchAt: node.Never}
 	d.policy = &versions{d: d}
+	d.blame = blame.NewMemory(env, d.peerAddrs)
 	d.network = health.NewNetwork()
 	addr, err := env.Listen(opts.Listen, d.accept)
 	if err != nil {

@@ -19,6 +19,10 @@ func (d *Dispatcher) drain(names []string) {
 			d.draining[w.config.Name] = true
 		}
 	}
+	d.reconsiderAll()
+}
+
+func (d *Dispatcher) reconsiderAll() {
 	for _, w := range d.workers {
 		w.reconsider()
 	}

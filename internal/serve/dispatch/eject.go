@@ -21,7 +21,7 @@ func (w *worker) noteResult(now time.Duration, b *batch, end wire.BatchEnd) {
 	probe, onContent := len(b.parts) == 0, end == wire.Rejected || end == wire.Erred
 	switch {
 	case b.control: // which ejects no machine, since the rows may have become invalid on all
-		b.holding.lastControl, b.holding.controlEnd = b.id, end
+		b.holding.record.EndControl(b.id, end)
 	case b.copy && onContent:
 		w.failedCopy(now, b.holding)
 	case onContent && !probe: // whether this is the machine's fault shows only if another scores the query

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/blame"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/retry"
 )
@@ -25,10 +26,9 @@ type setback struct {
 	// struckOn is the machine that last failed on it alone. It is nil if that was in another cell, if that machine has scored it
 	// since, or if only a slice may have been at fault.
 	struckOn *worker
-	// inherited is the strike that it came with. If it is accused, its witnesses must be shown to be well. See verdict.go.
-	inherited            wire.Strike
-	accused, fullHearing bool
-	witnesses            []witness
+	// accused says that its strikes would make it invalid, if its trial shows that its witnesses are well.
+	accused bool
+	trial   blame.Trial
 	// repeatedOn has failed on it twice, which counted as once. The query then waits for another machine. See lone.go.
 	repeatedOn *worker
 	// failedOn is a machine that failed on it through a fault of its own.
@@ -51,7 +51,7 @@ func (q *query) troubled() *setback {
 
 // inherit gives a query the strike that it has had in the cell which passed it on.
 func (q *query) inherit(s wire.Strike) {
-	q.troubled().inherited = s
+	q.troubled().trial.Inherited = s
 	if s == wire.StrikeCrashed {
 		q.setback.suspicion = retry.SuspectOf(retry.Elsewhere)
 	} else {
@@ -61,7 +61,7 @@ func (q *query) inherit(s wire.Strike) {
 
 // forgetStrikes is for a query that starts again on another version, of which its own version's word says nothing.
 func (s *setback) forgetStrikes() {
-	s.strikes, s.struckOn, s.accused, s.witnesses = retry.Strikes{}, nil, false, nil
+	s.strikes, s.struckOn, s.accused, s.trial.Witnesses = retry.Strikes{}, nil, false, nil
 }
 
 // unscored handles the parts of a batch that has ended without scores.
@@ -212,7 +212,9 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	}
 	step := s.strikes.Judge(f)
 	if step != retry.Stale && f.AsSent && f.Strike == wire.StrikeRejected {
-		s.witnesses = append(s.witnesses, witness{patient{w, b.holding}, w.d.batches.last, r.Unfit})
+		s.trial.Witnesses = append(s.trial.Witnesses, blame.Witness{
+			Name: w.config.Name, Record: &b.holding.record, Since: w.d.batches.last, Unfit: r.Unfit, Owner: patient{w, b.holding},
+		})
 	}
 	if r.HungUp && w.endsAtHangUp(now, b, q) {
 		step = retry.ModelError
@@ -233,7 +235,7 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	case retry.Stale:
 		w.retryUnlessCopied(now, p)
 	case retry.Invalid:
-		if len(q.version.machines) >= leastWitnesses {
+		if len(q.version.machines) >= blame.LeastWitnesses {
 			s.wasted += max(0, r.Finished-r.Started) // for the third
 		}
 		q.billSender(now) // at once, or its sender's next queries would be let in meanwhile
@@ -273,9 +275,9 @@ func (q *query) settleStrikes(now time.Duration) {
 	struckOn := q.setback.struckOn
 	if q.cause == scored && struckOn != nil {
 		struckOn.overrule(now, q.version.model)
-		for _, x := range q.setback.witnesses {
-			if x.w != struckOn {
-				x.w.overrule(now, q.version.model)
+		for _, x := range q.setback.trial.Witnesses {
+			if w := x.Owner.(patient).w; w != struckOn {
+				w.overrule(now, q.version.model)
 			}
 		}
 		return

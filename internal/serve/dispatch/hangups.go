@@ -67,8 +67,8 @@ func (w *worker) scatter(now time.Duration, b *batch) {
 // server ran nothing else, unless a single server has hung up twice and there may be another.
 func (w *worker) endsAtHangUp(now time.Duration, b *batch, q *query) bool {
 	s := q.setback
-	again := w.hangsUpAgain(now, b, q) || (b.alone && s.inherited == wire.StrikeErred)
-	if again && b.alone && (s.inherited == wire.StrikeErred || s.hangUp.on.config.Name != w.config.Name || w.knownAlone(now, q.version.model)) {
+	again := w.hangsUpAgain(now, b, q) || (b.alone && s.trial.Inherited == wire.StrikeErred)
+	if again && b.alone && (s.trial.Inherited == wire.StrikeErred || s.hangUp.on.config.Name != w.config.Name || w.knownAlone(now, q.version.model)) {
 		q.condemn(now, w)
 	}
 	return again
@@ -77,6 +77,6 @@ func (w *worker) endsAtHangUp(now time.Duration, b *batch, q *query) bool {
 // condemn remembers a query as one that has crashed two servers, though a supervisor had each back before its worker could see it gone.
 func (q *query) condemn(now time.Duration, last *worker) {
 	on := retry.Machine{Name: last.config.Name, Since: now}
-	q.d.policy.lane.crashes.Note(now, retry.Crash{Content: q.content(q.rows()), Arrived: q.Arrived, On: on, First: retry.Elsewhere, How: retry.Crashed})
-	q.d.tellPeersSoon(now)
+	q.d.blame.Crashes.Note(now, retry.Crash{Content: q.content(q.rows()), Arrived: q.Arrived, On: on, First: retry.Elsewhere, How: retry.Crashed})
+	q.d.blame.TellSoon(now)
 }

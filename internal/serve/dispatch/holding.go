@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/blame"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/outlier"
 )
@@ -33,11 +34,11 @@ type holding struct {
 	owed     float64  // and to what it is owed
 	costing
 
-	debut        *debut // nil unless the machine's versions share a server
+	debut        *blame.Debut // nil unless the machine's versions share a server
 	orderedDebut wire.Debut
 
 	ejection outlier.State // for failed batches
-	sickness
+	record   blame.Record
 }
 
 // holdings is what a dispatcher knows of the versions on a machine.
@@ -53,7 +54,7 @@ type holdings struct {
 	untold   bool       // the controllers haven't had reported
 
 	usualStrength float64 // before its latest load
-	downfall      downfall
+	downfall      blame.Downfall
 }
 
 func (h *holdings) holdOnly(m wire.Model) {

@@ -7,7 +7,6 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
-	"larkspur/internal/serve/retry"
 )
 
 // A query that has failed alone, or that a server has gone down under, runs again only in the retry lane. The lane's batches
@@ -21,17 +20,11 @@ const (
 	maxCandidates = 64
 )
 
-// lane is a cell's state for the failures of its models.
+// lane is the work that failures of a cell's models have left.
 type lane struct {
 	waiting      []match.Part
-	crashes      retry.Crashes
-	toldAt       time.Duration     // when the other dispatchers were last told of crashes
-	telling      bool              // they are about to be
 	confined     map[slotShare]int // open batches
 	awaitingCopy []patient         // see sick.go
-	sightings    sightings         // see lone.go
-	debuts       map[uint64]*debut // by version; see debut.go
-	untoldDebuts wire.Debuts
 }
 
 func (q *query) inLane() bool {

@@ -1,51 +1,24 @@
 package dispatch
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/blame"
 )
 
-// One machine's word counts twice against a query only if that machine is known to be its version's only one. Otherwise a sick
-// server would call good queries invalid whenever the well one was paused, or in a cell that is cut off. See journal/two-strikes.md.
-
-// missedFor is how long a version is still taken to have a machine that has gone from sight.
-const missedFor = time.Minute
-
-// sighting is a machine of a version in this cell, or else another cell that has some.
-type sighting struct {
-	model         wire.Model
-	machine, cell string
-}
-
-// sightings holds when each machine was last known to serve. It outlasts a version's state, which goes with its last machine.
-type sightings map[sighting]time.Duration
-
-func (l *lane) sight(now time.Duration, model wire.Model, machine string) {
-	l.noteSighting(now, sighting{model: model, machine: machine})
-}
-
-func (l *lane) noteSighting(now time.Duration, s sighting) {
-	if l.sightings == nil {
-		l.sightings = sightings{}
-	}
-	l.sightings[s] = now
-}
+// This file works out whether a version has any machine but those that have failed a query. See blame.Sightings.
 
 // reviewSightings forgets the old ones, and notes which versions with few machines here have others in other cells.
 func (vs *versions) reviewSightings(now time.Duration) {
 	d := vs.d
-	maps.DeleteFunc(vs.lane.sightings, func(s sighting, at time.Duration) bool {
-		mayBeCutOff := s.cell != "" && d.relay.router != nil && d.relay.missesSome() // a firewall can refuse connections too
-		return now-at > missedFor && !mayBeCutOff
-	})
+	d.blame.Sightings.Forget(now, d.relay.router != nil && d.relay.missesSome()) // a firewall can refuse connections too
 	for _, v := range vs.list {
 		if v.hasFewServers() && d.relay.router != nil {
 			cells := d.relay.router.CellsWith(v.target())
-			for _, cell := range cells[:min(len(cells), leastWitnesses-1)] { // more would change no verdict
-				vs.lane.noteSighting(now, sighting{model: v.model, cell: cell})
+			for _, cell := range cells[:min(len(cells), blame.LeastWitnesses-1)] { // more would change no verdict
+				d.blame.Sightings[blame.Sighting{Model: v.model, Cell: cell}] = now
 			}
 		}
 	}
@@ -53,26 +26,18 @@ func (vs *versions) reviewSightings(now time.Duration) {
 
 // knownAlone reports whether no other machine can be running one of the worker's versions.
 func (w *worker) knownAlone(now time.Duration, model wire.Model) bool {
-	return w.d.reachesAllCells() && w.d.hasNoOther(now, model, func(s sighting) bool { return s.machine == w.config.Name })
+	return w.d.reachesAllCells() && w.d.hasNoOther(now, model, func(s blame.Sighting) bool { return s.Machine == w.config.Name })
 }
 
 // hasNoOther reports whether every machine of a version that is attached, or has been sighted, has been asked.
 // A machine that has been overruled doesn't count, since its word would add nothing.
-func (d *Dispatcher) hasNoOther(now time.Duration, model wire.Model, asked func(sighting) bool) bool {
+func (d *Dispatcher) hasNoOther(now time.Duration, model wire.Model, asked func(blame.Sighting) bool) bool {
 	attached := func(o *worker) bool {
 		h := o.holdingNamed(model)
 		hasServed := h != nil && h.version != nil
-		return hasServed && !asked(sighting{machine: o.config.Name}) && !o.left && h.credible(now)
+		return hasServed && !asked(blame.Sighting{Machine: o.config.Name}) && !o.left && h.record.Credible(now)
 	}
-	if slices.ContainsFunc(d.workers, attached) {
-		return false
-	}
-	for s := range d.policy.lane.sightings {
-		if sameName(s.model, model) && !asked(s) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(d.workers, attached) && d.blame.Sightings.AllAsked(model, asked)
 }
 
 // reachesAllCells reports whether every other dispatcher that runs is in reach.
@@ -88,5 +53,5 @@ func (w *worker) repeatsItself(now time.Duration, s *setback, model wire.Model) 
 
 // hasFewServers reports whether the version has machines here, but too few for a verdict on a query.
 func (v *version) hasFewServers() bool {
-	return v.model.Real && len(v.machines) > 0 && len(v.machines) < leastWitnesses
+	return v.model.Real && len(v.machines) > 0 && len(v.machines) < blame.LeastWitnesses
 }

@@ -30,14 +30,15 @@ func (vs *versions) servesNamed(m wire.Model) bool {
 
 // hasScoredLately reports whether a version or a namesake has rows for a control.
 func (vs *versions) hasScoredLately(now time.Duration, m wire.Model) bool {
-	return slices.ContainsFunc(vs.list, func(v *version) bool { return sameName(v.model, m) && v.specimen.isFresh(now) })
+	return slices.ContainsFunc(vs.list, func(v *version) bool { return sameName(v.model, m) && v.specimen.IsFresh(now) })
 }
 
 // sendToAnother sends a part that has failed alone to one of the cell's machines that hasn't failed it. It reports whether there is such
 // a machine, and whether the part has gone.
 func (q *query) sendToAnother(now time.Duration, p match.Part) (found, sent bool) {
 	v, s := q.version, q.setback
-	unasked := func(v *version) []*worker { return slices.DeleteFunc(v.candidates(s.struckOn), s.hasRejected) }
+	hasRejected := func(w *worker) bool { return s.trial.HasWitness(w.config.Name) }
+	unasked := func(v *version) []*worker { return slices.DeleteFunc(v.candidates(s.struckOn), hasRejected) }
 	others := unasked(v)
 	for _, namesake := range q.d.policy.list {
 		if len(others) == 0 && namesake != v && isWholeList(p) && sameName(namesake.model, v.model) {
@@ -58,6 +59,6 @@ func (q *query) sendToAnother(now time.Duration, p match.Part) (found, sent bool
 		return true, false
 	}
 	parts := []match.Part{p}
-	credible := slices.DeleteFunc(slices.Clone(others), func(w *worker) bool { return !w.servingAs(v).credible(now) })
+	credible := slices.DeleteFunc(slices.Clone(others), func(w *worker) bool { return !w.servingAs(v).record.Credible(now) })
 	return true, q.d.sendToEarliest(now, parts, credible, alone) || q.d.sendToEarliest(now, parts, others, alone)
 }

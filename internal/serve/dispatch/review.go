@@ -68,7 +68,7 @@ func (d *Dispatcher) review() {
 	d.reviewWaiting(now)
 	d.placeAgain(now)
 	d.policy.tellServed()
-	d.policy.lane.crashes.Sweep(now)
+	d.blame.Crashes.Sweep(now)
 	d.reviewWariness(span)
 	d.reviewCongestion()
 	d.reviewDemand(span)

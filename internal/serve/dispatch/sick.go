@@ -9,34 +9,16 @@ import (
 	"larkspur/internal/serve/match"
 )
 
-// A server that has lost a store or a device may fail callers' queries, and still score its trial batch. Such a machine is
-// sick. The only proof is that it fails rows which another machine scores, which overrules it. That comes from a query's retry,
-// or else from a copy: a probe with rows that another machine has just scored. See journal/bugs/one-sick-machine.md.
-const (
-	// overruledFor is how long retries go to other machines first.
-	overruledFor = time.Minute
-	// checkEvery bounds the copies that a machine in service gets.
-	checkEvery = time.Second
-	// copyWait is how long an ejected machine's probe waits for a query to copy.
-	copyWait = 5 * time.Second
-)
+// This file sends copies to machines that may be sick. See blame.Record.
 
-// sickness is what a dispatcher knows of a machine's version that has failed queries.
-type sickness struct {
-	overruledUntil, checkAfter time.Duration
-	// lastControl is the ID of its latest control that has ended, and controlEnd is how.
-	lastControl uint64
-	controlEnd  wire.BatchEnd
-}
+// copyWait is how long an ejected machine's probe waits for a query to copy.
+const copyWait = 5 * time.Second
 
-// patient is a machine that waits for a copy in one of its versions.
+// patient is a machine that may be sick in one of its versions.
 type patient struct {
 	w *worker
 	h *holding
 }
-
-// credible reports whether no other machine has lately scored a query that this one failed.
-func (s *sickness) credible(now time.Duration) bool { return now >= s.overruledUntil }
 
 // overrule notes that another machine has scored a query of that version which this one failed.
 func (w *worker) overrule(now time.Duration, m wire.Model) {
@@ -44,7 +26,7 @@ func (w *worker) overrule(now time.Duration, m wire.Model) {
 	if w.left || h == nil {
 		return
 	}
-	h.overruledUntil = now + overruledFor
+	h.record.Overrule(now)
 	w.noteOutcome(now, h, false, true)
 	if h.ejection.Ejected() {
 		w.awaitCopy(h)
@@ -56,7 +38,7 @@ func (w *worker) overrule(now time.Duration, m wire.Model) {
 // check has a copy sent to a machine whose failure has had no second try. The failed query itself can't be sent to another
 // for that: its server may yet be dying of it.
 func (w *worker) check(now time.Duration, m wire.Model) {
-	if h := w.holdingNamed(m); m.Real && h != nil && now >= h.checkAfter {
+	if h := w.holdingNamed(m); m.Real && h != nil && h.record.MayCheck(now) {
 		w.awaitCopy(h)
 	}
 }
@@ -69,7 +51,7 @@ func (w *worker) awaitCopy(h *holding) {
 
 // failedCopy ejects a version that has failed a copy. Only another copy can show that it is cured.
 func (w *worker) failedCopy(now time.Duration, h *holding) {
-	h.overruledUntil = now + overruledFor
+	h.record.Overrule(now)
 	w.eject(now, h)
 	w.awaitCopy(h)
 }
@@ -98,7 +80,8 @@ func (w *worker) sendCopy(now time.Duration, h *holding, p match.Part) {
 		rows[0] = tensor.Undivided(rows[0])
 	}
 	b := w.sendProbe(now, h, p.Count, &wire.Batch{Unsplit: isWholeList(p), Parts: rows})
-	b.copy, h.checkAfter = true, now+checkEvery
+	b.copy = true
+	h.record.SentCopy(now)
 	w.freed(now)
 	w.watch()
 }

@@ -70,9 +70,9 @@ func (q *query) suspect(now time.Duration, w *worker, how retry.Loss, verdict ca
 	if !counts {
 		return
 	}
-	crashes, content := &d.policy.lane.crashes, q.content(q.rows())
+	crashes, content := &d.blame.Crashes, q.content(q.rows())
 	crashes.Note(now, retry.Crash{Content: content, Arrived: q.Arrived, On: lost, First: first, How: how, Silent: now - w.pulse.Heard()})
-	d.tellPeersSoon(now)
+	d.blame.TellSoon(now)
 	if first == (retry.Machine{}) {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/blame"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/match/flow"
 	"larkspur/internal/serve/match/whole"
@@ -35,11 +36,10 @@ type version struct {
 	slots     int               // that those have
 	capacity  float64           // products a second, by their profiles
 	rating    share.Rating      // see short.go
-	debut     *debut
-	specimen  specimen // see control.go
-	calls     *calls   // nil unless it is real
-	// hearingsPaidAt is when its full hearings so far are within their ration. See verdict.go.
-	hearingsPaidAt time.Duration
+	debut     *blame.Debut
+	specimen  blame.Specimen
+	calls     *calls // nil unless it is real
+	hearings  blame.Hearings
 	// usualBytes is for each product, over usualBatches. See bulk.go.
 	usualBytes   float64
 	usualBatches int
@@ -207,8 +207,8 @@ func (vs *versions) remove(w *worker, h *holding) {
 	v := h.version
 	v.machines, v.capacity = remove(v.machines, w), v.capacity-h.profiled
 	v.slots -= w.machine.Type.Slots
-	if now := vs.d.env.Now(); v.model.Real && h.credible(now) {
-		vs.lane.sight(now, v.model, w.config.Name)
+	if now := vs.d.env.Now(); v.model.Real && h.record.Credible(now) {
+		vs.d.blame.Sightings[blame.Sighting{Model: v.model, Machine: w.config.Name}] = now
 	}
 	v.Remove(w.machine)
 	vs.wake(v)
