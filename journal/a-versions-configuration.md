@@ -51,6 +51,8 @@ Such a machine starts its server by itself, so a replacement reads the changed f
 
 ## Four ways round the first design
 
+This section tells of the second design. [The third](#one-rule-for-every-machine) has since replaced `own_config` and the digest for each protocol.
+
 An independent check played these on real processes, with a stand-in whose scores are multiplied by a parameter. Each row is one run, and "wrong" counts the answers that named version 1 and held the changed scores.
 
 | trigger | wrong at first | wrong now |
@@ -106,9 +108,67 @@ An unshared machine first served at once, so that a pool could start while no le
 - A cluster with no list of models forgot a version's digest as soon as no machine ran it, and again at its first rollout. Servers that went back to an old version gave it the new one's file, under its old name. It now keeps 64 digests, and the rollout carries them over.
 - The digest depended on the order of the inputs and outputs. Triton's own tests of a completed configuration accept several orders (`qa/L0_model_config`), so two servers with equal files could have been told apart. The order now counts only for PyTorch, which can bind tensors by place.
 
+## One rule for every machine
+
+The second design left cases that it argued had no fix. A second check played them on real processes, and found both arguments too wide.
+
+| trigger | answers that named the version with other scores |
+| --- | --- |
+| a backup from before the version's first load is restored, and a server with a changed file reports first | 57 |
+| a machine of the same type has a changed file, and calls its server by gRPC beside one that uses REST | 137 of 321, and on shared machines 110 |
+| an unshared Triton with a changed file refuses `/config` | 118 of 261 |
+| an argument of the catalog's `start` command changes, and the host restarts | 121 of 121 |
+
+They had one cause: whatever the leader couldn't compare, it took on trust. The rule now is the reverse. **After a version's first digest, another is saved only if it agrees with the saved ones, or the operator accepts it.** `control/configs` has it, for shared machines and others alike.
+
+A digest has three parts, since each can be compared among other machines:
+
+| part | compared with | why not with more |
+| --- | --- | --- |
+| the settings | every type | |
+| the runtime: `backend`, `platform`, `runtime`, `optimization`, or with no configuration the metadata | its own type | TensorRT on GPUs beside ONNX on CPUs is the usual mixed pool, and its first start must need no word |
+| the `start` command | every machine that ran one, and the catalog's commands at the first load | a server that something else starts has none to show |
+
+The second design had rejected comparing `parameters` across backends, since each backend has its own and sound pools would be refused. That is true, and is now the price: such a pool needs the operator's word once.
+
+### The operator's word
+
+| option | outcome |
+| --- | --- |
+| `own_config=true` in a type's URL | deleted. It was given before the file existed, so it covered every later edit too |
+| a word that replaces the saved digest | not built. After a harmless edit of `start`, it would stop all the old machines at once |
+| a word for each version | not enough. A pool whose types differ on purpose would have each rollout rolled back once |
+| **a word that adds one digest, and holds for later versions with the same two** | built. A digest leaves out the model's name and version, so unchanged files keep theirs |
+
+The word names the digest, so it can't accept something that changed after the operator looked. A refused copy first waited out its minute after the word. It is now tried at once, and answered 0.26 s later on real processes.
+
+### One digest for both protocols
+
+The worker now turns the gRPC message into the JSON that REST gives, by a table of Triton's fields, and hashes that. This deleted the second hashing routine. The field numbers were checked against the descriptor in `tritonclient`.
+A field that the table lacks counts as bytes, so it errs towards a refusal. Generated code for Triton's whole schema would have had the same gap at each new field.
+
+### A restore
+
+| option | outcome |
+| --- | --- |
+| each dispatcher says which of its machines it has vouched for | not built. It fails once the dispatchers have restarted, which is when a restore is most likely |
+| after any restore, a version with no digest waits for the operator | not built. A model with no list of versions would need a word for every version from then on |
+| **the digests are a fact that every informant tells** | built. A folder, a dispatcher and a registrar's keepsake all carry them, and a late one overrides what the leader has settled meanwhile |
+
+Until the restore is confirmed, only a shared copy that still serves gives a version its first digest. If no informant knows what ran, the machines must all agree. A disagreement is saved, so the death of the one right machine doesn't end it.
+
+**Cost.** A keepsake grows by about 60 bytes for each real version and type, and the registrars write it with each saved change. A machine whose server states no configuration now also waits about a second if it is the first of its type and version. A harmless edit of `start`, such as a log level, needs the word, and so do two workers of one type whose commands differ in more than the port. A restricted Triton is asked after each batch, and refuses each time: two chance refusals used to turn the check off for good.
+
+### The read after each batch
+
+It stays on the batch's path. Scores are safe only if the configuration was the same at some moment after they were computed, and no answer of Triton's says which one it used. A read beside the call, or a periodic one, may come before the change.
+The gRPC path now keeps the digest of the last message, as REST did. That wasn't measured, and helps only if the server encodes its maps in the same order each time.
+
 ## What is left
 
-**KServe and MLServer show no settings.** Their calls give a model's name, versions, platform and tensors, and MLServer's also its content type, but none gives the arguments or the settings file that it was loaded with. That is from their source: neither was run. The worker can't read the file itself, since the URL doesn't say where it is, and it may be in another container. What remains is to judge the settings by the answers. A prototype took the hash of the answer to a fixed request as the digest, on unshared machines:
+**Settings that no call shows, and that aren't in a command which the worker runs.** Those are a settings file of KServe or MLServer, the file of a Triton that refuses `/config` on every machine, and the arguments or environment of a server that something else starts. KServe's and MLServer's calls give a model's name, versions, platform and tensors, and nothing that it was loaded with. That is from their source: neither was run.
+
+The worker can't find the file, since the URL doesn't say where it is, and it may be in another container. Hashing every file that the command names was rejected: logs, sockets and rotated tokens are named there too, and a folder's settings aren't. What remains is to judge the settings by the answers. A prototype took the hash of the answer to a fixed request as the digest, on unshared machines:
 
 | the later machine has | outcome |
 | --- | --- |
@@ -116,17 +176,8 @@ An unshared machine first served at once, so that a pool could start while no le
 | a cap that only large values reach | missed: 548 wrong answers in 836 |
 | the same files, and a model that reads data which changes every 10 s | taken for another configuration: all 309 of its answers lost their version's name. A shared machine would have refused the copy |
 
-So it misses thresholds, which are what such settings often hold, and refuses sound machines for good. It was dropped. To the worker this is the same as other weights under one name, and the manual's rule is the same: roll a change out as a new version. `TestKnownIssueAVersionKeepsItsSettingsOnAServerThatStatesNone` shows it.
+So it misses thresholds, which are what such settings often hold, and refuses sound machines. A tolerance for hardware that rounds differently would only widen the first gap, and a word can't end the second, since the answers keep moving. It was dropped. To the worker this is the same as other weights under one name, and the manual's rule is the same: roll a change out as a new version. `TestKnownIssueAVersionKeepsItsSettingsOnAServerThatStatesNone` shows it.
 
-**A type with a digest of its own takes the file that its first machine reads.** That is a type with another backend, platform, optimization or protocol, or with `own_config=true`. No machine has read its file before, so there is nothing to compare it with: an edit looks the same as a file that was written that way. Comparing only `parameters` across backends would refuse sound pools, since each backend has its own. Only starting a machine of every type for each version would close it, at the price of renting types that the plan doesn't want. `TestKnownIssueATypeWithAnotherBackendTakesNoChangedFile` shows it.
+**A type's runtime is the one that its first machine reads.** If only `backend`, `platform`, `runtime` or `optimization` is edited before that, the type runs the version with the same settings on the edited runtime. No machine of that type has answered otherwise, and the result is the same as a file that was written that way. Refusing it would make the first start of every mixed pool wait for a word.
 
-### Where those arguments fall short
-
-A second check tried to break both, on real processes. Each holds for its main case, and is too wide.
-
-| argument | it holds for | it doesn't hold for | what would close that, and isn't built |
-| --- | --- | --- | --- |
-| the settings can't be seen | a settings file, or a server that something else starts | Arguments in the catalog's `start` command, which the worker itself passes. After a changed argument and a restart of the host, 121 of 121 answers had the new scores under the old version | A digest of the command. It would also refuse harmless changes, such as a number of processes |
-| there is nothing to compare with | a type whose file is written for another backend | The protocol. A machine of the *same* type, with a changed file and a `grpc://` URL, gave 137 wrong answers of 321 beside one that used REST, and shared machines 110. The file had been read before. Only the two digests can't be compared | One digest for both protocols. That needs Triton's whole schema, or a second digest of just the fields that the worker knows |
-
-A third case remains. An unshared machine whose server always refuses `/config` has no digest, so it isn't compared, even if the version has a saved one: 118 of 261 answers were wrong. Naming its answers `(unknown)` would close that. A shared machine already refuses such a copy.
+**A restore with no folder, dispatcher, registrar or shared worker left** has lost the digest with the other changes since the backup. If the machines that then report all have the changed file, it becomes the version's.

@@ -18,6 +18,6 @@ A router refuses an `(unknown)` answer to a query that names a version. It now d
 
 **Cost.** During such a rollout, the queries that are waiting when their version loses its last machine are refused. With no rollout the two versions get equal shares of the shoppers, whatever their capacity, and a version's first stock ranking queries after it joins or returns are refused until the gateway has heard of it.
 
-**Left.** For that moment, an answer that names `(unknown)` can't be told from the other version's.
+**An answer that names `(unknown)`** can't be looked up, so for that moment it passed for the other version's. Its reply now has one bit, which says whether the model declares inputs, and the gateway compares that with how it read the query.
 
-**Tests.** `TestEachShopperKeepsItsVersionBesideOneThatDeclaresNoInputs`, `TestVersionsThatReadByPlaceEachGetTheirOwnOrderWithNoRollout`, `TestAQueryIsNotAnsweredByAVersionOfTheOtherKindThatCameAfterItWasRead`, `TestAServerWhoseVersionIsUnknownAnswersAllButThoseWhoNameOne`.
+**Tests.** `TestEachShopperKeepsItsVersionBesideOneThatDeclaresNoInputs`, `TestVersionsThatReadByPlaceEachGetTheirOwnOrderWithNoRollout`, `TestAQueryIsNotAnsweredByAVersionOfTheOtherKindThatCameAfterItWasRead`, `TestAnAnswerThatNamesNoVersionCountsOnlyIfTheQueryWasReadForItsKind`, `TestAServerWhoseVersionIsUnknownAnswersAllButThoseWhoNameOne`.
