@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/node/prefetch"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/ingress"
+	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 )
 
@@ -113,12 +114,12 @@ func (p *pool) Start(job *Job) {
 		p.ingress.Admit(now, &j.owner, nil)
 		return
 	}
-	// A query that is late already still gets a short try, so that it can be refused.
-	by := max(q.By(route.GiveUpReservedAfter(q.Deadline)), now+q.Deadline/4)
-	p.ingress.Admit(now, &j.owner, &ingress.ID{
-		Tenant: job.tenant.declared(), Key: q.Key, Digest: q.Digest, Attempt: p.env.Rand().Uint32(), Sender: q.Sender,
-		SentAfter: q.Sent, By: by, Stock: true, Alone: len(p.jobs) == 1,
-	})
+	request := registrar.Request{
+		Key: registrar.KeyOf(job.tenant.declared(), q.Key, q.Digest), Attempt: p.env.Rand().Uint32(), Sender: q.Sender, SentAfter: q.Sent, Stock: true,
+		// A query that is late already still gets a short try, so that it can be refused.
+		By: max(q.By(route.GiveUpReservedAfter(q.Deadline)), now+q.Deadline/4),
+	}
+	p.ingress.Admit(now, &j.owner, &ingress.ID{Request: request, Alone: len(p.jobs) == 1})
 }
 
 // sendNow gives the query to the router.

@@ -27,7 +27,7 @@ func (c *Conn) reserveForClient(body []byte) error {
 		tell(registrar.Unknown)
 		return nil
 	}
-	id := c.id(m.Key, m.Digest, m.Attempt, m.Sent, c.clock.local(m.By)-c.Hop())
-	c.stage.reserver.ReserveForClient(id.request(), m.Renews, tell)
+	request := c.request(m.Key, m.Digest, m.Attempt, m.Sent, c.clock.local(m.By)-c.Hop())
+	c.stage.reserver.ReserveForClient(request, m.Renews, tell)
 	return nil
 }

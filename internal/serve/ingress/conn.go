@@ -140,23 +140,24 @@ func (c *Conn) admit(now time.Duration, in *wire.Query) error {
 		c.stage.Admit(now, &r.query, nil)
 		return nil
 	}
-	id := c.id(in.Key, in.Digest, in.Attempt, in.Sent, r.reserveBy(now))
+	id := ID{Request: c.request(in.Key, in.Digest, in.Attempt, in.Sent, r.reserveBy(now))}
 	id.Moved = in.Attempt&wire.SecondAttempt != 0
 	id.Doubtful = id.Moved && c.cell.HasMachines()
 	c.stage.Admit(now, &r.query, &id)
 	return nil
 }
 
-// id describes an attempt that the peer may have sent as early as sent, on its own clock.
-func (c *Conn) id(key uint64, digest wire.Digest, attempt uint32, sent, by time.Duration) ID {
+// request describes an attempt that the peer may have sent as early as sent, on its own clock.
+func (c *Conn) request(key uint64, digest wire.Digest, attempt uint32, sent, by time.Duration) registrar.Request {
 	tenant, _ := c.cell.Tenant()
-	id := ID{Tenant: tenant, Key: key, Digest: digest, Attempt: attempt, By: by, Stock: c.proxy != nil, Proxy: c.proxy}
-	id.SentAfter = min(c.heard, c.clock.local(sent)) - wire.MaxFirstTrip
-	id.Sender = uint32(c.opened) // without tenants, it tells the connections apart
+	sender := uint32(c.opened) // without tenants, it tells the connections apart
 	if tenant != nil {
-		id.Sender = tenant.Sender()
+		sender = tenant.Sender()
 	}
-	return id
+	return registrar.Request{
+		Key: registrar.KeyOf(tenant, key, digest), Attempt: attempt, Sender: sender,
+		SentAfter: min(c.heard, c.clock.local(sent)) - wire.MaxFirstTrip, By: by, Stock: c.proxy != nil, Proxy: c.proxy,
+	}
 }
 
 // turnAway tells the peer that a query wasn't accepted. That must not be the ID's one response, which would need a reservation.

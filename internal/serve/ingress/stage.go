@@ -7,7 +7,6 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/prefetch"
-	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
 )
 
@@ -61,18 +60,9 @@ func (s *Stage) peers() (addrs []string) {
 	return addrs
 }
 
-// ID is what the registrars need to know of one attempt at a query's ID.
+// ID is one attempt at a query's ID.
 type ID struct {
-	Tenant  *config.Tenant // each has IDs of its own; nil for the default one
-	Key     uint64
-	Digest  wire.Digest
-	Attempt uint32 // it must differ from other attempts'
-	// Sender, SentAfter, By, Stock and Proxy are as in registrar.Request.
-	Sender        uint32
-	SentAfter, By time.Duration
-	Stock         bool
-	Proxy         *registrar.Proxy
-
+	registrar.Request
 	// Moved says that the caller's library has already sent the query to another dispatcher. If that attempt has the ID, it is no
 	// sign that callers repeat their IDs.
 	Moved bool
@@ -80,13 +70,6 @@ type ID struct {
 	Doubtful bool
 	// Alone says that no other query is open. Its batch then leaves before its reservation, since the batch has the longer way.
 	Alone bool
-}
-
-func (id *ID) request() registrar.Request {
-	return registrar.Request{
-		Key: registrar.KeyOf(id.Tenant, id.Key, id.Digest), Attempt: id.Attempt, Sender: id.Sender, SentAfter: id.SentAfter, By: id.By, Stock: id.Stock,
-		Proxy: id.Proxy,
-	}
 }
 
 // Admit takes an open query through the three gates that can refuse it. id is nil if this stage has no ID to win for it.
@@ -123,7 +106,7 @@ func (s *Stage) reserve(q *Query, id *ID) {
 		s.reserving = append(s.reserving, q)
 	}
 	q.moved, s.reserver.WritesAtOnce = id.Moved, !id.Alone
-	s.reserver.Reserve(id.request(), &q.hold, handle)
+	s.reserver.Reserve(id.Request, &q.hold, handle)
 	if q.ended || q.deferred {
 		s.reserver.Hurry()
 	}

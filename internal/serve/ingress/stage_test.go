@@ -73,7 +73,8 @@ func (h host) send(a *attempt) *attempt {
 		a.query.Open(ingress.Terms{Due: now, Deadline: deadline, Shed: a.shed}, a, a)
 		var id *ingress.ID
 		if a.key != 0 {
-			id = &ingress.ID{Key: a.key, Attempt: h.Rand().Uint32(), SentAfter: now, By: now + deadline, Doubtful: a.doubtful}
+			request := registrar.Request{Key: registrar.KeyOf(nil, a.key, wire.Digest{}), Attempt: h.Rand().Uint32(), SentAfter: now, By: now + deadline}
+			id = &ingress.ID{Request: request, Doubtful: a.doubtful}
 		}
 		h.stage.Admit(now, &a.query, id)
 	})
