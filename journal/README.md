@@ -86,7 +86,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands, as [resends](resends.md) amends it |
 | [resends](resends.md) | No design covers every resend, so gateways reset less, and registrars keep expired IDs while they have room | stands |
 | [registrar-identities](registrar-identities.md) | A replaced registrar votes only on a proof that the old one can't, or on the operator's word | stands |
-| [silent-gateways](silent-gateways.md) | A silent gateway's last IDs are kept until it is heard | stands |
+| [silent-gateways](silent-gateways.md) | A gateway's or proxy's last IDs are kept until there is proof that its answers can't leave | stands |
 
 ## Transport and stock protocols
 
