@@ -145,3 +145,14 @@ func TestARankerThatReadsByPlaceGetsItsCallersOrder(t *testing.T) {
 		f.expect(settings, scoresOf([]float32{1}), got, err)
 	}
 }
+
+// The gateway takes such an answer only if the dispatcher's reply says that the model declares no inputs.
+func TestAModelThatDeclaresNoInputsAndNamesNoVersionAnswersAStockRankingQuery(t *testing.T) {
+	t.Parallel()
+	f, undeclared := newFront(t), predicting("m")
+	undeclared.version = ""
+	f.cluster.AddServerWith(serve(t, undeclared).url, oipbackend.Names{})
+	f.awaitGateway()
+	got, err := f.post("ranker", stockRanking(1, 1)...)
+	f.expect("a ranking query", scoresOf([]float32{1}), got, err)
+}
