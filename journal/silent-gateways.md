@@ -87,6 +87,10 @@ A registrar that copies one in doubt takes the doubt over. Otherwise replacing t
 - A gateway or proxy that crashes, and isn't started again on its host, now leaves its last IDs until the word. `status`, two metrics and an alert show them.
 - If most registrars lose power, and a gateway or proxy doesn't come back, IDs wait for a person.
 
+In virtual time, one reserver and one registrar together took 374 to 603 ns of CPU for each native ID, against 383 to 799 before, and 357 to 591 for each stock one, against 262 to 410. Those are four alternate runs of 3 million IDs on a busy host, so they show only that nothing large has changed.
+
+On real processes, three registrars and two dispatchers were killed, and started again under a new boot ID. IDs were served after 6.3 s, as after any restart. With one dispatcher left out, `members` named the wait, and IDs were served 0.25 s after the word. In another run, three gateways and three proxies were stopped or killed, and two of the killed ones restarted. The registrars kept exactly the 36 IDs of the two that stayed dead.
+
 ## What is left
 
 In each case the first answer waits in a paused kernel, and the copy has a new date.
