@@ -27,6 +27,8 @@ type cpu struct {
 	load             turns.Load
 	used             time.Duration // in all
 	inTurns          time.Duration // used, less the wake-ups
+	forGuests        time.Duration // the sum of their turns
+	inBackground     time.Duration // the sum of all lastTails
 	lastTurn         time.Duration // the latest turn's part of inTurns
 	lastTail         time.Duration // the background work that followed it
 	bulk             int           // bytes of large reads and writes in this turn
@@ -119,6 +121,7 @@ func (n *Node) chargeBackground() {
 	if c := n.cpu; n == n.main {
 		c.lastTail = n.use(cost.Second, min(n.lane.now-c.livedUntil, longestGap).Seconds())
 		n.busyUntil += c.lastTail
+		c.inBackground += c.lastTail
 		c.livedUntil = n.lane.now
 	}
 }
@@ -226,6 +229,14 @@ func (n *Node) ServedBy(other *Node) {
 }
 
 var _ node.BusyMeter = (*Node)(nil)
+
+// Worked implements node.BusyMeter. The process's background work counts too, since it holds up the loop.
+func (n *Node) Worked() time.Duration {
+	if n.cpu == nil {
+		return 0
+	}
+	return n.cpu.inTurns + n.cpu.forGuests + n.cpu.inBackground
+}
 
 // Busy implements node.BusyMeter.
 func (n *Node) Busy() float64 {

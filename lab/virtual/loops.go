@@ -80,10 +80,11 @@ func (n *Node) serveGuests() {
 		}
 		g.awake = true
 		g.handle(n.busyUntil)
-		g.awake, n.busyUntil = false, g.busyUntil
 		if n.cpu != nil {
+			n.cpu.forGuests += g.busyUntil - n.busyUntil
 			n.cpu.load.Take(&g.cpu.load)
 		}
+		g.awake, n.busyUntil = false, g.busyUntil
 	}
 }
 

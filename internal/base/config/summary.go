@@ -69,9 +69,19 @@ type Summary struct {
 	BatchLimit float64 `json:"call_limit,omitempty"`
 	// Busy is how near the process came to running out of CPU, from 0 to 1: see node.BusyMeter.
 	Busy float64 `json:"busy,omitempty"`
+	CPU  CPU     `json:"cpu,omitzero"`
 	// Waiting and InFlight are the queries and batches that are open now. Both are 0 when it is idle.
 	Waiting  int `json:"waiting"`
 	InFlight int `json:"in_flight"`
+}
+
+// CPU is what a dispatcher has measured of its own work.
+type CPU struct {
+	// Capacity is the queries a second, of the mix that it now gets, that it would answer with its main loop, a front or its cores full.
+	// It is 0 while the dispatcher is too idle to tell.
+	Capacity float64 `json:"capacity,omitempty"`
+	// Cores is what the whole process has used during the summary's span.
+	Cores float64 `json:"cores,omitempty"`
 }
 
 // Short counts short answers, and the products that they left out.

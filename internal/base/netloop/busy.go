@@ -28,9 +28,15 @@ func (l *Loop) InTurns() time.Duration {
 	return sum
 }
 
+// Worked implements node.BusyMeter.
+func (l *Loop) Worked() time.Duration { return l.InTurns() + l.forGuests }
+
 // Busy implements node.BusyMeter.
-func (l *Loop) Busy() float64 {
+func (l *Loop) Busy() float64 { return l.gauge.Busy(l.Now(), l.CPU(), givenCores) }
+
+// CPU implements node.BusyMeter.
+func (*Loop) CPU() time.Duration {
 	var process unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &process) // it fails only on bad arguments
-	return l.gauge.Busy(l.Now(), time.Duration(process.Utime.Nano()+process.Stime.Nano()), givenCores)
+	return time.Duration(process.Utime.Nano() + process.Stime.Nano())
 }

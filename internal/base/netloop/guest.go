@@ -54,8 +54,13 @@ func (l *Loop) serveGuests(events []unix.EpollEvent) {
 	l.mu.Lock()
 	l.awake = true
 	l.mu.Unlock()
-	l.inTurns.Add(int64(l.Now()))
-	defer func() { l.inTurns.Add(-int64(l.Now())) }()
+	began := l.Now()
+	l.inTurns.Add(int64(began))
+	defer func() {
+		ended := l.Now()
+		l.inTurns.Add(-int64(ended))
+		l.forGuests += ended - began
+	}()
 	l.guests = slices.DeleteFunc(l.guests, func(g guest) (leaves bool) {
 		if slices.ContainsFunc(events, func(e unix.EpollEvent) bool { return int(e.Fd) == g.poller.epoll }) {
 			g.turnAsGuest(l)

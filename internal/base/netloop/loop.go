@@ -110,7 +110,8 @@ type Loop struct {
 	unfinished  frame.Budget
 	host        *Loop // whose guest it is, or is about to be; see guest.go
 	guests      []guest
-	interceptor Interceptor // nil in a serving process
+	forGuests   time.Duration // the sum of their turns
+	interceptor Interceptor   // nil in a serving process
 
 	polled     time.Duration // before the last turn's wait: a socket that the wait didn't report had no bytes then
 	pace       time.Duration // as the role has set it

@@ -36,7 +36,8 @@ type client struct {
 	tokenHash string           // of its tenant's token, if it showed one
 	edition   bulletin.Edition // of the shares that it has been told
 	// party is whose share its own queries count against.
-	party *share.Party
+	party  *share.Party
+	gateID uint64 // see gateParty
 	// link reads its queries, holds their IDs, and writes the replies.
 	link ingress.Conn
 

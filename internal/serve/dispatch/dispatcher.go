@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/serve/dispatch/alarm"
 	"larkspur/internal/serve/dispatch/blame"
 	"larkspur/internal/serve/dispatch/health"
+	"larkspur/internal/serve/hostgate"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/modelconfig"
 	"larkspur/internal/serve/policy"
@@ -48,6 +49,7 @@ type Dispatcher struct {
 	opts   Options
 	addr   string
 	uplink *uplink.Link
+	gate   *hostgate.Gate
 
 	// ingress owns the queries of this process. The rest of the dispatcher is its cell.
 	ingress *ingress.Stage
@@ -126,6 +128,8 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	d.matchDue = env.NewTimer(func() { d.matchAt, d.rematch = node.Never, true })
 	d.ingress = ingress.New(env)
 	env.EachTurn(d.turn)
+	d.gate = hostgate.New()
+	d.gate.Attach(env)
 	node.Every(env, reviewEvery, d.review)
 	d.uplink = uplink.New(env, uplink.Options{
 		Controllers: opts.Controllers,
@@ -219,6 +223,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 	d.snapshot = v
 	d.shortest, d.longest = v.Deadlines()
 	d.network.Deadline = d.shortest
+	d.gate.SetDeadline(v.Defaults().Deadline)
 	d.untagWorkers(&v.Catalog)
 	d.adoptTypes(&v.Catalog)
 	d.adoptModels(skipped)

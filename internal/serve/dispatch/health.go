@@ -128,7 +128,7 @@ func (w *worker) watch() {
 		w.d.alarms.Set(&w.alarm, w.pulse.Heard()+dropAfter)
 		return
 	}
-	at := w.pulse.Due(w.parked)
+	at := w.pulse.Due(w.isDormant())
 	for _, c := range w.batches {
 		at = min(at, c.hedgeAt)
 	}
@@ -163,13 +163,13 @@ func (w *worker) Ring(now time.Duration) {
 	switch h := w.probeDue(now); {
 	case h != nil:
 		w.probe(now, h)
-	case now >= w.pulse.Due(w.parked):
+	case now >= w.pulse.Due(w.isDormant()):
 		kind := wire.KindHeartbeat
-		if w.parked {
+		if w.isDormant() {
 			kind = wire.KindPark
 		}
 		wire.SendHeartbeat(w.conn, kind, now)
-		w.pulse.SentHeartbeat(now, w.parked)
+		w.pulse.SentHeartbeat(now, kind == wire.KindPark)
 	}
 	w.watch()
 }

@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/dispatch/health"
+	"larkspur/internal/serve/hostgate"
 	"larkspur/internal/serve/limit"
 	"larkspur/internal/serve/match"
 )
@@ -35,6 +36,8 @@ const (
 	quickShare = 0.125
 	// minWorking machines always stay at work. Fewer can't be what congests a host, and may not finish a large query in time.
 	minWorking = 24
+	// thriftyFor is long, since sparing the heartbeats may itself take the loop under busyLoop.
+	thriftyFor = 10 * time.Second
 )
 
 // congestion is the cell's response to hosts that are short of CPU.
@@ -47,13 +50,23 @@ type congestion struct {
 	excess []time.Duration // of each trip since the last review, over its path's baseline
 	path   time.Duration   // the machines' median baseline: follows a rise within two seconds, and a fall at once
 
-	wariness wariness
+	// thriftyUntil is until when this dispatcher counts as short of CPU, and so spares itself the heartbeats of idle machines.
+	thriftyUntil time.Duration
+	senders      uint64 // the connections that have been given a gateID
+	carry        carry
+	wariness     wariness
 }
 
 // sheds reports whether to refuse a query that has already queued for so long. While a queue stands, such a query would
 // most likely be missed after all, with a reply so late that its client hangs up, which costs the hosts more again.
 func (c *congestion) sheds(queued, deadline time.Duration) bool {
-	return (c.queued || c.Engaged()) && queued > match.Scale(deadline, health.MaxAllowance)
+	return (c.queued || c.Engaged()) && hostgate.Overdue(queued, deadline)
+}
+
+// isDormant reports whether the machine gets a heartbeat only every wire.ParkedHeartbeatEvery: it is parked, or it is idle while this
+// dispatcher is short of CPU. At the usual rate, the heartbeats of 2,500 idle machines take half of a core.
+func (w *worker) isDormant() bool {
+	return w.parked || (w.d.env.Now() < w.d.congestion.thriftyUntil && len(w.batches) == 0)
 }
 
 // hostsBusy reads each machine's own trips, since only some of the hosts may be.
@@ -120,6 +133,11 @@ func (d *Dispatcher) reviewCongestion() {
 	}
 	if meter, ok := d.env.(node.BusyMeter); ok {
 		own := meter.Busy()
+		c.carry.review(max(d.env.Now()-d.readiness.reviewed, reviewEvery), own, d.gate.Totals(), r)
+		c.carry.bind(d.readiness.capacity)
+		if c.own > busyLoop {
+			c.thriftyUntil = d.env.Now() + thriftyFor
+		}
 		c.own += 2 * fastGain * (own - c.own)
 		c.busy = min(c.busy+max(0, own-busyLoop)/(fullLoop-busyLoop), 1)
 	}

@@ -45,6 +45,8 @@ func (cell *cellOf) Open(now, due time.Duration, in *wire.Query) (_ ingress.Conn
 			return nil, nil, errFull
 		}
 		shed = causes[noRoom].text
+	} else {
+		shed = c.shed(now, due, party, in)
 	}
 	d.noteOffered(c, in, a.track)
 	c.countOrigin(in.Rows.Count)

@@ -19,9 +19,6 @@ const (
 	// next ping. That is once the old weight has misdirected this much time's worth of the cell's load: after 4 ms if the
 	// weight has moved by a third, and after 40 ms if by 3%.
 	misplacedLoad = 1200 * time.Microsecond
-	// A cell that keeps refusing asks for less load: its weight is divided by 1 + refusalRelief × the share refused. Its
-	// paths may be slower than the others', which makes the same machines worth less (journal/ordinary-hosts.md).
-	refusalRelief = 4
 	// A dispatcher that is removed or stopped turns its clients away once only tailShare of its capacity is left. Fewer
 	// machines couldn't finish a large query in time.
 	tailShare = 0.1
@@ -87,7 +84,7 @@ func (d *Dispatcher) weigh(target uint64, machines int, capacity float64, opened
 		return route.LastResort
 	}
 	// A cell whose machines fit none of the assumed deadlines may still fit the real ones.
-	return max(capacity, 1)
+	return max(capacity*(1-d.congestion.carry.unfed), 1)
 }
 
 // opening reports whether a cell, or its part for one version, should ask for load only as a last resort. Machines arrive one by one, so
@@ -101,9 +98,6 @@ func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 	s.Gateway = d.readiness.gateway
 	if !c.gateway {
 		s.Gateway.Cancelling = 0 // it tells of other tenants
-	}
-	if s.Weight > route.LastResort {
-		s.Weight /= 1 + refusalRelief*d.readiness.refused
 	}
 	d.sendLoad(c, echo, s.Weight)
 	d.sendShares(c)

@@ -159,6 +159,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		Waiting: d.queries.open, InFlight: d.batches.open,
 		Misses: t.misses, WorstMachines: t.worstMachines(), Hops: t.hops, Slowest: d.slowQueries(now),
 		Delay: d.measuredDelay(), Hedged: t.hedged, Ejections: t.ejections, BatchLimit: d.congestion.Share(), Busy: d.congestion.own,
+		CPU: d.summarizeCPU(now - t.since),
 	}
 	if d.snapshot != nil {
 		s.Version, s.NoRegistrars = d.snapshot.Version, !d.ingress.Reachable()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/process"
+	"larkspur/internal/serve/hostgate"
 )
 
 // The kernel queues thousands of connections for a process that is paused, or in a storm. The oldest are late already, and serving
@@ -32,7 +33,7 @@ func (l *listener) fromQueue() (socket process.Incoming, waited time.Duration, e
 		return nil, 0, err
 	}
 	waited, admitted := l.knock(socket)
-	if !admitted || waited > minDeadline/2 {
+	if !admitted || waited > hostgate.MinDeadline/2 {
 		l.takeQueued()
 	}
 	if !admitted {

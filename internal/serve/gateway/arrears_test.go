@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"larkspur/internal/serve/hostgate"
 )
 
 // HAProxy ends each of its health checks with a reset. The kernel still hands such a connection over, with no peer's address.
@@ -65,7 +67,7 @@ func TestOnceConnectionsHaveWaitedTheNewestGoFirst(t *testing.T) {
 	for range waiting {
 		dial()
 	}
-	time.Sleep(2 * minDeadline)
+	time.Sleep(2 * hostgate.MinDeadline)
 	next()
 	for range 5 {
 		if newest := dial(); next() != newest {

@@ -66,9 +66,6 @@ type Job struct {
 
 	place streamPlace
 
-	backlog *backlog      // that it counts in, if any
-	work    time.Duration // that it counts for
-
 	modelKey string // see State.key
 	rank     int    // see rankOf
 	yielded  bool   // it is shed for its rank
@@ -92,7 +89,6 @@ type collector interface{ collect(*Job) }
 
 // Sent says that the backend has no more use for the query's rows.
 func (j *Job) Sent() {
-	j.leave()
 	j.rows.Release()
 	j.Query.Rows = j.Query.Rows.Outline()
 }

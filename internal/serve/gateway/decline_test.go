@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -91,14 +90,13 @@ func TestAConnectionThatIsLeftUnreadIsStillAnsweredAndRecovers(t *testing.T) {
 		d := start(t, tiny.Options{Deadline: tiny.Deadline}).Dispatchers[0]
 		service := dialGRPC(t, d, insecure.NewCredentials())
 		release := d.Gateway.FillBacklog()
-		d.Gateway.OweForRefusals(10000 * time.Hour)
+		d.Gateway.OweForRefusals()
 		for i := range 3 {
 			if _, err := service.ModelInfer(t.Context(), message(fmt.Sprint(i))); !strings.Contains(fmt.Sprint(err), "overloaded") {
 				t.Errorf("in the flood: %v", err)
 			}
 		}
 		release()
-		d.Gateway.OweForRefusals(0)
 		if _, err := service.ModelInfer(t.Context(), patient(message("after"))); err != nil {
 			t.Errorf("after it: %v", err)
 		}

@@ -18,6 +18,8 @@ const (
 	inflationFactor = 12
 	// Up to slightTextBytes take less time to decode than to give to a decoder.
 	slightTextBytes = 2 << 10
+	// A body is decoded late if that takes over 1/lateDecodeDivisor of its deadline.
+	lateDecodeDivisor = 4
 )
 
 // decodeHere decodes the job's body, which came at that time, if it is light. Its sender pays for the time whatever comes of it.
@@ -27,19 +29,30 @@ func (f *front) decodeHere(j *Job, encoding string, since time.Time) bool {
 	most := time.Duration(len(body)) * slowestDecoding
 	if encoding != "" {
 		most += size * slowestInflation
-		j.request.inflation = min(f.g.since(since), most)
 	}
 	if light {
 		j.decode(body, nil)
 	}
-	if !light || j.request.failure != nil || j.Shed != nil {
-		j.request.inflation = 0
+	switch {
+	case !light || j.request.failure != nil || j.Shed != nil:
 		j.conn.spend(min(f.g.since(since), most))
+		return light
+	case encoding != "":
+		j.request.text += inflationFactor * j.request.meter.length
 	}
-	return light
+	if j.request.text > slightTextBytes && j.Query.Deadline > f.g.state.Load().usualDeadline() {
+		f.decoded[j.tenant] += f.g.since(since)
+	}
+	return true
 }
 
-// decodeElsewhere submits a job once a goroutine has decoded its body. While a tenant's bodies take over 1/burstDivisor of their
+// hasHadItsTurn reports whether decoding the tenant's patient queries has taken a whole turn's time in this turn. The gate lets a large
+// burst of those in, but decoding them holds up the front as long as any others.
+func (f *front) hasHadItsTurn(t *tenant) bool {
+	return len(f.decoded) > 0 && f.decoded[t] > f.gate.TurnLength()/2
+}
+
+// decodeElsewhere submits a job once a goroutine has decoded its body. While a tenant's bodies take over 1/lateDecodeDivisor of their
 // deadlines for that, take lets only one of them wait for a decoder.
 func (f *front) decodeElsewhere(j *Job, encoding string, since time.Time) {
 	j.tenant.undecoded.Add(1)
@@ -48,7 +61,7 @@ func (f *front) decodeElsewhere(j *Job, encoding string, since time.Time) {
 		j.decoding = f.g.since(since)
 		j.tenant.undecoded.Add(-1)
 		if j.request.failure == nil && j.Shed == nil {
-			j.tenant.decodedLate.Store(j.decoding > j.Query.Deadline/burstDivisor)
+			j.tenant.decodedLate.Store(j.decoding > j.Query.Deadline/lateDecodeDivisor)
 		}
 	}, func() { f.submit(j) })
 }

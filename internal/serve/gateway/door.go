@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"larkspur/internal/serve/hostgate"
 )
 
 // An HTTP/1.1 client closes a connection whose answer is late, and opens another. That costs the gateway several times what a
@@ -104,7 +106,7 @@ func (d *door) review(now, deadline, lag time.Duration) {
 	if span < lookEvery {
 		return
 	}
-	d.patience = max(deadline, minDeadline) / 2
+	d.patience = max(deadline, hostgate.MinDeadline) / 2
 	lagging := lag > d.patience
 	d.troubled++
 	if float64(d.givenUp) < stormRate*span.Seconds() || (d.shortest <= d.patience && !lagging) {

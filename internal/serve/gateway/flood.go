@@ -1,57 +1,60 @@
 package gateway
 
-import "time"
+import (
+	"time"
 
-// Even a refusal takes CPU, so a large enough flood would leave none for answers, and every refusal would be late too. The work
-// of refusing is therefore a debt of its own, of which each turn writes off as much as it does of admitted work. Past that debt's
-// limit, a front leaves the flood's HTTP/2 connections unread. Those that it has kept up with go first, so they stay in time, and
-// the others wait for what is left. Each named tenant has its own debt, and all other senders have one together.
+	"larkspur/internal/serve/hostgate"
+)
+
+// Even a refusal takes CPU, so a large enough flood would leave none for answers, and every refusal would be late too. So once a
+// front's gate has no room for a party's refusals, the front leaves the flood's HTTP/2 connections unread.
 
 // flooding is what a front knows of one connection's part in a flood.
 type flooding struct {
-	refused *tenant // whose query was refused, unless one has been admitted since
-	// catchesUp says that the connection was backlogged at that refusal. The tenant's queries that stand behind it are stale, so
-	// all are refused until the backlog is gone.
-	catchesUp bool
-	readAt    time.Duration // when it was last read, while it had a refusal
-	// standing goes up with each query that is admitted, to fullStanding, and down with each refusal. A connection that has some is
+	deadline time.Duration // of its last query that was admitted
+	// backloggedSince is when the connection's queries began to queue out of sight, or 0.
+	backloggedSince time.Duration
+	refused         *tenant       // whose query was refused, unless one has been admitted since
+	readAt          time.Duration // when it was last read, while it had a refusal
+	// credit goes up with each query that is admitted, to fullCredit, and down with each refusal. A connection that has some is
 	// a bystander's, so a stray refusal doesn't leave it unread, which would make all its next queries stale.
-	standing int
+	credit int
 }
 
-const fullStanding = 32
+const fullCredit = 32
 
-// isBacklogged reports whether the connection's queries queue for this process. A client that only sends in bursts fills its
-// windows too, so some thread must also be full.
-func (c *conn) isBacklogged() bool {
-	return !c.http1 && c.front.g.threads.strained.Load() && c.served.Backlogged()
+func (f *flooding) admit(deadline time.Duration) {
+	f.deadline, f.refused, f.credit = deadline, nil, min(f.credit+1, fullCredit)
 }
 
-// isStale reports whether the tenant's next query stands in a backlog that is being refused.
-func (c *conn) isStale(t *tenant) bool {
-	return c.flooding.catchesUp && c.flooding.refused == t && c.isBacklogged()
+// backloggedFor returns for how long the connection has had more to send than the front takes. Its queries then wait in the sockets or
+// in the client, where no timestamp shows it. A client that only sends in bursts fills its windows too, so some thread must also be full.
+func (c *conn) backloggedFor() time.Duration {
+	since := &c.flooding.backloggedSince
+	if c.http1 || !c.front.g.threads.strained.Load() || !c.served.Backlogged() {
+		*since = 0
+		return 0
+	}
+	now := c.front.loop.Now()
+	if *since == 0 {
+		*since = now
+	}
+	return now - *since
 }
 
 // noteRefusal counts the work of refusing a query, of which that many bytes have been read.
 func (c *conn) noteRefusal(t *tenant, size int64) {
-	c.earn(smallQueryWork)
-	if c.http1 { // its client waits for each answer
-		return
+	g, work := c.front.g, hostgate.Refusal(size)
+	c.earn(hostgate.Query(0, 0))
+	c.front.gate.ChargeRefusal(t.party(), work)
+	g.gate.ChargeRefusal(t.party(), work)
+	switch {
+	case c.http1: // its client waits for each answer
+	case c.flooding.credit > 0:
+		c.flooding.credit--
+	default:
+		c.flooding.refused = t
 	}
-	if c.flooding.standing > 0 {
-		c.flooding.standing--
-	} else {
-		c.flooding.refused, c.flooding.catchesUp = t, c.isBacklogged()
-	}
-	c.front.refusing.Charge(c.front.g.tenants.flooder(t), c.workOfRefusal(size))
-}
-
-// flooder returns the party that owes for the tenant's refusals.
-func (ts *tenants) flooder(t *tenant) *tenant {
-	if t.Name == "" {
-		return &ts.groups[0]
-	}
-	return t
 }
 
 // Defers implements netloop.Deferrer. A connection is still read once in each usual deadline, so one whose flood has ended catches up.
@@ -63,13 +66,8 @@ func (c *conn) Defers() bool {
 		return false
 	}
 	f := c.front
-	now, usual := f.loop.Now(), f.g.state.Load().usualDeadline()
-	limit := usual / burstDivisor
-	if c.isBacklogged() {
-		limit /= 2
-	}
-	if now-c.flooding.readAt < usual && !f.refusing.HasRoom(f.g.tenants.flooder(c.flooding.refused), limit) {
-		c.flooding.catchesUp = true
+	now, flooder := f.loop.Now(), c.flooding.refused.party()
+	if now-c.flooding.readAt < f.g.state.Load().usualDeadline() && !(f.gate.MayRefuse(flooder) && f.g.gate.MayRefuse(flooder)) {
 		return true
 	}
 	c.flooding.readAt = now

@@ -5,11 +5,12 @@ import (
 	"time"
 )
 
-// OweForRefusals makes the senders without a tenant owe that much for their refusals, on every front.
-func (g *Gateway) OweForRefusals(work time.Duration) {
+// OweForRefusals leaves the senders without a tenant no room for refusals either. It follows FillBacklog, and ends with it.
+func (g *Gateway) OweForRefusals() {
 	g.onFronts(func(f *front) {
-		f.refusing.WriteOff(0, 1<<62)
-		f.refusing.Charge(&g.tenants.groups[0], work)
+		for i := range g.tenants.groups {
+			f.gate.ChargeRefusal(g.tenants.groups[i].party(), endless)
+		}
 	})
 }
 
@@ -21,8 +22,8 @@ func TestOnlyAFloodersConnectionsAreLeftUnreadAndNeverForLong(t *testing.T) {
 	}
 	defer g.Close()
 	f := g.fronts[0]
-	f.refusing.Charge(partner, time.Hour)
-	f.refusing.Charge(web, time.Millisecond)
+	f.gate.ChargeRefusal(partner.party(), endless)
+	f.gate.ChargeRefusal(web.party(), 1)
 	for name, c := range map[string]struct {
 		flooding
 		want bool
@@ -41,12 +42,12 @@ func TestOnlyAFloodersConnectionsAreLeftUnreadAndNeverForLong(t *testing.T) {
 func TestAStrayRefusalLeavesNoBystanderUnread(t *testing.T) {
 	g, _, _ := withTenants()
 	f, group := idleFront(t, g), &g.tenants.groups[0]
-	f.refusing.Charge(group, time.Hour)
+	f.gate.ChargeRefusal(group.party(), endless)
 	for refusalsInARow, floods := range map[int]bool{1: false, 20: true} {
 		c := &conn{front: f, listener: new(listener)}
 		for range 10 {
 			for range 5 {
-				c.charge(group, smallQueryWork, usualDeadline)
+				c.charge(group, 0, 0, usualDeadline)
 			}
 			for range refusalsInARow {
 				c.noteRefusal(group, 0)

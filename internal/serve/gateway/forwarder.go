@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/hostgate"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 )
@@ -26,16 +27,14 @@ type forwarder struct {
 	looks      node.Timer
 	pauses     pauses
 	usual      time.Duration // see State.usualDeadline
-	backlog    backlog
-	nextTurn   node.Timer
+	gate       *hostgate.Gate
 	lag        lag
 	doors      []*door
 	priorities rankings // of all callers, where there are no tenants
 }
 
 func newForwarder(env node.Env, b Backend, publish func(State)) *forwarder {
-	f := &forwarder{env: env, backend: b, publish: publish, usual: minDeadline, nextTurn: env.NewTimer(func() {})}
-	env.EachTurn(f.endTurn)
+	f := &forwarder{env: env, backend: b, publish: publish, usual: hostgate.MinDeadline, gate: hostgate.New()}
 	f.pauses.looked = env.Now()
 	f.looks = node.Every(env, lookEvery, f.look)
 	return f
@@ -57,18 +56,9 @@ func (f *forwarder) look() {
 
 func (f *forwarder) review(now time.Duration) {
 	if latest, due := f.lag.review(now, f.usual); due {
-		f.backlog.floods.review(f.lag.shedMuch)
 		for _, d := range f.doors {
 			d.review(now, f.usual, latest)
 		}
-	}
-}
-
-// endTurn has the loop go on turning while much is owed to it.
-func (f *forwarder) endTurn() {
-	if now := f.env.Now(); f.backlog.endTurn(now, f.usual) {
-		f.nextTurn.Set(now + frontPace)
-		hurry(f.env)
 	}
 }
 
@@ -126,14 +116,12 @@ func (f *forwarder) prioritiesOf(j *Job) *priorities {
 
 // turnAway ends a job that isn't accepted.
 func (j *Job) turnAway(o wire.Outcome, cause []byte) {
-	j.leave()
 	j.result = route.LocalResult(0, o, cause)
 	j.collector.collect(j)
 }
 
 // finish hands an accepted job back to its front.
 func (f *forwarder) finish(j *Job) {
-	j.leave()
 	now := f.env.Now()
 	if j.holder == nil { // its ID is of no concern, or nothing can renew it
 		j.standsFor = max(j.Query.Sent+registrar.Window-now, longestStall)

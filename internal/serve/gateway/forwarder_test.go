@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
+	"larkspur/lab/cost"
 	"larkspur/lab/cut"
 	"larkspur/lab/long"
 	"larkspur/lab/virtual"
@@ -154,6 +155,8 @@ func TestABurstOfLongQueriesHoldsUpNoShortOne(t *testing.T) {
 		n.Post(func() { f.start(j.Job, 0) })
 		return j
 	}
+	n.SetOwnCores(1)
+	n.SetCosts(&virtual.Costs{Main: cost.Prices{cost.Frame: float64(5 * time.Microsecond)}})
 	n.SetPace(time.Millisecond)
 	var last *job
 	for i := range 5000 {
@@ -173,7 +176,7 @@ func TestABurstOfLongQueriesHoldsUpNoShortOne(t *testing.T) {
 func TestAStandingQueueShedsWhatHasWaitedTooLong(t *testing.T) {
 	const deadline = 60 * time.Millisecond
 	w, n, f := beforeARefuser(t, nil, func(State) {})
-	heavy, light := new(tenant), new(tenant)
+	heavy, light := &tenant{id: 1}, &tenant{id: 2}
 	for i, c := range []struct {
 		owed, waited time.Duration
 		tenant       *tenant
@@ -183,7 +186,13 @@ func TestAStandingQueueShedsWhatHasWaitedTooLong(t *testing.T) {
 		j := newJob(q, &conn{})
 		j.tenant, j.lag = c.tenant, c.waited
 		n.Post(func() {
-			f.backlog.debts.Charge(heavy, c.owed)
+			if c.owed > 0 { // and it has for two deadlines
+				f.gate = fullGate(heavy)
+				for now := deadline; now < 3*deadline; now += deadline / 2 {
+					f.gate.Review(now, now)
+					f.gate.HasRoom(heavy.party(), 0, deadline)
+				}
+			}
 			f.start(j.Job, c.waited)
 		})
 		w.RunFor(time.Second)

@@ -12,7 +12,7 @@ import (
 	"larkspur/internal/base/process"
 	"larkspur/internal/base/sets"
 	"larkspur/internal/base/wire"
-	"larkspur/internal/serve/gateway/debt"
+	"larkspur/internal/serve/hostgate"
 )
 
 const (
@@ -44,13 +44,10 @@ type front struct {
 
 	discoveries discoveries
 
-	refusing                      debt.Book // see flood.go
-	debts                         debt.Book // see shed.go
-	full                          *tenant   // the latest that has found no room in this turn
+	gate                          *hostgate.Gate // see shed.go
 	shedsLeft                     float64
-	excused                       map[*tenant]time.Duration // see hasHadItsTurn
+	decoded                       map[*tenant]time.Duration // see hasHadItsTurn
 	overheads, strangersOverheads overheads
-	nextTurn                      node.Timer
 
 	read     []*Job // in this turn, for the backend
 	outbound outbound
@@ -82,11 +79,10 @@ func (g *Gateway) newFronts() error {
 		if err != nil {
 			return fmt.Errorf("gateway: %w", err)
 		}
-		f := &front{g: g, loop: loop, encoders: shared, header: http.Header{}}
+		f := &front{g: g, loop: loop, encoders: shared, header: http.Header{}, gate: hostgate.New(), shedsLeft: maxSheds, decoded: map[*tenant]time.Duration{}}
 		f.origin = g.now().Add(-loop.Now())
 		loop.EachTurn(f.handOver)
-		loop.EachTurn(f.writeOff)
-		f.shedsLeft, f.nextTurn = maxSheds, loop.NewTimer(func() {})
+		f.gate.Attach(loop)
 		loop.EachTurn(f.releaseIfDue)
 		f.discoveries.next = loop.NewTimer(f.pollSome)
 		f.releases = loop.NewTimer(func() {})
@@ -148,11 +144,8 @@ func (f *front) submit(j *Job) {
 	s := f.g.state.Load()
 	j.sign()
 	j.sentAfter = j.sending.after(f.g.process, f.origin, s.Deep)
-	if j.Shed == nil {
-		f.g.forwarder.backlog.join(j, s.usualDeadline())
-	}
 	if j.Shed == nil && !j.request.admitted {
-		j.conn.charge(j.tenant, j.conn.workOf(j.request.meter.length, j.request.text)+j.request.inflation, j.Query.Deadline)
+		j.conn.charge(j.tenant, j.request.meter.length, j.request.text, j.Query.Deadline)
 	}
 	f.g.startSpan(j)
 	f.read = append(f.read, j)
@@ -160,15 +153,14 @@ func (f *front) submit(j *Job) {
 
 // handOver runs at the end of each of the front's turns.
 func (f *front) handOver() {
+	clear(f.decoded)
 	if len(f.read) == 0 {
 		return
 	}
 	jobs, g, at := f.read, f.g, f.g.now()
+	f.gate.SetDeadline(g.state.Load().Deadline)
+	g.gate.SetDeadline(g.state.Load().Deadline)
 	f.read = make([]*Job, 0, len(jobs))
-	turnEnd := f.loop.Now()
-	for _, j := range jobs {
-		f.noteWait(j, at.Sub(j.arrived), turnEnd)
-	}
 	g.env.Post(func() {
 		now := g.now()
 		for i, j := range jobs {

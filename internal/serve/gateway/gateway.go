@@ -19,6 +19,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/process"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/hostgate"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/tracing"
 )
@@ -58,6 +59,8 @@ type Options struct {
 
 // Hooks are optional. The functions are called on the loop.
 type Hooks struct {
+	// Gate is the loop's, if another role on it has one already.
+	Gate *hostgate.Gate
 	// Tracer records a span for each sampled query. Without one, a caller's trace is only passed on.
 	Tracer *tracing.Tracer
 	// Explain tells what became of the query with that key.
@@ -103,6 +106,7 @@ type Gateway struct {
 	// env is the backend's loop, on which the forwarder runs.
 	env       node.Env
 	hooks     Hooks
+	gate      *hostgate.Gate
 	forwarder *forwarder
 	routes    *http.ServeMux
 	services  services
@@ -132,8 +136,11 @@ type Gateway struct {
 // newGateway returns a gateway with no listeners or fronts.
 func newGateway(o Options) *Gateway {
 	p := cmp.Or[process.Process](o.Process, process.OS{})
-	g := &Gateway{opts: o, process: p, born: p.Now(), health: health.NewServer()}
+	g := &Gateway{opts: o, process: p, born: p.Now(), health: health.NewServer(), gate: hostgate.New()}
 	g.statistics.versions = map[string]*counts{}
+	for i := range g.tenants.groups {
+		g.tenants.groups[i].id = hostgate.FirstSender + uint64(i)
+	}
 	g.senders.byID = map[uint32]*sender{}
 	g.decoders.process, g.inquiries.process = p, p
 	return g
@@ -186,7 +193,13 @@ func (g *Gateway) Serve(env node.Env, d Dispatcher) {
 // ServeBackend starts to answer from any backend. Call it on the backend's loop.
 func (g *Gateway) ServeBackend(env node.Env, b Backend, h Hooks) {
 	g.env, g.hooks = env, h
+	if h.Gate == nil {
+		g.gate.Attach(env)
+	} else {
+		g.gate = h.Gate
+	}
 	g.forwarder = newForwarder(env, b, g.publish)
+	g.forwarder.gate = g.gate
 	for _, l := range g.listeners() {
 		g.forwarder.doors, l.turnedAway = append(g.forwarder.doors, &l.door), &g.refusals[wire.Unavailable]
 	}

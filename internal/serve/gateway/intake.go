@@ -22,23 +22,22 @@ type caller interface {
 
 // request is what a job's front keeps of the request, for the answer. The backend's loop touches only its meter.
 type request struct {
-	caller    caller
-	meter     meter
-	span      *tracing.Span // nil unless it is recorded
-	until     time.Time     // the call's own deadline, if it has one
-	asked     time.Duration // the query's deadline, before the call's has shortened it
-	id        string
-	binary    bool     // the scores are wanted as raw bytes
-	plain     []string // except these outputs
-	rest      bool
-	open      bool          // it counts among its connection's open queries
-	model     string        // as it named it
-	guessed   bool          // it was read with no signature to go by
-	admitted  bool          // on its start, so the fronts no longer shed it
-	shed      bool          // its front has no CPU for it, so decoding need only find its ID
-	text      int64         // the bytes of its body that are not raw tensors
-	inflation time.Duration // that its body took on its front
-	failure   *failure      // if set, the job never goes to the loop
+	caller   caller
+	meter    meter
+	span     *tracing.Span // nil unless it is recorded
+	until    time.Time     // the call's own deadline, if it has one
+	asked    time.Duration // the query's deadline, before the call's has shortened it
+	id       string
+	binary   bool     // the scores are wanted as raw bytes
+	plain    []string // except these outputs
+	rest     bool
+	open     bool     // it counts among its connection's open queries
+	model    string   // as it named it
+	guessed  bool     // it was read with no signature to go by
+	admitted bool     // on its start, so the fronts no longer shed it
+	shed     bool     // its front has no CPU for it, so decoding need only find its ID
+	text     int64    // the bytes of its body that are not raw tensors
+	failure  *failure // if set, the job never goes to the loop
 
 	readFor   []wire.Model // see State.readFor
 	unchanged bool         // it goes as the model's own tensors
@@ -81,7 +80,7 @@ func (f *front) take(j *Job, encoding string, age time.Duration) {
 		f.submit(j)
 		return
 	}
-	j.request.shed = !j.request.admitted && j.conn.sheds(j.tenant, j.request.meter.length)
+	j.request.shed = !j.request.admitted && j.conn.sheds(j.tenant, j.request.meter.length, age)
 	switch {
 	case j.conn.isCutOff():
 		f.refuseUndecoded(j, encoding, string(causeNoCPU), now)

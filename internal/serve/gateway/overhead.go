@@ -3,6 +3,8 @@ package gateway
 import (
 	"maps"
 	"time"
+
+	"larkspur/internal/serve/hostgate"
 )
 
 // A query that is admitted or shed is a debt of its tenant's; see shed.go. Overhead is all else that a peer makes a front do: calls that
@@ -31,8 +33,8 @@ const (
 	otherCallWork = 10 * time.Microsecond
 	// connectionWork is for accepting and closing one.
 	connectionWork = 150 * time.Microsecond
-	// A query covers coverFactor times its own work, and up to maxCovered is kept for later.
-	coverFactor, maxCovered = 2, 2 * time.Millisecond
+	// Each unit of a query's work allows its connection coverPerQuery of overhead, and up to maxCovered is kept for later.
+	coverPerQuery, maxCovered = 20 * time.Microsecond, 2 * time.Millisecond
 )
 
 // spender is an owner of overhead.
@@ -74,10 +76,12 @@ type overhead struct {
 }
 
 // earn has a query of that much work cover its own frames and headers.
-func (c *conn) earn(work time.Duration) { c.overhead.covered += coverFactor * work }
+func (c *conn) earn(work hostgate.Work) {
+	c.overhead.covered += time.Duration(work * hostgate.Work(coverPerQuery))
+}
 
 // earnForBytes is earn for a piece of a query's body.
-func (c *conn) earnForBytes(size int) { c.earn(c.workOfReading(int64(size))) }
+func (c *conn) earnForBytes(size int) { c.earn(hostgate.Query(int64(size), 0) - hostgate.Query(0, 0)) }
 
 func (c *conn) spender() spender {
 	if c.owner != nil && c.owner.Name != "" {

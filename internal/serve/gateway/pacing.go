@@ -7,20 +7,17 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/prefetch"
+	"larkspur/internal/serve/hostgate"
 )
 
-// maxTurnWork is about the most that one turn of the loop sends on, by workOf. A burst of thousands of queries would
-// otherwise hold the loop, and the dispatcher that shares it, for longer than other clients' deadlines. And a refusal waits
-// for three turns, which must fit in a quarter of its deadline.
-const maxTurnWork = time.Millisecond
+var causeNoCPU = hostgate.Cause
 
-var causeNoCPU = []byte("this server is short of CPU")
-
-// pacing bounds the work that the pool sends on in one turn of its loop.
+// pacing bounds the time for which one turn of the loop sends queries on. The gate admits a burst of thousands of patient queries,
+// which would otherwise hold the loop, and the dispatcher that shares it, for longer than other clients' deadlines.
 type pacing struct {
-	unsent   []*pooled     // by deadline
-	turnWork time.Duration // that this turn has sent on
-	nextTurn node.Timer
+	unsent    []*pooled     // by deadline
+	sendsTill time.Duration // in this turn; 0 until it has sent one
+	nextTurn  node.Timer
 }
 
 func (p *pool) startPacing() {
@@ -30,8 +27,7 @@ func (p *pool) startPacing() {
 
 // send gives the query to the router. If this turn has sent enough, it waits behind those with earlier deadlines.
 func (p *pool) send(j *pooled) {
-	if len(p.unsent) == 0 && p.turnWork < maxTurnWork && !j.forwarder.isOverdue(j.Job, j.started) {
-		p.turnWork += workOf(&j.Query.Rows)
+	if len(p.unsent) == 0 && p.hasTime(j, j.started) && !j.isOverdue(j.started) {
 		p.sendNow(j)
 		return
 	}
@@ -45,13 +41,14 @@ func (p *pool) send(j *pooled) {
 
 // sendSome runs at the end of each turn.
 func (p *pool) sendSome() {
-	for now := p.env.Now(); len(p.unsent) > 0; p.unsent = p.unsent[1:] {
+	for ; len(p.unsent) > 0; p.unsent = p.unsent[1:] {
 		if len(p.unsent) > 1 && p.unsent[1].Job != nil {
 			prefetch.Value(p.unsent[1].Job)
 		}
 		if j := p.unsent[0]; j.Job != nil { // or else its reservation has failed
-			overdue := j.forwarder.isOverdue(j.Job, now)
-			if !overdue && p.turnWork >= maxTurnWork {
+			now := p.env.Now()
+			overdue := j.isOverdue(now)
+			if !overdue && !p.hasTime(j, now) {
 				break
 			}
 			j.waiting = false
@@ -59,15 +56,27 @@ func (p *pool) sendSome() {
 				j.tenant.refused.Add(1)
 				p.shed(j, causeNoCPU)
 			} else {
-				p.turnWork += workOf(&j.Query.Rows)
 				p.sendNow(j)
 			}
 		}
 		p.unsent[0] = nil
 	}
-	p.turnWork = 0
+	p.sendsTill = 0
 	if len(p.unsent) > 0 {
 		p.nextTurn.Set(p.env.Now())
 		hurry(p.env)
 	}
+}
+
+// hasTime reports whether this turn may send another query.
+func (p *pacing) hasTime(j *pooled, now time.Duration) bool {
+	if p.sendsTill == 0 {
+		p.sendsTill = now + j.forwarder.gate.TurnLength()
+	}
+	return now < p.sendsTill
+}
+
+// isOverdue reports whether a job that has been admitted should be shed after all.
+func (j *Job) isOverdue(now time.Duration) bool {
+	return j.tenant != nil && j.forwarder.gate.IsOverdue(j.tenant.party(), now-j.Query.Due, j.Query.Deadline)
 }

@@ -130,7 +130,6 @@ func (p *pool) sendNow(j *pooled) {
 
 // shed refuses the job as overloaded.
 func (p *pool) shed(j *pooled, cause []byte) {
-	j.leave()
 	j.result = route.LocalResult(0, wire.Overloaded, cause)
 	j.owner.End(p.env.Now(), wire.Overloaded)
 }

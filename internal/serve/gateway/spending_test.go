@@ -237,14 +237,21 @@ func TestAFrontInflatesNoBodyThatMayTakeLong(t *testing.T) {
 	}
 }
 
+// patientText is a caller whose every body is a patient query, and takes a millisecond or more to decode.
+type patientText struct{ rejecting }
+
+func (*patientText) decode(j *Job, _ []byte) *failure {
+	time.Sleep(time.Millisecond)
+	j.Query.Deadline = time.Minute
+	return nil
+}
+
 func TestPatientQueriesTakeOnlyATurnsWorkOfAFrontInATurn(t *testing.T) {
 	g, web, partner := withTenants()
 	f, body := idleFront(t, g), make([]byte, 120<<10)
 	isLight := func(owner *tenant) bool {
 		c := &conn{front: f, listener: new(listener), sender: new(sender), owner: owner}
-		_, light := f.lightBody(jobOf(c, new(rejecting), body), "")
-		c.charge(owner, c.workOf(120<<10, 120<<10), time.Minute)
-		return light
+		return f.decodeHere(jobOf(c, new(patientText), body), "", time.Now())
 	}
 	for range 10 {
 		isLight(partner)

@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/serve/hostgate"
 	"larkspur/internal/serve/share"
 )
 
@@ -26,6 +27,7 @@ const (
 // out the machines. The gateway shares out what is its own: memory, connections and CPU.
 type tenant struct {
 	config.Tenant               // Weight is the loop's alone
+	id            uint64        // as a hostgate.Party
 	part          atomic.Uint64 // its share of the limits, as the bits of a float64
 	priorities    rankings
 
@@ -34,8 +36,6 @@ type tenant struct {
 	refused     atomic.Uint64 // since the last report
 	undecoded   atomic.Int64  // bodies; see front.decodeElsewhere
 	decodedLate atomic.Bool
-
-	shedInFlood atomic.Int64 // the flood in which it was last shed; see floods
 }
 
 // fits reports whether the tenant, which holds that much, may have more of a limit. Without tenants anyone may.
@@ -43,10 +43,10 @@ func (t *tenant) fits(held *atomic.Int64, total, limit int64) bool {
 	return t.Name == "" || share.Fits(held.Load(), total, limit, math.Float64frombits(t.part.Load()))
 }
 
-// Share implements debt.Party.
-func (t *tenant) Share() float64 {
+// share is its weight among the others.
+func (t *tenant) share() float64 {
 	if t.Name == "" {
-		return 1.0 / senderGroups
+		return hostgate.SenderShare
 	}
 	return math.Float64frombits(t.part.Load())
 }
@@ -81,7 +81,7 @@ func (ts *tenants) adopt(list config.Tenants) {
 		if c.Revoked || (c.TokenHash == "" && c.Name != config.DefaultTenant) {
 			continue
 		}
-		t := &tenant{Tenant: c}
+		t := &tenant{Tenant: c, id: uint64(c.Sender())}
 		if k := slices.IndexFunc(before, func(t *tenant) bool { return t.Name == c.Name && t.TokenHash == c.TokenHash && t.Salt == c.Salt }); k >= 0 {
 			t = before[k]
 		}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/health"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/serve/hostgate"
 )
 
 func withTenants() (g *Gateway, web, partner *tenant) {
@@ -22,24 +23,31 @@ func withTenants() (g *Gateway, web, partner *tenant) {
 
 func TestTheTenantOverItsShareOfCPUIsShed(t *testing.T) {
 	const turns = 2000
-	for name, flood := range map[string]struct{ queries, bytes int64 }{"many small": {300, 0}, "a few large": {10, 580_000}} {
+	for name, flood := range map[string]struct{ queries, bytes int64 }{"many small": {300, 0}, "a few large": {10, 475_000}} {
 		g, web, partner := withTenants()
 		g.state.Store(&State{Deadline: usualDeadline})
-		c := &conn{front: &front{g: g}, listener: new(listener), http1: true}
+		c := &conn{front: &front{g: g, gate: hostgate.New()}, listener: new(listener), http1: true}
+		// A turn has time for half of what they ask for.
+		each, now := c.front.gate.TurnLength()/200, time.Duration(0)
 		offer := func(owner *tenant, queries, bytes int64) {
 			for range queries {
-				if !c.sheds(owner, bytes) {
-					c.charge(owner, smallQueryWork+2*c.workOfReading(bytes), usualDeadline)
+				if !c.sheds(owner, bytes, 0) {
+					c.charge(owner, bytes, 0, usualDeadline)
+					now += time.Duration(hostgate.Query(bytes, 0) * hostgate.Work(each))
 				}
 			}
 		}
-		for range turns {
+		for turn := range 2 * turns {
+			if turn == turns { // the gate has measured the loop by now
+				web.refused.Store(0)
+				partner.refused.Store(0)
+			}
 			offer(partner, flood.queries, flood.bytes)
 			offer(web, 100, 0)
-			c.front.full = nil
-			c.front.debts.WriteOff(0, 200*smallQueryWork) // half of what they ask for
+			c.front.gate.Review(now, now)
+			g.gate.Review(now, 0)
 		}
-		if shed := float64(partner.refused.Load()) / float64(turns*flood.queries); web.refused.Load() != 0 || math.Abs(shed-2.0/3) > 0.01 {
+		if shed := float64(partner.refused.Load()) / float64(turns*flood.queries); web.refused.Load() != 0 || math.Abs(shed-2.0/3) > 0.05 {
 			t.Errorf("with %s queries, web has %d shed and partner %.2f", name, web.refused.Load(), shed)
 		}
 	}

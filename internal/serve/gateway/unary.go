@@ -128,11 +128,11 @@ func (c *unaryCall) judge(j *Job) {
 	c.judged = sure || r.meter.length >= httploop.StartBytes || c.peeks == maxPeeks
 	switch {
 	case !sure:
-	case c.conn.sheds(j.tenant, r.meter.length):
+	case c.conn.sheds(j.tenant, r.meter.length, c.exchange.Age()):
 		r.failure = c.conn.front.g.shed(j, id, time.Time{})
 	default:
 		r.admitted = true
-		c.conn.charge(j.tenant, c.conn.workOf(size, 0), oip.PeekProtoTimeout(r.meter.first))
+		c.conn.charge(j.tenant, size, 0, oip.PeekProtoTimeout(r.meter.first))
 	}
 }
 

@@ -13,11 +13,16 @@ type Pulse struct {
 	heartbeats   []time.Duration // when each that is still to be answered was sent, oldest first
 	unanswered   bool            // a heartbeat went out at askedAt, and nothing has come since
 	askedAt      time.Duration
-	toldParked   bool // the latest frame told it that it is parked, so it expects fewer heartbeats
+	// phase spreads the slow heartbeats of machines that are parked at once. Thousands together would fill the loop for a deadline.
+	phase      time.Duration
+	toldParked bool // the latest frame told it that it is parked, so it expects fewer heartbeats
 }
 
 // NewPulse is for a machine that has just connected.
-func NewPulse(now time.Duration) Pulse { return Pulse{heard: now, spoke: now} }
+func NewPulse(now time.Duration) Pulse {
+	const fibonacciHash = 0x9e3779b97f4a7c15
+	return Pulse{heard: now, spoke: now, phase: time.Duration(uint64(now) * fibonacciHash >> 32)}
+}
 
 // Hear takes any frame from the machine, or part of one.
 func (p *Pulse) Hear(now time.Duration) { p.heard, p.unanswered = now, false }
@@ -56,7 +61,7 @@ func (p *Pulse) ToldParked() bool { return p.toldParked }
 // Due returns when the machine should next get a heartbeat, which also keeps it from leaving.
 func (p *Pulse) Due(parked bool) time.Duration {
 	if p.toldParked && parked {
-		return p.spoke + wire.ParkedHeartbeatEvery
+		return p.spoke + wire.ParkedHeartbeatEvery - (p.spoke+p.phase)%wire.ParkedHeartbeatEvery
 	}
 	// A result shows that the machine is alive too, and a heartbeat would wake one that cools down between batches.
 	return min(max(p.spoke, p.heard)+wire.HeartbeatEvery, p.spoke+wire.WorkerPatience/2)
