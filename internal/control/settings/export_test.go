@@ -58,6 +58,7 @@ catalog:
       boot: 90s #?
       slots: 2 #?
       noise_cv: 0.1 #?
+      query_time: 1.9ms #?
       speed_spread: 0.2 #?
       burst: {sustained_share: 0.8, credit: 200ms, throttled_speed: 0.5} #?
       whole: true #?
