@@ -93,6 +93,10 @@ Both could be started behind one partition, with the leader on one side and most
 
 A start is recorded once a majority has it, and also the leader or enough holders (`voters - holders < majority`). Two starts can't both have the leader. If one has the holders, those include a member of the other's majority. The number goes to the folder before anyone sees it, so a crash in between doesn't make a start its own rival.
 
+That argument was wrong at first. The random test, with this fault added, found a double win within 80 seeds. The originals were restarted out of the leader's reach, and a copy got its majority from a peer with an old folder, which had never heard of the rival. It then kept its identity, though a later copy of another folder told it of that rival. Now a registrar that hears of a rival start gives its identity up, whichever came first. Of any majority of copies, one was taken after the first original's restart was recorded there, so it tells.
+
+No ID was then won twice in 400 seeds.
+
 It costs availability only with no leader: a registrar that is restarted in good order, while another is down or restarting, then waits for one. Crashes and rolling restarts need none. If it is stopped again while it waits, its folder stays tied to that host.
 
 The leader's part is as good as its log. A restore from a backup that predates the original's start forgets it, which is a return of old disks: the copy can then be accepted beside a peer that was cut off throughout.

@@ -101,7 +101,8 @@ func (s *Server) enter(lineup config.Lineup, dialled string) string {
 
 // hear takes an identity that some process has held, or has proposed with its peers' consent.
 func (t *tenure) hear(i config.Identity) {
-	isRivalStart := t.isResuming() && i.Addr == t.kept.Addr && i.Supersedes(t.kept)
+	own := cmp.Or(t.held, t.kept)
+	isRivalStart := i.ID != 0 && i.ID == own.ID && i.Supersedes(own) // which ends this one, whichever was recorded first
 	if isRivalStart || i.IsNewsAfter(t.known[i.Addr]) {
 		t.known[i.Addr] = i
 	}
@@ -229,9 +230,9 @@ func (s *Server) seekIdentity() {
 	}
 }
 
-// isRecorded reports whether no copy of the folder can be accepted beside this start. A majority must have recorded the start, and besides
-// either the leader or enough holders. The leader saves only the first of two rival starts, and so does each peer. Enough holders include
-// one of every majority, so a start that they have accepted can't have a rival that the leader has.
+// isRecorded reports whether no copy of the folder can be in a majority beside this start. A majority must have recorded the start, and
+// besides either the leader or enough holders. The leader saves only the first of two rival starts, and so does each peer. If the rival has
+// enough holders, every majority includes one of those or a later copy of its folder, and this start ends as soon as it meets that one.
 func (s *Server) isRecorded() bool {
 	t, voters := &s.tenure, s.briefing.lineup.Voters()
 	has := func(p *peer) bool { return p.last.accepts && t.isKept(p.last.yours) }

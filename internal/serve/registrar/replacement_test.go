@@ -357,3 +357,24 @@ func TestARegistrarThatHasMovedStillWaitsAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+// The originals are restarted in turn, out of the leader's reach. The first copy is recorded by the leader and by a blank peer.
+func TestCopiesFromARollingRestartMakeNoSecondMajority(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	var copies []*fakeDisk
+	for i := range 2 {
+		c.stop(i)
+		copies = append(copies, c.disks[i].copy())
+		c.RunUntil(time.Minute, c.restart(i).Voting)
+	}
+	c.replaceBehindAPartition(3, 3, copies...)
+	late := c.replacements[1].env.(resolver).Node
+	late.Pause()
+	c.lead(&config.Lineup{Addrs: c.addrs}, func() []*Server { return c.replacements })
+	c.RunFor(2 * LookBack)
+	late.Resume()
+	if won := c.race(0, 1, 30*time.Second); won[0] == 0 {
+		t.Error("the originals don't serve")
+	}
+}
