@@ -69,6 +69,8 @@ type Type struct {
 	NoiseCV     float64       `json:"noise_cv,omitempty"`
 	SpeedSpread float64       `json:"speed_spread,omitempty"`
 	Burst       *Burst        `json:"burst,omitempty"`
+	// Learned says that Curve and QueryTime are a Correction's. Only planners and dispatchers see such a type, and no file has one.
+	Learned bool `json:"learned,omitempty"`
 	// MemoryGB is its room for models. With 0 it holds one version of one model, of any size.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
 	// Network is what it can receive for good. 0 means no limit.

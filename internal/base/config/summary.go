@@ -165,6 +165,10 @@ type Usage struct {
 	// because a newly rented machine wouldn't be as slow.
 	Degraded      int     `json:"degraded,omitempty"`
 	DegradedSpeed float64 `json:"degraded_speed,omitempty"`
+	// Shown is the most products a second that one of them has been seen to score.
+	Shown float64 `json:"shown,omitempty"`
+	// Correction is set if their batches have just shown that the type's profile has the wrong shape.
+	Correction *catalog.Correction `json:"correction,omitempty"`
 }
 
 // Offered counts the queries with one deadline and about one size: those whose sizes have the same number of bits.

@@ -132,7 +132,7 @@ func (l *leader) readGauges(d *store.Draft, now time.Duration) {
 	g := l.gauges
 	for i := range d.Settings().Pooled() {
 		if m := &d.Settings().Pooled()[i]; l.stateOf(m).watcher.HasVetted() {
-			s := d.Settings().PoolSettings(m, m.Tags()...)
+			s := d.Settings().PlanningSettings(m, m.Tags()...)
 			d.NoteFor(m, nil, l.stateOf(m).watcher.AdoptVetted(&s))
 			*d.EditTraffic(m) = s.Traffic
 		}
@@ -176,6 +176,7 @@ func (l *leader) readGauges(d *store.Draft, now time.Duration) {
 		d.Note("the models' mixes call for %.0f queries a second", d.Settings().DemandQPS)
 	}
 	g.linkLost = false
+	l.followProfiles(d, sample)
 	l.followSpeeds(d, sample)
 }
 
@@ -221,7 +222,7 @@ func floodedBySize(d *store.Draft, samples []observe.Sample) map[string]bool {
 
 // followModel shows a model's watcher its sample, and writes what that changes into a draft.
 func (l *leader) followModel(d *store.Draft, c *fleet.Census, m *store.Model, sample observe.Sample) {
-	state, settings := l.stateOf(m), d.Settings().PoolSettings(m, m.Tags()...)
+	state, settings := l.stateOf(m), d.Settings().PlanningSettings(m, m.Tags()...)
 	settings.Budget = d.Spendable()
 	v := &watch.View{
 		Situation: l.fleet.Survey(d, c, settings), Rating: m.Rating(d.Base.PoolRating), Efficiency: l.stewardOf(m.Versions[0].Tag).Efficiency(),

@@ -91,7 +91,7 @@ func describeTypes(s *store.Settings) map[string]place.Machine {
 		longest = max(longest, class.Deadline)
 	}
 	types := map[string]place.Machine{}
-	for _, t := range s.Catalog.Types {
+	for _, t := range s.CorrectedTypes(s.Catalog.Types) {
 		m := place.Machine{Zone: t.Zone, MemoryGB: t.MemoryGB, Capacity: t.Limit(longest, s.Workload.MeanSize()) * cmp.Or(s.Speeds[t.Name], 1), Batches: place.BatchesOf(&t, &s.Workload)}
 		if s.ClientZones != nil {
 			m.Region = t.Zone

@@ -42,7 +42,7 @@ func (l *leader) learnSaved() {
 	stewards, models := make(map[string]*steward, len(l.stewards)), make(map[string]*modelState, len(l.models))
 	c.Settings.EachPool(func(m *store.Model, v *store.ModelVersion) {
 		s := l.stewardOf(v.Tag)
-		s.saved = c.Settings.PoolSettings(m, v.Tag)
+		s.saved = c.Settings.PlanningSettings(m, v.Tag)
 		s.Learn(c.Rating.Pools[v.Tag], s.saved.Workload)
 		stewards[v.Tag], models[store.Stream(m)] = s, l.stateOf(m)
 	})
@@ -84,7 +84,7 @@ func (l *leader) poolsOf(d *store.Draft) (pools []*poolRound) {
 	s.EachPool(func(m *store.Model, v *store.ModelVersion) {
 		t := s.TrafficOf(m)
 		pools = append(pools, &poolRound{
-			steward: l.stewardOf(v.Tag), settings: s.PoolSettings(m, v.Tag), demandQPS: m.Planned(t, v), carriesQPS: m.Needs(t, v),
+			steward: l.stewardOf(v.Tag), settings: s.PlanningSettings(m, v.Tag), demandQPS: m.Planned(t, v), carriesQPS: m.Needs(t, v),
 			dormant: d.Base.Dormant(m, v), model: m, version: v, rating: d.Base.Rating.Pools[v.Tag],
 		})
 	})

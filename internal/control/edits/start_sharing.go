@@ -29,7 +29,7 @@ func (a *applier) startSharing() {
 	common := s.Traffic
 	common.DemandQPS, common.Auto = totalDemand(s), a.target.Demand.Auto
 	a.eachModel(a.sizeModel)
-	s.Traffic, s.SharesMachines, s.Speeds, s.Retiring = common, true, nil, nil
+	s.Traffic, s.SharesMachines, s.Speeds, s.Corrections, s.Retiring = common, true, nil, nil, nil
 	s.Catalog.Types = slices.Clone(a.target.Catalog.Types)
 	for _, m := range a.d.Find(func(store.Machine) bool { return true }) {
 		m.Type, m.Stray = store.PlainType(m.Type), !m.Own

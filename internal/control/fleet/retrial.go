@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"maps"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -32,7 +31,7 @@ type retrial struct {
 	unused  time.Duration // when it last had none, or got a new profile
 }
 
-// ExpireSpeeds writes into a draft the end of each speed that nothing has measured for too long.
+// ExpireSpeeds writes into a draft the end of each speed, and each correction of a profile, that nothing has measured for too long.
 func (f *Fleet) ExpireSpeeds(d *store.Draft, now time.Duration) {
 	track := func(name string) *retrial {
 		if f.retrials[name] == nil {
@@ -44,7 +43,7 @@ func (f *Fleet) ExpireSpeeds(d *store.Draft, now time.Duration) {
 		if t := &d.Settings().Catalog.Types[i]; f.reprofiled(d, t) {
 			r := track(t.Name)
 			r.onTrial, r.unused = true, now
-		} else if d.Settings().Speeds[t.Name] != 0 {
+		} else if d.Settings().IsMeasured(t.Name) {
 			track(t.Name)
 		}
 	}
@@ -56,10 +55,8 @@ func (f *Fleet) ExpireSpeeds(d *store.Draft, now time.Duration) {
 			continue
 		}
 		r.unused = now
-		if d.Settings().Speeds[name] != 0 && now-r.used >= r.life {
-			s := d.EditSettings()
-			s.Speeds = maps.Clone(s.Speeds)
-			delete(s.Speeds, name)
+		if d.Settings().IsMeasured(name) && now-r.used >= r.life {
+			d.EditSettings().ForgetMeasurements(func(other string) bool { return other == name })
 			r.used, r.onTrial, r.life = now, true, min(2*r.life, maxSpeedLife)
 			d.Note("the speed measured for %s has expired", name)
 		}

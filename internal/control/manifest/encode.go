@@ -29,11 +29,13 @@ type entry struct {
 	unmerged bool
 }
 
-// fileKeys has the keys that a catalog file spells otherwise than the saved JSON does. An empty one puts a struct's keys in its parent.
+// fileKeys has the keys that a catalog file spells otherwise than the saved JSON does. An empty one puts a struct's keys in its parent,
+// and "-" marks what no file has.
 var fileKeys = map[string]string{
 	"Catalog.Bytes": "", "Bytes.Row": "row_bytes", "Bytes.Request": "request_bytes",
 	"Catalog.DispatcherNetwork": "dispatcher_network_gbit_s", "Catalog.ZoneTraffic": "usd_per_gb_between_zones",
 	"Type.Price": "usd_per_hour", "Type.Network": "network_gbit_s", "Type.Zone": "zones", "Class.MayDrop": "least_scored",
+	"Type.Learned": "-",
 }
 
 // structKey is how a file has one field of a struct.

@@ -28,10 +28,12 @@ type Sample struct {
 	Lent        float64       // those of the Products that are a tenant's excess, and so in neither Queries nor Offered
 	Delay       catalog.Delay // that the cells have in common; zero if none has measured it
 	Offered     []config.Offered
-	Refusing    bool               // over refusingShare of the queries were refused as overloaded
-	Speeds      map[string]float64 // by type, over its machines that aren't degraded: what a new one is likely to have
-	Degraded    map[string]float64 // by type, the speed of its degraded machines that are at work
-	InUse       map[string]float64 // by type, the share of its machines that aren't parked
+	Refusing    bool                          // over refusingShare of the queries were refused as overloaded
+	Speeds      map[string]float64            // by type, over its machines that aren't degraded: what a new one is likely to have
+	Degraded    map[string]float64            // by type, the speed of its degraded machines that are at work
+	InUse       map[string]float64            // by type, the share of its machines that aren't parked
+	Shown       map[string]float64            // by type, as in config.Usage
+	Corrections map[string]catalog.Correction // by type, the latest that a dispatcher has found
 	Dispatchers DispatcherLoad
 	Origins     map[string]float64 // products offered a second, by the zone where they entered
 }
@@ -40,6 +42,7 @@ type Sample struct {
 type Meter struct {
 	readings          map[string]*reading
 	offered           []config.Offered
+	corrections       map[string]catalog.Correction
 	refused, answered uint64
 }
 
@@ -75,6 +78,14 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 	for _, o := range s.Offered {
 		r.products, r.queries = r.products+o.Products, r.queries+o.Queries
 	}
+	for _, u := range s.Types {
+		if u.Correction != nil {
+			if m.corrections == nil {
+				m.corrections = map[string]catalog.Correction{}
+			}
+			m.corrections[u.Type] = *u.Correction
+		}
+	}
 	r.zones = append(r.zones, s.Zones...)
 	r.products, r.lent = r.products+s.Lent.Products, r.lent+s.Lent.Products
 	m.offered = append(m.offered, s.Offered...)
@@ -85,7 +96,7 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 // Take returns the sample since the last one.
 func (m *Meter) Take() Sample {
 	s := Sample{Offered: m.offered, Speeds: map[string]float64{}, Degraded: map[string]float64{}, InUse: map[string]float64{}}
-	s.Origins = map[string]float64{}
+	s.Origins, s.Shown, s.Corrections = map[string]float64{}, map[string]float64{}, m.corrections
 	s.Refusing = float64(m.refused) > refusingShare*float64(m.answered)
 	types := map[string]config.Usage{} // with sums in place of the mean speeds
 	var delays []catalog.Delay
@@ -112,7 +123,7 @@ func (m *Meter) Take() Sample {
 			sum.Machines, sum.Degraded, sum.Parked = sum.Machines+u.Machines, sum.Degraded+u.Degraded, sum.Parked+u.Parked
 			sum.Speed += u.Speed * float64(u.Machines)
 			sum.DegradedSpeed += u.DegradedSpeed * float64(u.Degraded)
-			types[u.Type] = sum
+			types[u.Type], s.Shown[u.Type] = sum, max(s.Shown[u.Type], u.Shown)
 		}
 	}
 	for name, sum := range types {
@@ -128,6 +139,6 @@ func (m *Meter) Take() Sample {
 	}
 	s.Delay = common(delays)
 	clear(m.readings)
-	m.offered, m.refused, m.answered = nil, 0, 0
+	m.offered, m.corrections, m.refused, m.answered = nil, nil, 0, 0
 	return s
 }

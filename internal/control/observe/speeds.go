@@ -69,5 +69,8 @@ func (s *Speeds) Observe(measured, saved map[string]float64) (speeds map[string]
 	return speeds, changed
 }
 
+// Forget drops the samples of a type, whose profile has changed.
+func (s *Speeds) Forget(machineType string) { delete(s.recent, machineType) }
+
 // hasRisen reports whether a speed has grown by more than drift, or is back at its profile's.
 func hasRisen(was, is float64) bool { return is > was*(1+minDrift) || (was < 1 && is == 1) }

@@ -23,7 +23,7 @@ const (
 	observations = `
 		snapshot.Machines Config.Rating Config.Membership Config.Retired Config.Cutoff Config.CountedEpoch Config.Orphaned
 		Predecessors.Clusters Predecessors.Bill
-		Settings.Speeds Settings.ClientZones Settings.Retiring Model.HeldFeatures Model.Unshared Model.HoldQPS Model.Spread
+		Settings.Speeds Settings.Corrections Settings.ClientZones Settings.Retiring Model.HeldFeatures Model.Unshared Model.HoldQPS Model.Spread
 		Version.Version Version.Weight Version.Places Version.Ahead Version.Cost Version.Unconfirmed
 		State.PastMemberships State.Unidentified annals.Learnt annals.Waits`
 

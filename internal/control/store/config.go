@@ -186,6 +186,7 @@ func (c *Config) ConfigSnapshot() *config.Snapshot {
 		SharesMachines: c.Settings.SharesMachines,
 		RealModel:      c.Settings.RealModel || c.Settings.Catalog.Real, Deadline: config.DefaultDeadline(c.Settings.DeclaredWorkload()),
 	}
+	v.Catalog.Types = c.Settings.CorrectedTypes(v.Catalog.Types)
 	v.Tenants, v.RatedPart = c.Settings.Tenants, c.ratedPart(c.Rating.Rating)
 	if c.Settings.SharesMachines {
 		v.CarriedPart = c.ratedPart(c.Rating.WithoutLoads())

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -106,7 +105,8 @@ func (s *Settings) AsPool() *pool.Settings {
 	}
 }
 
-// PoolSettings returns what a model's machines with some tags are planned from. It has no budget, and the whole model's demand.
+// PoolSettings returns the settings of a model's machines with some tags, with the catalog's own profiles. It has no budget, and the
+// whole model's demand. To plan or rate those machines, use PlanningSettings.
 func (s *Settings) PoolSettings(m *Model, tags ...string) pool.Settings {
 	cost := 1.0
 	if s.SharesMachines {
@@ -121,9 +121,6 @@ func (s *Settings) PoolSettings(m *Model, tags ...string) pool.Settings {
 	p.Catalog.Features, p.Catalog.Bytes, p.Catalog.Types = m.Features, m.Bytes, s.Catalog.TypesOf(tags[0])
 	for _, tag := range tags[1:] {
 		p.Catalog.Types = append(p.Catalog.Types, s.Catalog.TypesOf(tag)...)
-	}
-	if m.Unshared > 0 && !s.SharesMachines {
-		p.Catalog.Types = catalog.WithUnshared(p.Catalog.Types, m.Unshared, p.Workload.MeanSize())
 	}
 	for i := range p.Catalog.Types {
 		name := p.Catalog.Types[i].Name
@@ -146,13 +143,12 @@ func (s *Settings) isMinor(m *Model) bool {
 	return s.TrafficOf(m).DemandQPS < minorShare*max(s.DemandQPS, s.SharedQPS) && m.Traffic != nil
 }
 
-// SetTypes gives a tag new types, of which none is retiring or has a measured speed. Their prices become those of their offers.
+// SetTypes gives a tag new types, of which none is retiring or has been measured. Their prices become those of their offers.
 func (s *Settings) SetTypes(tag string, types []catalog.Type) {
 	s.Catalog.SetTypes(tag, types)
 	s.Catalog.SetPrices(catalog.Prices(types))
 	s.Retiring = slices.DeleteFunc(slices.Clone(s.Retiring), func(name string) bool { return catalog.TagOf(name) == tag })
-	s.Speeds = maps.Clone(s.Speeds)
-	maps.DeleteFunc(s.Speeds, func(name string, _ float64) bool { return catalog.TagOf(name) == tag })
+	s.ForgetMeasurements(func(name string) bool { return catalog.TagOf(name) == tag })
 }
 
 // VersionOf returns the version that a type's machines run, or nil. Only the default model's first version has no tag.
@@ -232,9 +228,11 @@ func (c *Config) SpendByTag() map[string]catalog.Money {
 func (c *Config) ratedPart(r pool.Rating) float64 {
 	s := &c.Settings
 	if s.SharesMachines {
-		return new(s.PoolSettings(&s.Pooled()[0])).RatedPart(r)
+		return new(s.PlanningSettings(&s.Pooled()[0])).RatedPart(r)
 	}
-	return s.AsPool().RatedPart(r)
+	all := s.AsPool()
+	all.Catalog.Types = s.CorrectedTypes(all.Catalog.Types)
+	return all.RatedPart(r)
 }
 
 // listModels returns what dispatchers get of the models.
@@ -258,7 +256,7 @@ func (c *Config) listModels() (models []config.Model) {
 			if s.SharesMachines {
 				version.RatedPart = sharedPart
 			} else if len(s.Tenants) > 0 {
-				version.RatedPart = new(s.PoolSettings(m, v.Tag)).RatedPart(c.VersionRating(v))
+				version.RatedPart = new(s.PlanningSettings(m, v.Tag)).RatedPart(c.VersionRating(v))
 			}
 			listed.Versions = append(listed.Versions, version)
 		}

@@ -15,14 +15,15 @@ import (
 // them as their difference from nothing. So the log grows only with what each version changes.
 type patch struct {
 	// HasSettings says that the change has Settings, though the rest of them is left out if it is the base's.
-	HasSettings bool                     `json:"has_settings,omitempty"`
-	Types       catalog.Changes          `json:"types,omitzero"`
-	Models      delta.List[Model]        `json:"models,omitzero"` // without their workloads
-	Workloads   delta.Map[workloads]     `json:"workloads,omitzero"`
-	Speeds      delta.Map[float64]       `json:"speeds,omitzero"`
-	Ratings     delta.Map[pool.Rating]   `json:"ratings,omitzero"`
-	Parts       delta.Map[pool.Rating]   `json:"parts,omitzero"`
-	Layouts     delta.Map[config.Layout] `json:"layouts,omitzero"`
+	HasSettings bool                          `json:"has_settings,omitempty"`
+	Types       catalog.Changes               `json:"types,omitzero"`
+	Models      delta.List[Model]             `json:"models,omitzero"` // without their workloads
+	Workloads   delta.Map[workloads]          `json:"workloads,omitzero"`
+	Speeds      delta.Map[float64]            `json:"speeds,omitzero"`
+	Corrections delta.Map[catalog.Correction] `json:"corrections,omitzero"`
+	Ratings     delta.Map[pool.Rating]        `json:"ratings,omitzero"`
+	Parts       delta.Map[pool.Rating]        `json:"parts,omitzero"`
+	Layouts     delta.Map[config.Layout]      `json:"layouts,omitzero"`
 }
 
 // workloads are the largest part of a model. Many models have the same, and they stay while its demand and weights move.
@@ -37,6 +38,7 @@ func (ch *Change) packed(base *Config) *Change {
 	out, p := *ch, new(patch)
 	if was, is := &base.Settings, ch.Settings; is != nil {
 		p.Types, p.Speeds = catalog.Compare(was.Catalog.Types, is.Catalog.Types), delta.OfMaps(was.Speeds, is.Speeds)
+		p.Corrections = delta.OfMaps(was.Corrections, is.Corrections)
 		if !delta.Same(was.Models, is.Models) {
 			wasModels, wasWorkloads := withoutWorkloads(was.Models)
 			isModels, isWorkloads := withoutWorkloads(is.Models)
@@ -71,6 +73,7 @@ func (ch *Change) unpack(base *Config) {
 	if p.HasSettings {
 		s := *cmp.Or(ch.Settings, was)
 		s.Catalog.Types, s.Speeds, s.Models = p.Types.Apply(was.Catalog.Types), p.Speeds.Apply(was.Speeds), p.models(was.Models)
+		s.Corrections = p.Corrections.Apply(was.Corrections)
 		ch.Settings = &s
 	}
 	if r := ch.Rating; r != nil {
@@ -104,7 +107,7 @@ func (p *patch) models(was []Model) []Model {
 // bare returns the settings without what a patch has.
 func (s *Settings) bare() *Settings {
 	bare := *s
-	bare.Catalog.Types, bare.Models, bare.Speeds = nil, nil, nil
+	bare.Catalog.Types, bare.Models, bare.Speeds, bare.Corrections = nil, nil, nil, nil
 	return &bare
 }
 

@@ -40,6 +40,8 @@ type Settings struct {
 	Members    members.State `json:"members,omitzero"`
 	// Speeds holds the measured capacity of each type that differs from its profile, as a multiple of it.
 	Speeds map[string]float64 `json:"speeds,omitempty"`
+	// Corrections holds the measured times of each type whose profile has the wrong shape. Its speed is then a multiple of those.
+	Corrections map[string]catalog.Correction `json:"corrections,omitempty"`
 	// ClientZones has the share of the load that each zone is rented for. It starts as declared, and then follows what the leader measures.
 	ClientZones catalog.ZoneShares `json:"client_zones,omitempty"`
 	// InsureZone is as in plan.Request.

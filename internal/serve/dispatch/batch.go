@@ -25,6 +25,7 @@ type batch struct {
 	sent      time.Duration
 	products  int
 	takes     time.Duration // as predicted
+	busySlots int           // of its machine as it was sent, its own included
 	predicted time.Duration // its end
 	parts     []match.Part  // none in a probe
 	// hedgeAt is when it is hedged if it is still open, or node.Never.
@@ -168,7 +169,7 @@ func (w *worker) send(now time.Duration, b *batch, frame *wire.Batch) {
 	m := w.machine
 	b.machine, b.sent, b.hedged = m, now, false
 	b.ticket = m.BookAs(w.profileOf(b.holding), now, b.products, len(frame.Parts))
-	b.takes = m.LastTakes()
+	b.takes, b.busySlots = m.LastTakes(), w.busySlots()
 	frame.ID, frame.Sent, frame.FlushDelay, frame.Notes = b.id, now, m.FlushDelay, m.Notes(now)
 	frame.Version = b.holding.key
 	frame.Send(w.conn)
@@ -224,6 +225,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		if billed {
 			b.machine.FinishProbe(b.ticket, finished-b.takes, finished)
 		} else {
+			w.learnFrom(b, started, finished)
 			b.machine.Finish(b.ticket, started, finished)
 		}
 		w.survived(now, b)

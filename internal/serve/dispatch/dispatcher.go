@@ -263,6 +263,7 @@ func (d *Dispatcher) adoptTypes(c *catalog.Catalog) {
 			d.types[t.Name] = t
 		}
 	}
+	d.policy.forgetTypes(c)
 }
 
 // sendMembership tells a connection all that it needs to route queries: the dispatchers, the models and the defaults.

@@ -93,10 +93,10 @@ func (w *worker) report(state config.MachineState) {
 	}
 }
 
-// speed returns the machine's capacity as a multiple of its profile's. A slow machine loses more than its strength says,
+// speed returns the machine's capacity as a multiple of its profile's, with every slot at work. A slow machine loses more than its strength says,
 // because fewer products fit in a batch, and share the batch's fixed cost. A batch gets about half of the deadline.
 func (w *worker) speed() float64 {
-	strength, t, batch := w.strength(), w.machine.Type, w.deadlines().longest/2
+	strength, t, batch := w.strength()/w.learning.estimator.Crowding(&w.learning.trail), w.machine.Type, w.deadlines().longest/2
 	if usual := t.Limit(batch, w.querySize()); w.config.Slow && usual > 0 {
 		return strength * t.Limit(match.Scale(batch, strength), w.querySize()) / usual
 	}

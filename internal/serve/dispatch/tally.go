@@ -194,6 +194,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		s.Types = append(s.Types, *u)
 		*u = config.Usage{Type: u.Type}
 	}
+	d.reportLearning(now, &s)
 	for i := range s.Machines {
 		m := &s.Machines[i]
 		m.Model.Signature = tensor.Brief(&m.Model, m.CallForEach, m.Unshared) // the rest is long, and controllers have no use for it

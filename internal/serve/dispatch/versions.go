@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/serve/dispatch/blame"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/match/flow"
+	"larkspur/internal/serve/match/learn"
 	"larkspur/internal/serve/match/whole"
 	"larkspur/internal/serve/share"
 )
@@ -70,6 +71,8 @@ type versions struct {
 	gate                   gate
 	arriving               wire.Rows     // of the query that is being admitted, until it keeps them. They are only lent.
 	askedUntil             time.Duration // see askedMemory
+
+	estimators map[string]*learn.Estimator // by machine type: see learning.go
 }
 
 func (v *version) target() uint64 { return wire.Target(v.model.Name, v.model.Version) }

@@ -25,6 +25,7 @@ type worker struct {
 	config config.Machine // its state as last noted for the controllers
 	// usage counts the work of its type, for the summaries. It is nil until a hello has been welcomed.
 	usage    *config.Usage
+	learning learning
 	snapshot *config.Snapshot // in which its profile was last looked up
 	machine  *match.Machine   // nil until it attaches
 	path     path
@@ -178,8 +179,15 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 
 // newMachine starts the machine's predictions again from its profile.
 func (w *worker) newMachine(now time.Duration) {
+	old := w.machine
 	w.machine = match.NewMachine(w.profile(), &w.path.Link, now)
-	w.machine.Owner, w.healthyBatches = w, 0
+	w.machine.Owner = w
+	if old != nil && w.machine.Type.Learned {
+		w.machine.Succeed(now, old)
+	} else {
+		w.healthyBatches = 0
+	}
+	w.startLearning(now)
 	w.widenIfFast()
 }
 

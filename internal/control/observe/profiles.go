@@ -1,0 +1,38 @@
+package observe
+
+import (
+	"fmt"
+	"time"
+
+	"larkspur/internal/base/catalog"
+)
+
+// MostSpeed returns the highest speed that a type may be rated for, as a multiple of the profile in use.
+//
+// A speed is measured on the batches that the load brings, and a light load brings small ones. That they are quick says nothing of
+// full ones. So a type is rated for more than both its profile and the catalog say only as far as a machine has shown, in products a
+// second. A full batch takes about half of the deadline.
+func MostSpeed(listed, inUse *catalog.Type, w *catalog.Workload, shown float64) float64 {
+	var longest time.Duration
+	for _, class := range w.Classes {
+		longest = max(longest, class.Deadline)
+	}
+	size := w.MeanSize()
+	rate := func(t *catalog.Type) float64 {
+		if t.Whole {
+			return float64(t.Slots) * size / t.Time(int(size), 1).Seconds()
+		}
+		return t.Limit(max(longest/2, t.Quickest()), size) / t.SustainedShare()
+	}
+	return max(1, max(shown, rate(listed))/rate(inUse))
+}
+
+// DescribeCorrection tells an operator how a type's machines differ from the catalog.
+func DescribeCorrection(listed, corrected *catalog.Type) string {
+	describe := func(t *catalog.Type) string {
+		ms := func(d time.Duration) float64 { return 1000 * d.Seconds() }
+		return fmt.Sprintf("%.3g ms for 1 product, %.3g ms for %d and %.3g ms for each query",
+			ms(t.Curve.Time(1)), ms(t.Curve.Time(t.Curve.Max())), t.Curve.Max(), ms(t.QueryTime))
+	}
+	return fmt.Sprintf("%s is planned by its measured times: %s, where the catalog has %s", listed.Name, describe(corrected), describe(listed))
+}
