@@ -70,6 +70,7 @@ type pair struct {
 type Trail struct {
 	marks       [trailLength]mark
 	first, size int
+	grew        bool // with the latest batch
 }
 
 // mark is a sample on a Trail. The logarithms are kept so that each is taken once.
@@ -98,6 +99,19 @@ func (t *Trail) jumped(m *mark, noise float64) bool {
 }
 
 func (t *Trail) dropOldest() { t.first, t.size = (t.first+1)%trailLength, t.size-1 }
+
+// add puts a batch on the trail, and may take off the oldest as its partner. No batch is the earlier one of two pairs, or its noise
+// would count twice. So a short trail gives a pair for every other batch, until it has grown to its full length.
+func (t *Trail) add(m mark) (earlier sample, paired bool) {
+	paired = t.size == trailLength || (t.size >= minLag && t.grew)
+	if paired {
+		earlier = t.mark(0).sample
+		t.dropOldest()
+	}
+	*t.mark(t.size) = m
+	t.size, t.grew = t.size+1, !paired
+	return earlier, paired
+}
 
 // bucket holds the latest pairs of one kind, oldest first.
 type bucket []pair
@@ -151,16 +165,10 @@ func (e *Estimator) Observe(t *Trail, b Batch, noise float64) {
 		t.dropOldest()
 	}
 	if t.jumped(&m, noise) {
-		t.size = 0
+		*t = Trail{} // without this batch, which may have met a stall
+	} else if earlier, paired := t.add(m); paired {
+		e.keep(pair{earlier, m.sample, b.Ended})
 	}
-	if t.size >= minLag {
-		e.keep(pair{t.mark(0).sample, m.sample, b.Ended})
-	}
-	if t.size == trailLength {
-		t.dropOldest()
-	}
-	*t.mark(t.size) = m
-	t.size++
 
 	e.latest[e.batches%levelBatches] = m.sample
 	e.batches++
