@@ -58,15 +58,6 @@ func TestLighterTrafficIsRatedDuringAnOverload(t *testing.T) {
 	}
 }
 
-// Its largest query is just short of huge, so the pool is promised 80% of its limit.
-func TestAPoolThatOnlyJustHoldsItsFloorIsRatedAtIt(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	r, _ := playText(t, `{name: floor, catalog: larkspur, budget_usd_per_hour: 4, pool: {small: 42}, dispatchers: 2,
-  classes: [{name: all, share: 1, deadline: 250ms, sizes: [[100, 5], [1000, 4], [10000, 1]]}], load: [{at: 0s, rated: 1}, {at: 30s, rated: 1}]}`, 1)
-	wantNoViolation(t, r)
-}
-
 func TestASmallCellOfAcceleratorsRefusesNothingUnderItsRating(t *testing.T) {
 	keepsEveryPromiseOnSeeds(t, "testdata/cases/few-accelerators.yaml", 2, sim.Hosts{})
 }

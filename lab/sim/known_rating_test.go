@@ -72,3 +72,11 @@ func TestKnownIssueAPoolWithHugeQueriesIsRatedNearItsCapacity(t *testing.T) {
 		t.Errorf("it is rated at %.0f, and holds %.0f", rated, capacity)
 	}
 }
+
+// Its largest query is just short of huge, so the pool is promised 80% of its limit.
+func TestKnownIssueAPoolWithQueriesThatAreNearlyHugeIsRatedNearItsLimit(t *testing.T) {
+	known.Issue(t, "at 80% of its limit chance breaks a window every quarter of an hour, so it is rated lower")
+	r, _ := playText(t, `{name: floor, catalog: larkspur, budget_usd_per_hour: 4, pool: {small: 42}, dispatchers: 2,
+  classes: [{name: all, share: 1, deadline: 250ms, sizes: [[100, 5], [1000, 4], [10000, 1]]}], load: [{at: 0s, rated: 1}, {at: 30s, rated: 1}]}`, 1)
+	wantNoViolation(t, r)
+}

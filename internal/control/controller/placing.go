@@ -43,7 +43,7 @@ func (l *leader) placeVersions(d *store.Draft, p *poolRound, rerated bool) map[s
 	}
 	orders, parts := l.holdings.Orders(l.versionsToPlace(d, p, false), now)
 	l.sendOrders(orders)
-	return rateVersions(d, parts, p, l.holdings.Growing(), l.unmetRises(d.Settings(), p) > 0)
+	return rateVersions(d, parts, p, l.holdings.Growing())
 }
 
 // ableToPlace reports whether the leader knows what every machine holds. An edit's draft may never be saved, so it orders nothing.
@@ -188,8 +188,7 @@ func (l *leader) rollBackIfFailed(d *store.Draft, m *store.Model) *store.Model {
 }
 
 // rateVersions gives each version its part of the pool's rating, in queries of its own size. It returns nil if the saved ratings stand.
-// With holdsBack, the pool is growing for a load that has been given only what the others leave.
-func rateVersions(d *store.Draft, parts map[string]holdings.Part, p *poolRound, growing, holdsBack bool) map[string]pool.Rating {
+func rateVersions(d *store.Draft, parts map[string]holdings.Part, p *poolRound, growing bool) map[string]pool.Rating {
 	s, saved, whole := d.Settings(), d.Base.Rating.Versions, &p.rating
 	ratings, products, changed := make(map[string]pool.Rating, len(parts)), ratedWork(s, p), false
 	s.EachVersion(func(m *store.Model, v *store.ModelVersion) {
@@ -202,11 +201,8 @@ func rateVersions(d *store.Draft, parts map[string]holdings.Part, p *poolRound, 
 			demand := m.Needs(m.Traffic, v) / (1 - 2*ratingSlack)
 			qps = max(qps, min(demand, part.Share*whole.UsualProducts*s.MeanCost()/store.WorkOf(m, v)))
 		}
-		switch sure := part.Sure / store.WorkOf(m, v); {
-		case whole.Unready > 0 && !holdsBack: // the pool's rating may then be more than it holds, since that has a floor
-			qps = min(qps, sure)
-		case whole.Unready > 0 || growing: // new machines take nothing from it, but it can't count on all that they add
-			qps = min(qps, max(sure, r.QPS/(1-ratingSlack)))
+		if whole.Unready > 0 || growing { // new machines take nothing from it, but it can't count on all that they add
+			qps = min(qps, max(part.Sure/store.WorkOf(m, v), r.QPS/(1-ratingSlack)))
 		}
 		if r.QPS > qps || r.QPS < (1-2*ratingSlack)*qps || !maps.Equal(r.Healthy, part.Machines) {
 			r, changed = pool.Rating{QPS: (1 - ratingSlack) * qps, Healthy: part.Machines}, true

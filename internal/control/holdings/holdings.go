@@ -362,7 +362,11 @@ type Part struct {
 func (t *Tracker) Orders(versions []place.Version, now time.Duration) (map[string][]config.Order, map[string]Part) {
 	division, capacity := place.Divide(t.placed, versions), 0.0
 	newcomers, all := t.newcomers()
-	t.divided, t.usable = versions, division.Usable(versions)*(1-unsureShare*newcomers/max(1, all))
+	usable := division.Usable(versions)
+	if t.Stocking() {
+		usable = max(usable, place.Utmost(t.placed, versions))
+	}
+	t.divided, t.usable = versions, usable*(1-unsureShare*newcomers/max(1, all))
 	orders, holders := map[string][]config.Order{}, map[string]map[string]int{}
 	for i, placed := range t.placed {
 		m := t.machines[placed.Name]

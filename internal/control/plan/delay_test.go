@@ -32,7 +32,7 @@ func TestADelayThatLeavesNoTimeHasNoPool(t *testing.T) {
 	}
 }
 
-func TestJitterAndTheReserveLowerARatingButNeverUnderRateIt(t *testing.T) {
+func TestJitterAndTheReserveLowerARatingWithNoFloor(t *testing.T) {
 	t.Parallel()
 	r := request(t, "peak", 0.02)
 	first := solve(t, r)
@@ -41,7 +41,10 @@ func TestJitterAndTheReserveLowerARatingButNeverUnderRateIt(t *testing.T) {
 		last := first.LimitQPS
 		for _, r.Reserve = range []float64{plan.StartingReserve, 0.05, 0.15, plan.MaxReserve} {
 			rated := plan.Rating(r, first.Pool)
-			if rated > last || rated < plan.MinShare*first.LimitQPS || (rated < first.RatedQPS) != (jitter > 0 || r.Reserve > plan.StartingReserve) {
+			// The whole reserve is left out, even where that takes the rating under 80% of the limit.
+			most := 1.001 * first.RatedQPS * (1 + plan.StartingReserve) / (1 + r.Reserve)
+			least := 0.7 * first.LimitQPS
+			if rated > min(last, most) || rated < least || (rated < first.RatedQPS) != (jitter > 0 || r.Reserve > plan.StartingReserve) {
 				t.Errorf("with %v of jitter and a reserve of %v, %+v is rated at %.0f", jitter, r.Reserve, first, rated)
 			}
 			last = rated

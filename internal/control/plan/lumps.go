@@ -11,18 +11,15 @@ import (
 // take a 10 s window under 99%, and they come minutes apart, so whether one trial holds is mostly luck. Such a pool is
 // rated by its mean share of misses, which a few long trials measure well. journal/huge-queries.md has the runs.
 const (
-	// A query is huge if it has over hugeShare of the products that the pool's limit allows in its deadline. While the
-	// largest has at most maxHugeShare of them, the rating is promised to reach hugeMinShare of the limit, in place of
-	// MinShare.
-	hugeShare, maxHugeShare, hugeMinShare = 0.1, 0.25, 0.6
+	// A query is huge if it has over hugeShare of the products that the pool's limit allows in its deadline. While the largest has at
+	// most maxHugeShare of them, a pool holds about RoomyShare of its limit, or more.
+	hugeShare, maxHugeShare, RoomyShare = 0.1, 0.25, 0.6
 	// lumpySpread is the mean square of the sizes, over the square of their mean, from which large queries count as rare.
 	// The reference mixes have 2 to 3.
 	lumpySpread = 8
 	// luckSigmas is how many standard deviations lie between a window's mean number of huge misses and the 1% that breaks it.
 	// It is high because misses come in clusters.
 	luckSigmas = 5.0
-	// hugeCaution is roughly the rate that those trials give such a pool, as a share of what it holds for 30 s.
-	hugeCaution = 0.9
 	// The trials that decide are longTrials times as long as those that find the rate for them, and there are as many of
 	// them. Each draws other speeds for its machines, which alone can double the misses.
 	longTrials = 4
@@ -34,12 +31,9 @@ func largestShare(w *catalog.Workload, qps float64) float64 {
 	return size / (qps * w.MeanSize() * c.Deadline.Seconds())
 }
 
-// RoomyLimit returns the least limit at which a pool is promised RoomyShare of it. A smaller pool may hold next to nothing, because
+// RoomyLimit returns the least limit at which a pool holds RoomyShare of it. A smaller pool may hold next to nothing, because
 // two of the largest queries fill it, so its efficiency says nothing of a larger one's.
 func RoomyLimit(w *catalog.Workload) float64 { return largestShare(w, maxHugeShare) }
-
-// RoomyShare goes with RoomyLimit.
-const RoomyShare = hugeMinShare
 
 // largest returns the size of the largest query, and its class. Of several, that is the one with the longest deadline.
 func largest(w *catalog.Workload) (size float64, of catalog.Class) {
@@ -68,19 +62,6 @@ func lumpy(w *catalog.Workload) bool {
 		}
 	}
 	return meanSquare > lumpySpread*w.MeanSize()*w.MeanSize()
-}
-
-// minRating returns the promised floor under the rating of a pool that has been rehearsed. It is 0 if there is
-// none, or if the pool can't hold it.
-func (r *Request) minRating(n counts, limit float64, f finding) float64 {
-	switch share := largestShare(r.Workload, limit); {
-	case r.isBaseline() || n.machines() < minMachines:
-	case f.share >= MinShare, share <= hugeShare && f.keepsFloor():
-		return MinShare * limit
-	case share > hugeShare && share <= maxHugeShare && f.share >= hugeCaution*hugeMinShare:
-		return hugeMinShare * limit
-	}
-	return 0
 }
 
 // hugeCapacity returns the rate at which a cell with huge queries seldom breaks a window, or 0 if there is none.

@@ -16,6 +16,9 @@ type model func(p *ilp.Problem, machines []ilp.Sum) ilp.Var
 
 var unlimited = math.Inf(1)
 
+// rounding is more than a solver's error, and less than any share that matters.
+const rounding = 1e-3
+
 // estimate returns what the model makes of one pool.
 func (m model) estimate(n counts) float64 {
 	return m.at(len(n), func(t int) float64 { return float64(n[t]) })

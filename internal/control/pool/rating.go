@@ -87,14 +87,14 @@ func (s *Situation) withoutReserve() *Situation {
 
 // rehearse fills in the rating of its healthy machines.
 //
-// Machines that are ejected or parked aren't among those, and the reserve is what stands in for them. So it never takes
-// the rating under plan.MinShare of the limit of all that serve.
+// Machines that are ejected or parked aren't among those, and the reserve is what stands in for them. So the rating loses the larger
+// of the two, and not both.
 func (s *Situation) rehearse(r *Rating) {
 	r.QPS, r.UnreservedQPS, r.LimitQPS = s.rating(r.Healthy), s.withoutReserve().rating(r.Healthy), s.Limit(r.Healthy)
 	if all := s.Healthy(); !maps.Equal(all, r.Healthy) {
 		r.QPS = min(r.UnreservedQPS, s.rating(all))
 	}
-	r.leaveOutUnready()
+	r.QPS *= r.readyShare()
 	if usual := s.inUsualMix(); usual != nil {
 		other := *r
 		usual.rehearse(&other)
@@ -113,11 +113,8 @@ func (s *Situation) inUsualMix() *Situation {
 	return &usual
 }
 
-// leaveOutUnready lowers the rating, though not so far that the pool would be under-rated.
-func (r *Rating) leaveOutUnready() {
-	const speedError = 1.01
-	r.QPS = max(r.QPS*(1-r.Unready), min(r.QPS, speedError*plan.MinShare*r.LimitQPS))
-}
+// readyShare is what loading leaves of a shared pool's rating. The starting reserve is there to pay for loads, so it isn't left out twice.
+func (r *Rating) readyShare() float64 { return min(1, (1-r.Unready)*(1+plan.StartingReserve)) }
 
 // WithoutLoads returns what a shared pool would be rated for if none of its machines ever loaded a model. The reserve pays for the
 // usual loads. The rest of a large reserve is for stalls, and stays.
@@ -126,7 +123,7 @@ func (r *Rating) WithoutLoads() Rating {
 	bare, qps := *r, r.OfMachines()
 	most := max(qps, cmp.Or(r.UnreservedQPS, provisionalShare*r.LimitQPS))
 	if qps > 0 {
-		bare.QPS, bare.MachinesQPS = min(most, (1+usualLoads)*qps/(1-r.Unready)), 0
+		bare.QPS, bare.MachinesQPS = min(most, (1+usualLoads)*qps/r.readyShare()), 0
 	}
 	return bare
 }
@@ -137,8 +134,7 @@ const provisionalShare = 0.97
 // provisional rates a pool without a rehearsal. More capacity never lowers the rating.
 func provisional(s *Situation, r, old Rating, efficiency float64) *Rating {
 	r.Provisional, r.LimitQPS = true, s.Limit(r.Healthy)
-	r.QPS = provisionalShare * efficiency * r.LimitQPS
-	r.leaveOutUnready()
+	r.QPS = provisionalShare * efficiency * r.LimitQPS * r.readyShare()
 	if r.LimitQPS >= old.LimitQPS {
 		r.QPS = max(r.QPS, old.QPS)
 	}

@@ -17,6 +17,8 @@ const (
 	// Over clearOverload times that part, the load is above the rating however it is spread. Only 97% of the rating is
 	// promised then, and half of the difference goes to the margin too.
 	clearOverload, waryUnder = 1.04, 0.985
+	// However low the rating is, the cell goes on scoring leastWaryPart of its measured capacity.
+	leastWaryPart = 0.8
 )
 
 type wariness struct {
@@ -39,7 +41,7 @@ func (d *Dispatcher) reviewWariness(span time.Duration) {
 			capacity += m.capacity()
 		}
 	}
-	if rated := d.snapshot.RatedPart * capacity; rated > 0 && len(d.snapshot.Models) < 2 { // or it is one model's
+	if rated := max(d.snapshot.RatedPart, leastWaryPart) * capacity; rated > 0 && d.snapshot.RatedPart > 0 && len(d.snapshot.Models) < 2 { // or it is one model's
 		least := waryOver
 		if d.readiness.load > clearOverload*rated {
 			least = waryUnder

@@ -9,8 +9,8 @@ import (
 // other luck and real hosts.
 const Allowance = 0.006
 
-// paperAllowance takes its place for a Cell that is judged ByQueries.
-const paperAllowance = 0.01
+// promised is the share that a rating may miss. It takes the place of Allowance for a Cell that is judged ByQueries.
+const promised = 0.01
 
 // A window is the promise's 10 s, or for a Minor cell, at least as long as windowQueries take to come. It slides by a tenth of itself.
 const (
@@ -57,7 +57,7 @@ func newJudge(t *trial, qps float64) *judge {
 
 func (j *judge) ran(m *machine, c *batch, products int) {
 	u := &j.types[m.typeIndex]
-	slots := j.trial.cell.Counts[m.typeIndex] * c.machine.Type.Slots
+	slots := len(j.trial.cells) * j.trial.cell.Counts[m.typeIndex] * c.machine.Type.Slots
 	u.Busy += float64(max(0, min(c.finish, j.to)-max(c.start, j.from))) / float64(j.to-j.from) / float64(slots)
 	if c.start < j.from || c.start >= j.to {
 		return
@@ -72,7 +72,7 @@ func (j *judge) ran(m *machine, c *batch, products int) {
 func (j *judge) missed(q *query) {
 	if j.trial.cell.ByQueries {
 		j.misses++
-		j.lost = float64(j.misses) > paperAllowance*float64(len(j.trial.queries))
+		j.lost = float64(j.misses) > promised*float64(len(j.trial.queries))
 		return
 	}
 	j.recent, j.recentProducts = append(j.recent, q), j.recentProducts+q.size
@@ -118,7 +118,7 @@ func (j *judge) result() Result {
 	served := all.products - all.missedProducts
 	r.Held = all.queries > 0 && r.WorstWindow <= Allowance && r.WorstGroup <= Allowance
 	if j.trial.cell.ByQueries {
-		r.Held = all.queries > 0 && r.Misses <= paperAllowance
+		r.Held = all.queries > 0 && r.Misses <= promised
 		served = all.products * (1 - r.Misses)
 	}
 	r.SustainedQPS = (served - j.onCredit()) / (j.to - j.from).Seconds() / w.MeanSize()

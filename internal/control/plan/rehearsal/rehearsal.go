@@ -42,19 +42,14 @@ type Cell struct {
 	SparesOne bool
 	// Minor is as in plan.Request.
 	Minor bool
-
-	bare bool // no more is kept back from a deadline than a quiet network takes
+	// Neighbours is how many more cells like this one share the traffic, and take the queries that it has no room for. Rates are
+	// then for all of them together. It must be 0 with SparesOne.
+	Neighbours int
 }
 
 // usable returns the part of a deadline that the policy has.
 func (c *Cell) usable(deadline time.Duration) time.Duration {
-	// A client holds a query for company for at most these, and a reply leaves early by the least allowance.
-	const longestHold, holdDivisor = time.Millisecond, 50
-	usable := deadline - clientLegs(c.Workload.Delay)
-	if c.bare {
-		usable += clientSpare - min(longestHold, deadline/holdDivisor) - match.UsualJitter
-	}
-	return usable
+	return deadline - clientLegs(c.Workload.Delay)
 }
 
 // Result describes one trial, after its warm-up.
@@ -152,21 +147,10 @@ func (c Cell) failures(qps float64, trials int) (failed int) {
 	return failed
 }
 
-// Keeps reports whether the cell keeps the promise itself at a rate, with nothing left for other luck, in all but one of
-// several trials.
+// Keeps reports whether one trial at a rate keeps the promise itself, with nothing to spare for other luck, and spends no credit on it.
 func (c Cell) Keeps(qps float64) bool {
-	const trials, promised = 4, 0.01
-	broken := 0
-	c.bare = true
-	for c.Seed = range uint64(trials) {
-		if r := c.Run(qps); r.WorstWindow > promised || r.WorstGroup > Allowance || r.SustainedQPS < (1-promised)*r.OfferedQPS {
-			broken++
-			if broken > 1 {
-				return false
-			}
-		}
-	}
-	return true
+	r := c.Run(qps)
+	return max(r.WorstWindow, r.WorstGroup) <= promised && r.SustainedQPS >= (1-promised)*r.OfferedQPS
 }
 
 // ShortestTrial is how long a trial should last, for queues and credit to settle.

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/match/flow"
 )
 
 // inTurn sends each query whole to the next machine, at once, and refuses those of one size.
@@ -100,5 +101,16 @@ func TestRefusingTheLargestQueriesHoldsOnlyByThePapersCount(t *testing.T) {
 	c.ByQueries = true
 	if paper := c.Capacity(100); promised != 0 || paper < 80 {
 		t.Errorf("got %.0f by the promise, and %.0f by queries", promised, paper)
+	}
+}
+
+func TestCellsThatPassBurstsOnHoldMoreEach(t *testing.T) {
+	c := oneServer(4 * service)
+	c.Catalog.Types[0].Curve = catalog.Curve{{Products: 1, Time: service / 100}, {Products: 100, Time: service}}
+	c.Policy, c.Queries = flow.New, 20_000
+	alone := c.Capacity(100)
+	c.Neighbours = 2
+	if each := c.Capacity(300) / 3; each < 1.2*alone || each > 100 {
+		t.Errorf("a cell holds %.0f alone, and %.0f as one of three", alone, each)
 	}
 }

@@ -53,7 +53,7 @@ func (t *trial) releaseSpared() {
 		if !p.Query.Ended && s.sparesOnlyOne(p, t.running) {
 			return false
 		}
-		t.policy.Retry(t.now, p)
+		t.cells[0].Retry(t.now, p)
 		return true
 	})
 }
@@ -70,7 +70,7 @@ func (t *trial) sendFollowers(from int) {
 			return false
 		}
 		t.start(m, []match.Part{p})
-		t.policy.Freed(t.now, m)
+		t.cells[0].Freed(t.now, m)
 		return true
 	})
 	s.held = s.held[:from+len(unsent)]

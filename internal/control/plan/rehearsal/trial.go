@@ -15,7 +15,7 @@ import (
 type trial struct {
 	catalog   *catalog.Catalog
 	cell      Cell
-	policy    match.Policy
+	cells     []*queue
 	random    *rand.Rand
 	queries   []query
 	now       time.Duration
@@ -24,6 +24,12 @@ type trial struct {
 	judge     *judge
 	stopEarly bool // once the trial can no longer hold
 	spared    spared
+}
+
+// queue is the policy of one of a trial's cells.
+type queue struct {
+	match.Policy
+	wake time.Duration // when to call Match next
 }
 
 type query struct {
@@ -36,6 +42,7 @@ type query struct {
 type machine struct {
 	*catalog.Box
 	typeIndex int
+	cell      *queue
 }
 
 type batch struct {
@@ -51,22 +58,8 @@ func newTrial(c Cell, stream []arrival, room []query, qps float64, stopEarly boo
 	t := &trial{catalog: spendable(c.Catalog, c.Workload), cell: c, random: rand.New(rand.NewPCG(c.Seed, 2)), stopEarly: stopEarly}
 	calm := *c.Workload
 	calm.Delay.Jitter = 0 // a rehearsal has no stalls, and the rating allows for their margin separately
-	t.policy = c.Policy(t.catalog, &calm)
-	if t.catalog.Whole() {
-		t.policy = whole.Beside(t.policy, &calm, func(*match.Query) bool { return true })
-	}
-	link := &match.Link{Hop: c.Workload.Delay.Hop(), Out: match.UsualJitter, Back: match.UsualJitter}
-	for i, count := range c.Counts {
-		profile := &t.catalog.Types[i]
-		// Speeds are spread evenly, not drawn, so that a small cell isn't rated on a lucky draw.
-		for _, rank := range t.random.Perm(count) {
-			m := match.NewMachine(profile, link, 0)
-			m.Owner = &machine{catalog.NewBox(profile, 0, (float64(rank)+0.5)/float64(count), t.random), i}
-			t.policy.Add(m)
-			if c.SparesOne {
-				t.spared.machines++
-			}
-		}
+	for range 1 + c.Neighbours {
+		t.cells = append(t.cells, t.newCell(&calm))
 	}
 	// A slow trickle still gets enough queries for a share of them to mean something.
 	const fewest = 2000
@@ -80,10 +73,35 @@ func newTrial(c Cell, stream []arrival, room []query, qps float64, stopEarly boo
 	return t
 }
 
+// newCell returns a policy with a cell's machines.
+func (t *trial) newCell(w *catalog.Workload) *queue {
+	c := &t.cell
+	cell := &queue{c.Policy(t.catalog, w), node.Never}
+	if t.catalog.Whole() {
+		cell.Policy = whole.Beside(cell.Policy, w, func(*match.Query) bool { return true })
+	}
+	link := &match.Link{Hop: c.Workload.Delay.Hop(), Out: match.UsualJitter, Back: match.UsualJitter}
+	for i, count := range c.Counts {
+		profile := &t.catalog.Types[i]
+		// Speeds are spread evenly, not drawn, so that a small cell isn't rated on a lucky draw.
+		for _, rank := range t.random.Perm(count) {
+			m := match.NewMachine(profile, link, 0)
+			m.Owner = &machine{catalog.NewBox(profile, 0, (float64(rank)+0.5)/float64(count), t.random), i, cell}
+			cell.Add(m)
+			if c.SparesOne {
+				t.spared.machines++
+			}
+		}
+	}
+	return cell
+}
+
 func (t *trial) run() Result {
-	wake := node.Never
 	for next := 0; next < len(t.queries); {
-		t.now = min(wake, t.queries[next].Arrived)
+		t.now = t.queries[next].Arrived
+		for _, cell := range t.cells {
+			t.now = min(t.now, cell.wake)
+		}
 		if len(t.running) > 0 {
 			t.now = min(t.now, t.running[0].back)
 		}
@@ -91,17 +109,36 @@ func (t *trial) run() Result {
 			t.finish(heap.Pop(&t.running).(*batch))
 		}
 		for ; next < len(t.queries) && t.queries[next].Arrived <= t.now; next++ {
-			if q := &t.queries[next]; !t.policy.Admit(t.now, &q.Query) {
-				t.miss(q)
-			}
+			t.arrive(&t.queries[next])
 		}
 		if t.stopEarly && t.judge.lost {
 			return Result{}
 		}
-		// A policy that asks to be woken in the past must not stop the clock.
-		wake = max(t.policy.Match(t.now, t), t.now+10*time.Microsecond)
+		for _, cell := range t.cells {
+			if cell.wake <= t.now {
+				// A policy that asks to be woken in the past must not stop the clock.
+				cell.wake = max(cell.Match(t.now, t), t.now+10*time.Microsecond)
+			}
+		}
 	}
 	return t.judge.result()
+}
+
+// arrive offers a query to a random cell. If that has no room, one neighbour is asked, with the time that the extra hops leave.
+func (t *trial) arrive(q *query) {
+	first := 0
+	if len(t.cells) > 1 {
+		first = t.random.IntN(len(t.cells))
+	}
+	for i := range min(2, len(t.cells)) {
+		cell := t.cells[(first+i)%len(t.cells)]
+		cell.wake = t.now
+		if cell.Admit(t.now, &q.Query) {
+			return
+		}
+		q.Deadline -= 2 * t.cell.Workload.Delay.Hop()
+	}
+	t.miss(q)
 }
 
 // Send implements match.Sink.
@@ -150,7 +187,9 @@ func (t *trial) finish(c *batch) {
 			}
 		}
 	}
-	t.policy.Freed(t.now, c.machine)
+	cell := c.machine.Owner.(*machine).cell
+	cell.Freed(t.now, c.machine)
+	cell.wake = t.now
 	t.releaseSpared()
 	t.spare = append(t.spare, c)
 }
