@@ -41,7 +41,7 @@ func tensorModel(t *testing.T, width int) (url string) {
 }
 
 func (u user) profileTensors(url string, flags ...string) (text string, c *catalog.Catalog) {
-	quick := []string{"profile", url, "--type=cpu", "--usd-per-hour=0.05", "--repeats=2", "--duty=1", "--soak=0"}
+	quick := []string{"profile", url, "--type=cpu", "--usd-per-hour=0.05", "--slots=1", "--repeats=2", "--duty=1", "--soak=0"}
 	text = u.start(append(quick, flags...)...).succeed()
 	c, err := catalog.Read(u.write("profiled.yaml", text))
 	if err != nil {

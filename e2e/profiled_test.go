@@ -18,7 +18,7 @@ func withSteadyTimes(catalog string) string {
 
 func TestAProfiledCatalogNeverGivesSimulatedScores(t *testing.T) {
 	u, server := newUser(t), mockmodel.Start(t, mockmodel.Habits{})
-	profiled := u.start("profile", server.URL, "--type=cpu", "--usd-per-hour=0.05", "--largest=20", "--repeats=2", "--duty=1", "--soak=0").succeed()
+	profiled := u.start("profile", server.URL, "--type=cpu", "--usd-per-hour=0.05", "--largest=20", "--slots=1", "--repeats=2", "--duty=1", "--soak=0").succeed()
 	if !strings.Contains(profiled, "whole: true") {
 		t.Errorf("without per_row, the catalog is %s", profiled)
 	}

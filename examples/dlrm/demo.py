@@ -128,7 +128,8 @@ def serve(demo: Demo) -> None:
         direct = urlsplit(urls[version]).netloc
         demo.expected[version] = [infer(direct, query, 0, binary=True)[1] for query in demo.queries]
 
-    profile = demo.run("profile", urls["1"], "--type=cpu", "--usd-per-hour=0.05", "--repeats=10", "--soak=0")
+    quickly = ["--slots=1", "--largest=1000", "--repeats=10", "--soak=0"]
+    profile = demo.run("profile", urls["1"], "--type=cpu", "--usd-per-hour=0.05", *quickly)
     catalog = f"model: dlrm\nversion: '1'\n{profile}    boot: 2s\n    start: {json.dumps(start)}\n"
     (demo.folder / "catalog.yaml").write_text(catalog)
     shutil.copy(HERE / "scenario.yaml", demo.folder)

@@ -101,7 +101,7 @@ class Shop(Runner):
 def write_catalog(shop: Shop) -> None:
     """Profiles the first model. The machines measure how the others differ from it."""
     url = shop.announce(*(word.replace("{model}", MODELS[0].name).replace("{version}", "1") for word in START))
-    profile = shop.run("profile", url, "--type=cpu", "--usd-per-hour=0.05", "--repeats=5", "--soak=0")
+    profile = shop.run("profile", url, "--type=cpu", "--usd-per-hour=0.05", "--slots=1", "--repeats=5", "--soak=0")
     keys = {"boot": "1s", "max_count": MACHINES, "memory_gb": MACHINE_GB, "start": START}
     catalog = profile + "".join(f"    {key}: {json.dumps(value)}\n" for key, value in keys.items())
     (shop.folder / "catalog.yaml").write_text(catalog)

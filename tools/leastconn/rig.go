@@ -92,7 +92,7 @@ func (r *rig) profile() (err error) {
 	for i, m := range r.machines {
 		group.Go(func() error {
 			flags := []string{
-				r.Bin, "profile", m.url, "--type", m.typeName, "--usd-per-hour=0.05", "--soak=0", "--duty=1", "--json",
+				r.Bin, "profile", m.url, "--type", m.typeName, "--usd-per-hour=0.05", "--soak=0", "--duty=1", "--slots=1", "--json",
 				fmt.Sprintf("--repeats=%.0f", repeats*r.Speeds[i]),
 			}
 			text, err := r.start("profile", slices.Concat(m.prefix, flags)...).output()

@@ -31,11 +31,11 @@ func (w weighed) fitting() int {
 // Weigh has the model answer a small query and a larger one. What the larger adds is its rows', and the rest is carried
 // once by each query. If the model takes only one size, everything counts as the rows'.
 func Weigh(ctx context.Context, score Scorer, batch Batches, largest int) (Weight, error) {
-	small, err := weigh(ctx, score, batch(1)[0])
+	small, err := weigh(ctx, score, batch(1, 1)[0])
 	if err != nil {
 		return Weight{}, err
 	}
-	large, err := weigh(ctx, score, batch(min(largest, weighedRows, small.fitting()))[0])
+	large, err := weigh(ctx, score, batch(min(largest, weighedRows, small.fitting()), 1)[0])
 	if err != nil {
 		return Weight{}, err
 	}

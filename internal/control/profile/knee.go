@@ -26,7 +26,7 @@ const (
 	// repeatSlack. The slack is a period of a Linux CPU quota, which a drive may enter at any point.
 	repeatShare, repeatSlack = 0.25, 100 * time.Millisecond
 	// Slow spells pass one such drive in five at most. Most of the drives come last, when the cooldown is known and shorter.
-	firstRepeats, lastRepeats = 2, 7
+	firstRepeats, lastRepeats = 2, 9
 	// After kneeSearches that each met a slow spell, the host is too unsteady to tell.
 	kneeSearches = 3
 )
@@ -57,7 +57,7 @@ func (p *profiler) knee(ctx context.Context, t *catalog.Type) (*catalog.Burst, e
 // searchKnee finds the sustained share s and the credit. Throttling starts when busy − s × elapsed reaches the credit, so
 // two drives at different duties give both.
 func (p *profiler) searchKnee(ctx context.Context, t *catalog.Type) (*catalog.Burst, error) {
-	size := max(1, t.Curve.Largest(kneeBatch))
+	size := max(t.Curve[0].Products, t.Curve.Largest(kneeBatch-t.QueryTime))
 	p.Progress(fmt.Sprintf("looking for a knee, flat out for up to %v", p.Soak))
 	hard, err := p.drive(ctx, t, size, p.Soak/10, 1, p.Soak)
 	if err != nil || hard.speed == 0 {
@@ -115,7 +115,7 @@ func (p *profiler) drive(ctx context.Context, t *catalog.Type, size int, cooldow
 	if err := p.server.Idle(ctx, cooldown); err != nil {
 		return drive{}, err
 	}
-	usual, begin := float64(t.Curve.Time(size)), p.server.Now()
+	usual, begin := float64(t.Time(size, fewestQueries(size).Queries)), p.server.Now()
 	var (
 		reached drive
 		busy    float64
@@ -132,7 +132,7 @@ func (p *profiler) drive(ctx context.Context, t *catalog.Type, size int, cooldow
 			reached.speed = usual / stat.Mean(slow, nil)
 			return reached, nil
 		}
-		times, err := p.runBatch(ctx, size)
+		times, err := p.fillSlots(ctx, size, t.Slots)
 		if err != nil {
 			return drive{}, err
 		}

@@ -25,14 +25,24 @@ type simulated struct {
 	backend *machine.Backend
 }
 
-func (s *simulated) Run(_ context.Context, products, batches int) (times []time.Duration, _ error) {
-	for range batches {
-		s.backend.Start(&worker.Job{Products: products, Started: s.env.Now(), Done: func(j *worker.Job, at time.Duration, _ error) {
-			times = append(times, at-j.Started)
+func (s *simulated) Run(_ context.Context, b profile.Batch, slots, calls int) (done []profile.Call, _ error) {
+	waiting := calls
+	var start func(at time.Duration)
+	start = func(at time.Duration) {
+		if waiting == 0 {
+			return
+		}
+		waiting--
+		s.backend.Start(&worker.Job{Products: b.Products, Started: at, Done: func(j *worker.Job, at time.Duration, _ error) {
+			done = append(done, profile.Call{Started: j.Started, Finished: at})
+			start(at)
 		}})
 	}
-	s.RunUntil(time.Minute, func() bool { return len(times) == batches })
-	return times, nil
+	for range slots {
+		start(s.env.Now())
+	}
+	s.RunUntil(time.Minute, func() bool { return len(done) == calls })
+	return done, nil
 }
 
 func (s *simulated) Idle(_ context.Context, d time.Duration) error {
@@ -55,7 +65,7 @@ func TestFindsWhatTheMachineReallyIs(t *testing.T) {
 			s.env = s.Start(node.Peer{Role: node.Worker, Name: "m"})
 			s.backend = machine.NewBackend(s.env, want, 1)
 			got, err := profile.Measure(t.Context(), s, profile.Options{
-				Largest: 1000, Slots: want.Slots, Repeats: 20, Duty: 0.25, Soak: 20 * time.Second, Progress: func(string) {},
+				Largest: 1000, Exactly: true, Whole: true, Slots: want.Slots, Repeats: 20, Duty: 0.25, Soak: 20 * time.Second, Progress: func(string) {},
 			})
 			if err != nil {
 				t.Fatal(err)
@@ -96,14 +106,23 @@ func (d *drifting) Idle(_ context.Context, rest time.Duration) error {
 	return nil
 }
 
-func (d *drifting) Run(_ context.Context, products, _ int) ([]time.Duration, error) {
-	took := time.Duration(products) * (10 + 2*(d.now/time.Second%2)) * time.Microsecond
-	d.now += took
-	return []time.Duration{took}, nil
+func (d *drifting) Run(_ context.Context, b profile.Batch, _, calls int) ([]profile.Call, error) {
+	return d.inTurn(calls, func() time.Duration {
+		return time.Duration(b.Products) * (10 + 2*(d.now/time.Second%2)) * time.Microsecond
+	}), nil
+}
+
+func (d *drifting) inTurn(calls int, took func() time.Duration) []profile.Call {
+	done := make([]profile.Call, calls)
+	for i := range done {
+		done[i] = profile.Call{Started: d.now, Finished: d.now + took()}
+		d.now = done[i].Finished
+	}
+	return done
 }
 
 func TestSlowSpellsBecomeASpreadOfSpeeds(t *testing.T) {
-	got, err := profile.Measure(t.Context(), new(drifting), profile.Options{Largest: 1000, Slots: 1, Repeats: 20, Duty: 0.25, Progress: func(string) {}})
+	got, err := profile.Measure(t.Context(), new(drifting), profile.Options{Largest: 1000, Exactly: true, Whole: true, Slots: 1, Repeats: 20, Duty: 0.25, Progress: func(string) {}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -123,7 +142,11 @@ type neighbored struct {
 	changes time.Duration
 }
 
-func (n *neighbored) Run(_ context.Context, products, _ int) ([]time.Duration, error) {
+func (n *neighbored) Run(_ context.Context, b profile.Batch, _, calls int) ([]profile.Call, error) {
+	return n.inTurn(calls, func() time.Duration { return n.time(b.Products) }), nil
+}
+
+func (n *neighbored) time(products int) time.Duration {
 	for n.lasts != nil && n.changes < n.now {
 		n.slow = !n.slow
 		n.changes += n.lasts(n.slow)
@@ -132,8 +155,7 @@ func (n *neighbored) Run(_ context.Context, products, _ int) ([]time.Duration, e
 	if n.slow {
 		took = time.Duration(n.factor * float64(took))
 	}
-	n.now += took
-	return []time.Duration{took}, nil
+	return took
 }
 
 func TestANeighborsSpellsAreNoKneeAndNoError(t *testing.T) {
@@ -145,7 +167,7 @@ func TestANeighborsSpellsAreNoKneeAndNoError(t *testing.T) {
 		// The spells come at random, or keep a period to within a tenth.
 		draw := []func() float64{random.ExpFloat64, func() float64 { return between(0.9, 1.1) }}[seed%2]
 		got, err := profile.Measure(t.Context(), n, profile.Options{
-			Largest: 1000, Slots: 1, Repeats: 2, Duty: 0.25, Soak: 3 * time.Second,
+			Largest: 1000, Exactly: true, Whole: true, Slots: 1, Repeats: 2, Duty: 0.25, Soak: 3 * time.Second,
 			Progress: func(stage string) {
 				if strings.Contains(stage, "knee") {
 					n.lasts = func(slow bool) time.Duration { return time.Duration(draw() * means[slow] * float64(time.Second)) }

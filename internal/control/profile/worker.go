@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"time"
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/config"
@@ -88,11 +87,11 @@ type feeder struct {
 // timed is a batch on its way.
 type timed struct {
 	wire.Batch
-	sent, took time.Duration
-	done       chan error
+	call Call
+	done chan error
 }
 
-func (f *feeder) time(parts []wire.Rows) (time.Duration, error) {
+func (f *feeder) time(parts []wire.Rows) (Call, error) {
 	b := &timed{Batch: wire.Batch{StartBy: node.Never, Parts: parts}, done: make(chan error, 1)}
 	f.env.Post(func() {
 		f.last++
@@ -101,13 +100,12 @@ func (f *feeder) time(parts []wire.Rows) (time.Duration, error) {
 	})
 	select {
 	case err := <-b.done:
-		return b.took, err
+		return b.call, err
 	case <-f.env.Done():
-		return 0, errDetached
+		return Call{}, errDetached
 	}
 }
 
-// send starts a batch's clock only once it is encrypted and written, since that is a dispatcher's work, on another machine.
 func (f *feeder) send() {
 	if f.conn == nil {
 		return
@@ -117,9 +115,6 @@ func (f *feeder) send() {
 		b.Send(f.conn)
 	}
 	node.Flush(f.conn)
-	for _, b := range f.unsent {
-		b.sent = f.env.Now()
-	}
 	f.unsent = f.unsent[:0]
 }
 
@@ -148,8 +143,7 @@ func (f *feeder) Frame(c node.Conn, kind byte, body []byte) {
 	case kind == wire.KindResult && r.Parse(body) == nil:
 		b := f.open[r.ID]
 		delete(f.open, r.ID)
-		// With several threads, the worker may have started before the write returned.
-		b.took = max(f.env.Now()-b.sent, r.Finished-r.Arrived)
+		b.call = Call{r.Started, r.Finished}
 		if r.End != wire.Scored {
 			b.done <- errors.New(string(r.Body))
 		}

@@ -38,8 +38,8 @@ func TestBatchesGoThroughAWorkerSideBySide(t *testing.T) {
 	var callers sync.WaitGroup
 	for range slots {
 		callers.Go(func() {
-			if took, err := timer([]wire.Rows{sent}); err != nil || took < work {
-				t.Errorf("it took %v: %v", took, err)
+			if call, err := timer([]wire.Rows{sent}); err != nil || call.Finished-call.Started < work {
+				t.Errorf("it ran at %v: %v", call, err)
 			}
 		})
 	}

@@ -103,13 +103,6 @@ func (c *Codec) sampleGrowsWhole() bool {
 	return c.declared.Ranking.Whole
 }
 
-// GuessesSize reports whether a batch's time depends on the size of its queries, which can't share a request, and no
-// sample request gives that size.
-func (c *Codec) GuessesSize() bool {
-	invented := c.OwnSample() && c.options.Sample == nil
-	return invented && !c.Whole() && slices.Contains(c.sample.ByRow, false)
-}
-
 // Sample returns a batch of that many products, made of copies of the sample request. If that was invented, its row is
 // repeated for queries of querySize products. A sample that goes whole is one query of that size, if the model takes that.
 func (c *Codec) Sample(products, querySize int) (parts []wire.Rows) {

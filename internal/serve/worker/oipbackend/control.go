@@ -9,6 +9,7 @@ import (
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
+	"larkspur/internal/serve/oip/codec"
 	"larkspur/internal/serve/worker"
 )
 
@@ -67,17 +68,11 @@ func perturb(r *oip.Request) (_ *oip.Request, changed bool) {
 			if v := precision.Value(element); math.IsNaN(v) {
 				raw = append(raw, element...)
 			} else {
-				raw = precision.Append(raw, nudge(v, rand.Float64()))
+				raw = precision.Append(raw, codec.Nudge(v, rand.Float64()))
 			}
 		}
 		changed = changed || !slices.Equal(raw, t.Raw)
 		t.Raw = raw
 	}
 	return &copied, changed
-}
-
-// nudge moves v away from zero by share * min(|v| / 2048, 1/8), where 0 <= share < 1, and where a v near zero counts as 1/512.
-// A whole number that the model uses as an index or a category, such as 1001.0, thus still rounds and truncates to itself.
-func nudge(v, share float64) float64 {
-	return v + math.Copysign(share*min(max(math.Abs(v), 1.0/512)/2048, 1.0/8), v)
 }

@@ -3,11 +3,11 @@ package oipbackend
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/oip/codec"
 )
 
 const (
@@ -56,21 +56,30 @@ func measure(ctx context.Context, curve catalog.Curve, timeBatch func(context.Co
 	return c, err
 }
 
-// time times a batch of about that many products.
+// Batches returns a source of batches that the server has not seen, like those that `larkspur profile` times. The model must have been probed.
+func (m *Model) Batches(trial *Trial) *codec.Fresh { return m.Fresh(trial.ranking(1, m)) }
+
+// time times a batch of about that many products. Each call has new values, since a response cache would answer a repeat at once,
+// and trees score copies of one row several times as fast as rows that differ.
 func (b *backend) time(ctx context.Context, products int) (catalog.Point, error) {
-	p, err := b.timeRows(ctx, b.randomRows(products))
+	batches := b.model.Batches(b.trial)
+	p, err := b.timeBatches(ctx, batches, products)
 	if err != nil { // the model may take only some values
-		return b.timeRows(ctx, b.trial.rows(products, b.model))
+		batches.Exact = true
+		return b.timeBatches(ctx, batches, products)
 	}
 	return p, nil
 }
 
-func (b *backend) timeRows(ctx context.Context, parts []wire.Rows) (p catalog.Point, err error) {
-	for i := range parts {
-		p.Products += parts[i].Count
-	}
+// timeBatches returns the quickest of several timings.
+func (b *backend) timeBatches(ctx context.Context, batches *codec.Fresh, products int) (p catalog.Point, err error) {
 	p.Time = wire.MaxDeadline
 	for i := 0; i < timings && err == nil; i++ {
+		parts := batches.Batch(products, 1)
+		p.Products = 0
+		for k := range parts {
+			p.Products += parts[k].Count
+		}
 		err = b.inSlot(ctx, func(*seat) error {
 			began := time.Now()
 			_, _, err := b.model.score(ctx, parts, wire.Trace{}, false)
@@ -79,20 +88,6 @@ func (b *backend) timeRows(ctx context.Context, parts []wire.Rows) (p catalog.Po
 		})
 	}
 	return p, err
-}
-
-// randomRows returns a batch like those that `larkspur profile` times. Trees score copies of one row several times as fast as that.
-func (b *backend) randomRows(products int) []wire.Rows {
-	parts := b.trial.rows(products, b.model)
-	if b.model.OwnSample() {
-		return parts
-	}
-	rows, random := &parts[0], rand.New(rand.NewPCG(1, 1))
-	rows.Features = nil
-	for range rows.Count * int(rows.Format.Features) {
-		rows.Features = rows.Format.Precision.Append(rows.Features, random.NormFloat64())
-	}
-	return parts
 }
 
 // add takes the time of a real batch, of which the catalog allows otherQueries for all its queries but one. Long batches count for more.
