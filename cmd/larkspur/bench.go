@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"larkspur/internal/control/plan"
@@ -42,10 +44,21 @@ type benchCmd struct {
 	OutsideFaults string `placeholder:"FILE" help:"A list of the faults that someone else causes, read when the run ends."`
 
 	WitnessIdle time.Duration `placeholder:"D" help:"Also measure the idle hosts for this long, just before the cluster starts and just after it ends."`
+
+	Tolerance *float64 `placeholder:"X" help:"How far a real model's outputs may be from a direct call's. 0 compares every bit. Default: what direct calls in other batches show."`
+}
+
+// Validate is called by kong.
+func (c *benchCmd) Validate() error {
+	if t := c.Tolerance; t != nil && (!(*t >= 0) || math.IsInf(*t, 0)) {
+		return errors.New("--tolerance must be finite, and can't be negative")
+	}
+	return nil
 }
 
 func (c *benchCmd) Run(ctx context.Context) error {
 	return c.play(func(opts play.Options, first plan.Plan) (*play.Outcome, func(*report.Result), error) {
+		opts.Scenario.Tolerance = c.Tolerance
 		o, err := c.hostsFlags.options(opts, first)
 		if err != nil {
 			return nil, nil, err

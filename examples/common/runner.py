@@ -27,7 +27,7 @@ class Runner(ExitStack):
         output = self.start(*command).stdout
         return (output.readline().strip() if output else "") or sys.exit(f"{command} did not start")
 
-    def run(self, *arguments: str) -> str:
+    def run(self, *arguments: str, patience: float = PATIENCE_SECONDS) -> str:
         process = self.start(self.larkspur, *arguments)
-        output = process.communicate(timeout=PATIENCE_SECONDS)[0]
+        output = process.communicate(timeout=patience)[0]
         return output if process.returncode == 0 else sys.exit(f"larkspur {arguments[0]} failed")

@@ -1,7 +1,6 @@
 """Takes a DLRM-shaped model from profile to a canary and back, and checks every answer against its server's own."""
 
 import argparse
-import http.client
 import itertools
 import json
 import shutil
@@ -10,14 +9,14 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import numpy as np
 
 import model
-from protocol import JSON_LENGTH, Message, Tensors, decode, encode
+from calling import RefusedError, call
+from protocol import Message, Tensors, decode, encode
 from runner import PATIENCE_SECONDS, Runner
 
 HERE = Path(__file__).parent.resolve()
@@ -27,21 +26,6 @@ VERSIONS = ("1", "2")
 SIZES = [1, 2, 15, 15, 15, 15, 250, 250] * 5 + [2500]
 DEADLINE_MICROSECONDS = 5_000_000  # the check is of answers, so a slow host mustn't fail it
 CLIENTS, PAUSE_SECONDS = 4, 0.05  # up to 80 queries a second
-
-
-class RefusedError(Exception):
-    """The cluster has no machine for a query yet, or no time."""
-
-
-def call(address: str, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[bytes, str | None]:
-    with closing(http.client.HTTPConnection(address, timeout=30)) as connection:
-        connection.request("POST" if body else "GET", path, body, headers)
-        response = connection.getresponse()
-        answer = response.read()
-    if response.status != 200:
-        error = RefusedError if response.status in (404, 429, 503, 504) else RuntimeError
-        raise error(f"{address} answered {response.status} {answer.decode().strip()}")
-    return answer, response.getheader(JSON_LENGTH)
 
 
 def infer(address: str, query: Tensors, shopper: int, binary: bool) -> tuple[str, dict[str, object]]:

@@ -1,9 +1,8 @@
 // Package reference holds queries for a real model, each with the answer that the model's server gave when it was called
-// directly, with that query alone. A bench sends them through the cluster, and expects the same in every bit.
+// directly, with that query alone. A bench sends them through the cluster, and expects the same answers (tolerance.go).
 package reference
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -37,15 +36,17 @@ const (
 // Set is a set of queries with their answers.
 type Set struct {
 	model  wire.Model
-	bySize map[int][]query
+	bySize map[int][]*query
+	// tolerance is how far each output may be from the direct call's, unless one is given.
+	tolerance map[string]float64
+	given     *float64
 	// mayBeUnnamed says that some type's server isn't told which version to load, so its answers may name none.
 	mayBeUnnamed bool
 }
 
 type query struct {
 	rows    wire.Rows
-	scores  []byte          // of a ranking query
-	outputs []tensor.Tensor // of any other
+	outputs []tensor.Tensor // a ranking query has only its scores
 }
 
 // Command returns the command that starts a scenario's model server, or nil if its machines are simulated.
@@ -82,8 +83,11 @@ func Load(ctx context.Context, s *scenario.Scenario, log io.Writer) (*Set, error
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	set, err := Ask(ctx, model, s.Catalog.Features, sizes(s), s.Seed)
+	set, err := Ask(ctx, model, s.Catalog.Features, sizes(s), largest, s.Seed)
 	if err == nil {
+		if s.Tolerance != nil {
+			set.Tolerate(*s.Tolerance)
+		}
 		set.mayBeUnnamed = slices.ContainsFunc(s.Catalog.Types, func(t catalog.Type) bool {
 			return !strings.Contains(strings.Join(t.Start, " ")+t.ModelURL, catalog.VersionPlace)
 		})
@@ -108,13 +112,14 @@ func sizes(s *scenario.Scenario) (list []int) {
 	return slices.Compact(list)
 }
 
-// Ask draws queries of those sizes, and has the model answer each.
-func Ask(ctx context.Context, model *oipbackend.Model, features int, sizes []int, seed uint64) (*Set, error) {
+// Ask draws queries of those sizes, and has the model answer each. A batch may have up to largest products.
+func Ask(ctx context.Context, model *oipbackend.Model, features int, sizes []int, largest int, seed uint64) (*Set, error) {
 	products, used := 0, 0
 	for _, size := range sizes {
 		products += size
 	}
-	set, random := &Set{bySize: map[int][]query{}}, rand.New(rand.NewPCG(seed, 0))
+	set, random := &Set{bySize: map[int][]*query{}, tolerance: map[string]float64{}}, rand.New(rand.NewPCG(seed, 0))
+	var all []*query
 	for _, size := range sizes {
 		for range min(max(1, usualProducts/products), maxVariants) {
 			rows, err := draw(model, features, size, random)
@@ -122,38 +127,50 @@ func Ask(ctx context.Context, model *oipbackend.Model, features int, sizes []int
 			if used > maxBytes {
 				return nil, fmt.Errorf("a query of each of %d sizes takes over %d MB: give the scenario fewer sizes", len(sizes), maxBytes>>20)
 			}
+			var answers [][]tensor.Tensor
 			if err == nil {
-				err = set.add(ctx, model, rows)
+				answers, set.model, err = answer(ctx, model, []wire.Rows{rows})
 			}
 			if err != nil {
 				return nil, fmt.Errorf("a direct call with %d products: %w", size, err)
 			}
+			q := &query{rows, answers[0]}
+			set.bySize[rows.Count], all = append(set.bySize[rows.Count], q), append(all, q)
 		}
 	}
-	return set, nil
+	random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return set, set.calibrate(ctx, model, all, largest)
 }
 
-func (s *Set) add(ctx context.Context, model *oipbackend.Model, rows wire.Rows) (err error) {
-	q := query{rows: rows}
-	if err := model.Check([]wire.Rows{rows}); err != nil {
-		return err
+// answer has the model score one batch, and returns the outputs for each of its parts.
+func answer(ctx context.Context, model *oipbackend.Model, parts []wire.Rows) (answers [][]tensor.Tensor, by wire.Model, err error) {
+	if err := model.Check(parts); err != nil {
+		return nil, by, err
 	}
-	q.scores, s.model, err = model.Score(ctx, []wire.Rows{rows})
-	if err != nil {
-		return err
+	body, by, err := model.Score(ctx, parts)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		rows := parts[i].Count
+		if !parts[i].Format.IsColumnar() { // the model's parameters come after the last part's scores
+			precision := tensor.Scoring(&by, parts[i].Format).Scores
+			answers, body = append(answers, asOutputs(precision, body[:rows*precision.Bytes()])), body[rows*precision.Bytes():]
+			continue
+		}
+		whole := wire.Piece{Count: rows}
+		whole.Table, body, err = wire.CutTable(body, rows)
+		if err == nil {
+			piece := make([]byte, whole.Size())
+			whole.Put(piece)
+			var joined tensor.Answer
+			joined, err = tensor.Join(piece, rows)
+			answers = append(answers, joined.Outputs)
+		}
 	}
-	if rows.Format.IsColumnar() {
-		whole := wire.Piece{Count: rows.Count, Table: q.scores}
-		body := make([]byte, whole.Size())
-		whole.Put(body)
-		var answer tensor.Answer
-		answer, err = tensor.Join(body, rows.Count)
-		q.outputs = answer.Outputs
-	} else {
-		q.scores = q.scores[:rows.Count*tensor.Scoring(&s.model, rows.Format).Scores.Bytes()] // without the model's parameters
-	}
-	s.bySize[rows.Count] = append(s.bySize[rows.Count], q)
-	return err
+	return answers, by, err
+}
+
+// asOutputs returns a ranking query's scores as its only output.
+func asOutputs(p wire.Precision, scores []byte) []tensor.Tensor {
+	return []tensor.Tensor{{Name: tensor.Scores, Datatype: tensor.Float(p), Shape: []int64{int64(len(scores) / p.Bytes())}, Raw: scores}}
 }
 
 // draw returns a query whose floating-point inputs are random, so that every row has an answer of its own.
@@ -199,7 +216,7 @@ func vary(sample wire.Rows, size int, random *rand.Rand) (wire.Rows, error) {
 
 func (s *Set) query(id uint64, size int) *query {
 	variants := s.bySize[size]
-	return &variants[id%uint64(len(variants))]
+	return variants[id%uint64(len(variants))]
 }
 
 // Rows returns the query of that size which an ID stands for.
@@ -214,15 +231,15 @@ func (s *Set) Right(id uint64, size int, r *wire.Reply) bool {
 	}
 	if !q.rows.Format.IsColumnar() {
 		answer, err := tensor.JoinRanking(r.Body, rows, &r.Model)
-		return err == nil && bytes.Equal(answer.Scores, q.scores[:len(q.scores)/size*rows])
+		want := firstRows(q.outputs[0], size, rows)
+		got := want
+		got.Raw = answer.Scores
+		return err == nil && s.matches(&got, &want)
 	}
 	answer, err := tensor.Join(r.Body, rows)
-	outputs := answer.Outputs
-	return err == nil && len(outputs) == len(q.outputs) && !slices.ContainsFunc(q.outputs, func(want tensor.Tensor) bool {
-		got := tensor.Find(outputs, want.Name)
+	return err == nil && len(answer.Outputs) == len(q.outputs) && !slices.ContainsFunc(q.outputs, func(want tensor.Tensor) bool {
 		want = firstRows(want, size, rows)
-		sameForm := got != nil && got.Datatype == want.Datatype && slices.Equal(got.Shape, want.Shape)
-		return !sameForm || !bytes.Equal(got.Raw, want.Raw)
+		return !s.matches(tensor.Find(answer.Outputs, want.Name), &want)
 	})
 }
 

@@ -29,6 +29,8 @@ type Scenario struct {
 	ClientTenants []string `json:"client_tenants,omitempty"`
 	Load          Load     `json:"load"`
 	Events        []Event  `json:"events,omitempty"` // in order of time
+	// Tolerance, if it is set, is how far a real model's outputs may be from a direct call's. Otherwise bench measures that.
+	Tolerance *float64 `json:"tolerance,omitempty"`
 }
 
 // Population is a set in which member k, counted from 1, has a share proportional to 1/k^Zipf.

@@ -9,7 +9,7 @@ import numpy as np
 import numpy.typing as npt
 
 JSON_LENGTH = "Inference-Header-Content-Length"
-DTYPES = {"FP32": "<f4", "FP64": "<f8", "INT32": "<i4", "INT64": "<i8"}
+DTYPES = {"FP32": "<f4", "FP64": "<f8", "INT32": "<i4", "INT64": "<i8", "UINT8": "u1"}
 DATATYPES = {np.dtype(dtype): name for name, dtype in DTYPES.items()}  # an array of any other type holds strings: BYTES
 LENGTH = struct.Struct("<I")  # before each raw string
 
@@ -24,14 +24,14 @@ def to_raw(array: Array) -> bytes:
     return b"".join(LENGTH.pack(len(text)) + text for text in map(str.encode, array.flat))
 
 
-def from_raw(raw: bytes, datatype: str) -> Array:
+def from_raw(raw: memoryview, datatype: str) -> Array:
     if datatype != "BYTES":
         return np.frombuffer(raw, DTYPES[datatype])
     strings, end = [], 0
     while end < len(raw):
         start = end + LENGTH.size
         end = start + int.from_bytes(raw[end:start], "little")
-        strings.append(raw[start:end].decode())
+        strings.append(str(raw[start:end], "utf-8"))
     return np.array(strings, object)
 
 
@@ -59,6 +59,6 @@ def decode(body: bytes, json_length: str | None, key: str) -> tuple[Message, Ten
             array = np.array(entry["data"], object if entry["datatype"] == "BYTES" else DTYPES[entry["datatype"]])
         else:
             start, end = end, end + entry["parameters"]["binary_data_size"]
-            array = from_raw(body[start:end], entry["datatype"])
+            array = from_raw(memoryview(body)[start:end], entry["datatype"])
         tensors[entry["name"]] = array.reshape(entry["shape"])
     return message, tensors
