@@ -83,18 +83,27 @@ func (s Saved) Numbered() (digests []string) {
 	return digests
 }
 
-// Replace returns the digests with one version's taken from others.
-func (s Saved) Replace(version string, others Saved) Saved {
-	is := Saved{}
+// Only returns one version's digests.
+func (s Saved) Only(version string) Saved {
+	is := maps.Clone(s)
+	maps.DeleteFunc(is, func(key string, _ wire.Digests) bool { v, _ := split(key); return v != version })
+	return is
+}
+
+// YieldTo returns the digests with one version's taken from an earlier record, if that has any. The operator's words on the version
+// stay, whichever record has them.
+func (s Saved) YieldTo(version string, earlier Saved) Saved {
+	is := earlier.Only(version)
+	if len(is) == 0 {
+		return s
+	}
 	for key, digests := range s {
 		if v, _ := split(key); v != version {
 			is[key] = digests
 		}
 	}
-	for key, digests := range others {
-		if v, _ := split(key); v == version {
-			is[key] = digests
-		}
+	for _, digest := range s[wire.ConfigKey(version, accepted)].All() {
+		is = is.Accept(version, digest)
 	}
 	return is
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/configs"
@@ -12,13 +13,13 @@ import (
 
 // followConfigs saves the digests of the machines' configurations, as far as package configs admits them.
 func (l *leader) followConfigs(d *store.Draft) {
-	l.state.ApplyHeardConfigs(d)
 	for reports := l.holdings.UnsavedConfigs(d.Settings().ConfigsOf, l.env.Now()); len(reports) > 0; {
 		id := reports[0].ModelID
 		n := slices.IndexFunc(reports, func(r configs.Report) bool { return r.ModelID != id })
 		if n < 0 {
 			n = len(reports)
 		}
+		d.RecallConfigs(id)
 		was, _ := d.Settings().ConfigsOf(id)
 		if is := l.judgeOf(d.Settings(), id).Settle(was, reports[:n]); !maps.Equal(is, was) {
 			is.ForgetOldest(func(version string) bool {
@@ -32,15 +33,22 @@ func (l *leader) followConfigs(d *store.Draft) {
 }
 
 func (l *leader) judgeOf(s *store.Settings, id catalog.ModelID) configs.Judge {
-	j := configs.Judge{Version: id.Version, Types: s.TypesRunning(id), Model: s.ConfigsOfModel(id.Model)}
-	switch state := &l.state; {
-	case state.Restored == 0 || (state.KnowsWhatRan() && !state.Unconfirmed()):
-	case state.Unconfirmed() || (state.Gathering && l.presence.Watched(l.presence.Began()) < rebuild.AdoptWithin):
-		j.History = configs.Awaited
-	default:
-		j.History = configs.Lost
+	history := historyOfConfigs(&l.state, l.presence.Watched(l.presence.Began()))
+	return configs.Judge{Version: id.Version, Types: s.TypesRunning(id), Model: s.ConfigsOfModel(id.Model), History: history}
+}
+
+// historyOfConfigs says whether a state may have lost digests, once its leader has watched the cluster for so long. The state is
+// unconfirmed after a restore, and also while the controllers may be on old disks.
+func historyOfConfigs(s *store.State, watched time.Duration) configs.History {
+	switch {
+	case s.Unconfirmed():
+		return configs.Awaited
+	case s.Restored == 0 || s.KnowsWhatRan():
+		return configs.Whole
+	case s.Gathering && watched < rebuild.AdoptWithin:
+		return configs.Awaited
 	}
-	return j
+	return configs.Lost
 }
 
 // orderConfigs has the orders name the digests that are saved already. It leaves out a draft's, since that may be thrown away.

@@ -198,10 +198,16 @@ func TestAKeepsakeTellsARestoreOfAConfiguration(t *testing.T) {
 	r.must(err)
 	restored, err := store.Open(start.Snapshot)
 	r.must(err)
+	got := r.configsAfterHearing(restored, keepsake, "m0/1")
+	r.expect(maps.Equal(got, want), "the restore has %v, and the version had %v", got, want)
+}
+
+// configsAfterHearing returns the digests that a restored state would save for a version, once a registrar has shown it a keepsake.
+func (*rig) configsAfterHearing(restored *store.State, keepsake []byte, id string) map[string]wire.Digests {
 	d := store.NewDraft(&restored.Config)
 	restored.HearInformant(d, restored.ReadKeepsake(keepsake))
-	got, _ := d.Settings().ConfigsOf(catalog.ParseModelID("m0/1"))
-	r.expect(maps.Equal(got, want), "the restore has %v, and the version had %v", got, want)
+	saved, _ := d.Settings().ConfigsOf(catalog.ParseModelID(id))
+	return saved
 }
 
 // Triton has one file for a model's versions, so servers that go back to an old version give it the new one's configuration.

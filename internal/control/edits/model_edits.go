@@ -152,7 +152,8 @@ func (ed Editor) nameOpenModel(d *store.Draft, next catalog.ModelID) error {
 	}
 	mayBeGivenUp := d.Base.Rebuilding || len(d.Base.Strays()) > 0
 	m.Versions[0].ByName = mayBeGivenUp && first.Version != s.Catalog.First().Version
-	m.Versions[0].Configs = configs.Saved(nil).Replace(first.Version, s.Models[0].Versions[0].Configs)
+	m.Versions[0].Configs = configs.Saved(s.Models[0].Versions[0].Configs).Only(first.Version)
+	s.RememberConfigs(m.Name, s.Models[0].Versions[0].Configs, m.Versions[0].Configs)
 	m.TakenBack = s.Models[0].TakenBack // which a restore may have kept
 	s.Models = []store.Model{m}
 	d.SetLayout(&m, first.Version, config.Layout{Cells: d.Membership().Cells, Homes: d.Membership().Homes})

@@ -37,7 +37,7 @@ const (
 
 // facts gives, for each, the field of a legacy that tells a restore of it. uplink.Used has the versions' numbers, and the digests.
 var facts = map[string]string{
-	"Version.Configs": "", "restoration.Configs": "",
+	"Version.Configs": "", "Settings.UnlistedConfigs": "UnlistedConfigs",
 	"Config.Lineage": "", "Config.Version": "", "annals.Eras": "Eras", "restoration.Heard": "Eras", "restoration.Billed": "Eras",
 	"Config.Limits": "Limits", "Config.Tag": "Tags", "Config.OtherTags": "Tags", "Config.Requests": "Debts", "Config.Debts": "Debts",
 	"Predecessors.Later": "Later", "restoration.Inherits": "Inherits", "Settings.RealModel": "RealModel", "Model.Name": "DefaultModel",

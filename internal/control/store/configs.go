@@ -58,6 +58,7 @@ func (s *Settings) TypesRunning(id catalog.ModelID) []catalog.Type {
 // SetConfigs replaces what ConfigsOf returns for a listed version.
 func (d *Draft) SetConfigs(id catalog.ModelID, all configs.Saved) {
 	m, v := d.Settings().configHolder(id)
+	d.EditSettings().RememberConfigs(m.Name, v.Configs, all)
 	d.EditModel(m.Name).Version(v.Version).Configs = all
 }
 
@@ -66,43 +67,26 @@ func (s *Settings) configs() (all config.ModelConfigs) {
 	return all
 }
 
-// keepConfigs notes an informant's digests. They wait in the restoration, since a version may be listed only later.
-func (s *State) keepConfigs(d *Draft, heard config.ModelConfigs) {
-	if len(heard) == 0 {
-		return
+// keepConfigs takes over an informant's digests, of its unlisted versions and of its listed ones.
+func (d *Draft) keepConfigs(unlisted, listed config.ModelConfigs) {
+	if len(unlisted)+len(listed) > 0 {
+		d.hearConfigs(unlisted)
+		d.hearConfigs(listed)
+		d.Note("the versions keep the configurations that they had before the restore")
 	}
-	r := s.EditRestoration(d)
-	all := config.ModelConfigs{}
-	maps.Copy(all, r.Configs)
-	for model, told := range heard {
-		for _, version := range configs.Saved(told).Versions() {
-			all[model] = configs.Saved(all[model]).Replace(version, told)
-		}
-	}
-	r.Configs = all
-	d.Note("the versions keep the configurations that they had before the restore")
-	s.ApplyHeardConfigs(d)
 }
 
-// ApplyHeardConfigs gives each version that a draft lists the digests which informants have told of.
-func (s *State) ApplyHeardConfigs(d *Draft) {
-	for _, model := range sets.Sorted(s.restorationIn(d).Configs) {
-		told := configs.Saved(s.restorationIn(d).Configs[model])
+func (d *Draft) hearConfigs(heard config.ModelConfigs) {
+	for _, model := range sets.Sorted(heard) {
+		told := configs.Saved(heard[model])
 		for _, version := range told.Versions() {
 			id := catalog.ModelID{Model: model, Version: version}
-			saved, listed := d.Settings().ConfigsOf(id)
-			if !listed {
-				continue
-			}
-			d.SetConfigs(id, saved.Replace(version, told))
-			r := s.EditRestoration(d)
-			r.Configs = maps.Clone(r.Configs)
-			r.Configs[model] = configs.Saved(r.Configs[model]).Replace(version, nil)
-			if len(r.Configs[model]) == 0 {
-				delete(r.Configs, model)
-			}
-			if d.Empty() {
-				d.Note("%s keeps the configuration that it had before the restore", id)
+			s := d.EditSettings()
+			earlier := s.takeUnlisted(id)
+			if saved, listed := s.ConfigsOf(id); listed {
+				d.SetConfigs(id, saved.YieldTo(version, earlier).YieldTo(version, told))
+			} else {
+				s.addUnlisted(id, earlier.YieldTo(version, told))
 			}
 		}
 	}

@@ -38,6 +38,8 @@ type legacy struct {
 	Bill catalog.Money `json:"bill,omitempty"`
 	// TakenBack has the latest model versions that were rolled back.
 	TakenBack []catalog.ModelID `json:"taken_back,omitempty"`
+	// UnlistedConfigs has the digests of the latest model versions to leave the list.
+	UnlistedConfigs config.ModelConfigs `json:"unlisted_configs,omitempty"`
 	// Prices are those that a cloud doesn't enforce, by offer, of its catalog and of the types that it has dropped.
 	Prices map[string]catalog.Money `json:"prices,omitempty"`
 	// Eras say which versions it descends from.
@@ -55,6 +57,7 @@ func (s *State) legacy() legacy {
 		Registrars: s.Settings.MemberLists().Keepers(), Generation: s.Settings.Members.Generation(),
 		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Bill: s.Liability(),
 		TakenBack: s.Settings.takenBack(), Prices: uncappedPrices(s.Settings.Catalog.Types), Eras: s.Eras.latest(legacyEras),
+		UnlistedConfigs: s.Settings.latestUnlistedConfigs(),
 	}
 	if r := &s.Restoration; r.Unheard { // its own epoch would pass for later than any that ran
 		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
@@ -207,7 +210,7 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 		r.Billed = r.Billed.with(left.Eras)
 		d.keepDebts(left)
 		d.keepTakenBack(left.TakenBack)
-		s.keepConfigs(d, used.Limits.Configs)
+		d.keepConfigs(left.UnlistedConfigs, used.Limits.Configs)
 	}
 	if used.Limits.Types.Profiles.IsZero() { // as in a keepsake, so another informant may yet tell more of this version
 		return

@@ -270,6 +270,7 @@ func (d *Draft) Unlist(model, version string) {
 	m := d.EditModel(model)
 	s := d.EditSettings()
 	s.SetTypes(m.Version(version).Tag, nil)
+	s.RememberConfigs(m.Name, m.Version(version).Configs, nil)
 	for _, name := range append([]string{m.Name}, m.Aliases...) {
 		delete(d.EditMembership().Layouts, name+"/"+version)
 	}

@@ -21,6 +21,7 @@ type patch struct {
 	Workloads   delta.Map[workloads]          `json:"workloads,omitzero"`
 	Speeds      delta.Map[float64]            `json:"speeds,omitzero"`
 	Corrections delta.Map[catalog.Correction] `json:"corrections,omitzero"`
+	Unlisted    delta.List[unlistedConfigs]   `json:"unlisted_configs,omitzero"`
 	Ratings     delta.Map[pool.Rating]        `json:"ratings,omitzero"`
 	Parts       delta.Map[pool.Rating]        `json:"parts,omitzero"`
 	Layouts     delta.Map[config.Layout]      `json:"layouts,omitzero"`
@@ -39,6 +40,9 @@ func (ch *Change) packed(base *Config) *Change {
 	if was, is := &base.Settings, ch.Settings; is != nil {
 		p.Types, p.Speeds = catalog.Compare(was.Catalog.Types, is.Catalog.Types), delta.OfMaps(was.Speeds, is.Speeds)
 		p.Corrections = delta.OfMaps(was.Corrections, is.Corrections)
+		if !delta.Same(was.UnlistedConfigs, is.UnlistedConfigs) {
+			p.Unlisted = delta.OfLists(was.UnlistedConfigs, is.UnlistedConfigs, (*unlistedConfigs).name)
+		}
 		if !delta.Same(was.Models, is.Models) {
 			wasModels, wasWorkloads := withoutWorkloads(was.Models)
 			isModels, isWorkloads := withoutWorkloads(is.Models)
@@ -74,6 +78,10 @@ func (ch *Change) unpack(base *Config) {
 		s := *cmp.Or(ch.Settings, was)
 		s.Catalog.Types, s.Speeds, s.Models = p.Types.Apply(was.Catalog.Types), p.Speeds.Apply(was.Speeds), p.models(was.Models)
 		s.Corrections = p.Corrections.Apply(was.Corrections)
+		s.UnlistedConfigs = was.UnlistedConfigs
+		if !p.Unlisted.IsZero() {
+			s.UnlistedConfigs = p.Unlisted.Apply(was.UnlistedConfigs, (*unlistedConfigs).name)
+		}
 		ch.Settings = &s
 	}
 	if r := ch.Rating; r != nil {
@@ -108,6 +116,7 @@ func (p *patch) models(was []Model) []Model {
 func (s *Settings) bare() *Settings {
 	bare := *s
 	bare.Catalog.Types, bare.Models, bare.Speeds, bare.Corrections = nil, nil, nil, nil
+	bare.UnlistedConfigs = nil
 	return &bare
 }
 

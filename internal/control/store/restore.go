@@ -35,8 +35,6 @@ type restoration struct {
 	Heard eras `json:"heard,omitempty"`
 	// Billed has those of the informants whose debts have been taken, which a registrar tells of too.
 	Billed eras `json:"billed,omitempty"`
-	// Configs has the digests that informants have told of, until the settings list their versions (configs.go).
-	Configs config.ModelConfigs `json:"configs,omitempty"`
 	// Source is the version that was restored. Informed says that a folder or a dispatcher had that one, or a later one.
 	Source   uint64 `json:"source,omitempty"`
 	Informed bool   `json:"informed,omitempty"`
@@ -133,7 +131,7 @@ func (s *State) Renumber(version, id uint64) error {
 		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
 		SureUpTo: s.Restoration.SureUpTo, UnsureUpTo: s.Restoration.UnsureUpTo, Fallback: s.Restoration.Fallback,
 		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "", Unconfirmed: s.newUnconfirmed(),
-		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number), Configs: s.Restoration.Configs,
+		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number),
 	}
 	s.Debts = s.owed()
 	for i, r := range s.Requests {

@@ -52,6 +52,8 @@ type Settings struct {
 	DroppedPrices map[string]catalog.Money `json:"dropped_prices,omitempty"`
 	// UnlistedRollbacks has the versions that were taken back, of models that Models no longer lists. The oldest is first.
 	UnlistedRollbacks []catalog.ModelID `json:"unlisted_rollbacks,omitempty"`
+	// UnlistedConfigs has the digests of versions that have left the list, the oldest first. See unlisted.go.
+	UnlistedConfigs []unlistedConfigs `json:"unlisted_configs,omitempty"`
 	// RealModel says that a real model has joined or been described, or that nobody asked for a simulation. So no
 	// simulated machine is rented, rated or given batches.
 	RealModel bool           `json:"real_model,omitempty"`
