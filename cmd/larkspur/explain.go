@@ -21,7 +21,7 @@ import (
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/admin"
-	"larkspur/internal/serve/dispatch"
+	"larkspur/internal/serve/dispatch/explain"
 	"larkspur/internal/serve/gateway"
 )
 
@@ -142,7 +142,7 @@ func (c *explainCommand) findRecent(ctx context.Context, target admin.Target) ([
 		if c.Tenant == "" {
 			hint = "; if a tenant sent it, give --tenant"
 		}
-		return nil, errors.Join(fmt.Errorf("no dispatcher has query %q among its last %d%s", c.ID, dispatch.TracedQueries, hint), err)
+		return nil, errors.Join(fmt.Errorf("no dispatcher has query %q among its last %d%s", c.ID, explain.Kept, hint), err)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -9,8 +9,7 @@ import (
 // enqueue gives the query to the policy, and reports whether it stays here. One that there is no room for goes in full wherever
 // there is some. Failing that it is cut short, if its caller allows, and only then refused.
 func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) bool {
-	q.timing.queued = toMicros(now - q.Arrived)
-	q.timing.idHold = q.timing.queued - q.trace.received
+	q.record.Queued(now - q.Arrived)
 	if q.track != nil {
 		q.track.queries++
 	}

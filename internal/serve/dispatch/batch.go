@@ -142,7 +142,7 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	w.send(now, b, frame)
 	b.predicted = m.LastEnd()
 	for _, p := range parts {
-		owner(p).trace.sent(&w.config, p, b.products, now, b.predicted)
+		owner(p).record.Sent(&w.config, p.Count, b.products, now-p.Query.Arrived, b.predicted-p.Query.Arrived)
 	}
 	b.hedgeAt, w.batchSentAt = w.hedgeAt(b, b.predicted), now
 	s.hedgeBudget.earn(b.products)

@@ -70,6 +70,8 @@ var causes = [firstCancelled + cause(ingress.Failures)]ending{
 	noRoom:           {wire.Overloaded, wire.MissDispatcherFull, []byte("this dispatcher holds as many queries as it can")},
 }
 
+func describeCause(c uint8) (wire.Outcome, []byte) { return causes[c].outcome, causes[c].text }
+
 // causeOf names the end of a batch that has no scores.
 func causeOf(end wire.BatchEnd) cause {
 	switch end {

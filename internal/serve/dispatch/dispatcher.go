@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/alarm"
 	"larkspur/internal/serve/dispatch/blame"
+	"larkspur/internal/serve/dispatch/explain"
 	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/hostgate"
 	"larkspur/internal/serve/ingress"
@@ -98,8 +99,8 @@ type Dispatcher struct {
 	host        host
 	hedgeBudget hedgeBudget
 
-	tally  tally
-	traces traces
+	tally tally
+	log   *explain.Log
 }
 
 // New starts a dispatcher. It refuses queries and workers until a leader has confirmed the current version to it.
@@ -112,6 +113,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	}
 	d := &Dispatcher{env: env, opts: opts, types: map[string]*catalog.Type{}, cutProfiles: map[cutProfile]*catalog.Type{}, matchAt: node.Never}
 	d.policy = &versions{d: d}
+	d.log = explain.NewLog(env.Self().Name, describeCause)
 	d.blame = blame.NewMemory(env, d.peerAddrs)
 	d.network = health.NewNetwork()
 	addr, err := env.Listen(opts.Listen, d.accept)

@@ -279,7 +279,7 @@ func (q *query) elsewhere(now time.Duration) bool {
 		if belongsHere || !d.relayReady(now) {
 			return false
 		}
-		_, ok := d.relay.router.CellFor(q.wanted, q.trace.key)
+		_, ok := d.relay.router.CellFor(q.wanted, q.record.Key())
 		return ok
 	}
 	if d.policy.machinesOf(q.track) > 0 {
@@ -323,7 +323,7 @@ func (q *query) count(missed bool, took time.Duration) {
 		u.Refused++
 	case !missed:
 		u.InTime++
-	case q.timing.inTime:
+	case q.inTime:
 		u.Short++
 	}
 }

@@ -8,10 +8,10 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/alarm"
+	"larkspur/internal/serve/dispatch/explain"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/share"
-	"larkspur/internal/serve/tracing"
 )
 
 const (
@@ -42,10 +42,8 @@ type query struct {
 	pieces  []payload.Ref // the rest of its answer, which is opaque here. See columns.go.
 	// expiry ends the query if nothing else has. See setExpiry.
 	expiry alarm.Alarm
-	trace  trace
-	timing timing
-	span   *tracing.Span // nil unless it is recorded
-	parent wire.Trace    // for the cell that it may be passed on to
+	record explain.Record
+	parent wire.Trace // for the cell that it may be passed on to
 	ownRows
 	assignment
 	form
@@ -60,6 +58,10 @@ type query struct {
 	hasScore []bool // for each product, from its first hedge on
 	awaited  bool   // the ingress stage has yet to release it
 	deferred bool   // the ingress stage has yet to let it start
+	inTime   bool   // its reply has scores, all or some, and should reach its caller by the deadline
+	// owesMiss says that its miss has yet to be given a cause, because it expired while a machine had it. Only the result can
+	// tell a slow model from a slow trip, so the miss is counted when the query is freed.
+	owesMiss bool
 	// hedged says that some of its products have been sent twice, so that scores may come twice too.
 	hedged    bool
 	guest     bool // another zone or cell has spilled it here
@@ -131,9 +133,7 @@ func (d *Dispatcher) open(now time.Duration, c *client, party *share.Party, in *
 	q.wanted, q.assignment = in.ModelVersion, a
 	q.guest = in.Spill == wire.Guest
 	q.lent, q.awaited, q.deferred, q.form = in, true, false, form{}
-	q.trace.begin(in.Key, now-due)
-	q.startSpan(in.Trace, now-due)
-	q.timing = timing{queued: q.trace.received, ended: -1}
+	q.beginRecord(in, now-due)
 	return q
 }
 
@@ -219,9 +219,7 @@ func (q *query) stop(now time.Duration, why cause) {
 	if q.setback != nil && q.setback.strikes.Any() {
 		q.settleStrikes(now)
 	}
-	if q.timing.ended < 0 {
-		q.timing.ended = toMicros(now - q.Arrived)
-	}
+	q.record.Ended(now - q.Arrived)
 	q.expiry.Clear()
 }
 
@@ -229,10 +227,10 @@ func (q *query) stop(now time.Duration, why cause) {
 func (q *query) release(products int) {
 	q.held -= products
 	if q.held == 0 && q.Ended && !q.awaited {
-		if q.timing.owed {
-			q.account(-1, true)
+		if q.owesMiss {
+			q.account(true)
 		}
-		q.finishTrace()
+		q.d.log.Finish(&q.record, q.Arrived)
 		q.d.queries.put(q)
 	}
 }

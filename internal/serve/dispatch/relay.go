@@ -62,7 +62,7 @@ func (r *relay) connecting(now time.Duration) bool {
 func (q *query) passOn(rows *wire.Rows) {
 	to := ""
 	if q.d.listing.open() {
-		to, _ = q.d.relay.router.CellFor(q.wanted, q.trace.key)
+		to, _ = q.d.relay.router.CellFor(q.wanted, q.record.Key())
 	}
 	q.passTo(to, rows)
 }
@@ -88,7 +88,7 @@ func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.
 	back := wire.WayBack{Usual: q.back.Usual + hop, Margin: q.back.Margin + hop + health.WakeUp}
 	q.d.relay.router.Send(&route.Query{
 		To:     to,
-		Handle: q.handle, Key: q.trace.key, Due: q.Arrived, Deadline: q.limit, Back: back, ModelVersion: target, Rows: *rows, Reserved: true, Strike: strike,
+		Handle: q.handle, Key: q.record.Key(), Due: q.Arrived, Deadline: q.limit, Back: back, ModelVersion: target, Rows: *rows, Reserved: true, Strike: strike,
 		Least: q.Least, Spilled: q.refusal != undecided || q.guest, Sender: q.party.Sender(), Trace: q.parent,
 	})
 }

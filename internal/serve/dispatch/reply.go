@@ -11,7 +11,7 @@ import (
 // Ready returns the shorter of the time that a scored query has taken, and the time that it has left. The second counts twice,
 // unless the hosts stall and have CPU to spare. Any other outcome is due at once.
 func (c *call) Ready(now time.Duration) (spare time.Duration) {
-	c.timing.ready = toMicros(now - c.Arrived)
+	c.record.Ready(now - c.Arrived)
 	if c.cause != scored {
 		return 0
 	}
@@ -63,9 +63,9 @@ func (q *query) adopt(now time.Duration, r *wire.Reply) {
 func (q *query) countOutcome(now time.Duration) {
 	d, why := q.d, &causes[q.cause]
 	took := now + q.client.link.Hop() + q.back.Usual - q.Arrived
-	q.timing.inTime = q.cause == scored && took <= q.limit
+	q.inTime = q.cause == scored && took <= q.limit
 	owedAnswer := why.outcome != wire.Duplicate && q.cause != rejected
-	missed := owedAnswer && (!q.timing.inTime || q.isShort())
+	missed := owedAnswer && (!q.inTime || q.isShort())
 	if !q.passedOn {
 		if why.outcome != wire.Duplicate {
 			q.countOffered(now, missed)
@@ -74,7 +74,7 @@ func (q *query) countOutcome(now time.Duration) {
 			}
 		}
 		d.tally.answer(why.outcome, took, q.limit)
-		if q.isShort() && q.timing.inTime {
+		if q.isShort() && q.inTime {
 			d.tally.short.Queries++
 			d.tally.short.Unscored += uint64(q.Cut)
 		}
@@ -82,9 +82,9 @@ func (q *query) countOutcome(now time.Duration) {
 			d.recent.answer(why.outcome == wire.DeadlineExceeded || now > q.Deadline)
 		}
 	}
-	d.traces.add(q, now)
-	q.timing.owed = why.outcome == wire.DeadlineExceeded && q.held > 0 && q.timing.results < q.trace.batchCount
-	if !q.timing.owed {
-		q.account(q.trace.answered-q.timing.ready, missed)
+	q.logAnswer(now)
+	q.owesMiss = why.outcome == wire.DeadlineExceeded && q.held > 0 && q.record.InBatch()
+	if !q.owesMiss {
+		q.account(missed)
 	}
 }

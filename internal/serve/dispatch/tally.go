@@ -41,7 +41,6 @@ type tally struct {
 	misses        [wire.Misses]uint64
 	byMachine     map[*config.Machine]config.MachineMisses
 	hops          config.HopTimes
-	slowest       slowest
 	machineName   []byte // scratch
 	nextDescribed int    // among the workers
 }
@@ -157,7 +156,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		Span: now - t.since, Full: full, Machines: t.changed, Outcomes: t.outcomes, Late: t.late, Short: t.short, Latency: t.latency,
 		Lent: t.lent, Zones: t.origins, Tenants: d.tenants.usage(),
 		Waiting: d.queries.open, InFlight: d.batches.open,
-		Misses: t.misses, WorstMachines: t.worstMachines(), Hops: t.hops, Slowest: d.slowQueries(now),
+		Misses: t.misses, WorstMachines: t.worstMachines(), Hops: t.hops, Slowest: d.log.TakeSlowest(now),
 		Delay: d.measuredDelay(), Hedged: t.hedged, Ejections: t.ejections, BatchLimit: d.congestion.Share(), Busy: d.congestion.own,
 		CPU: d.summarizeCPU(now - t.since),
 	}

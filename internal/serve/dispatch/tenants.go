@@ -262,7 +262,7 @@ func (q *query) charge() {
 // countOffered counts a query that has ended, for its tenant and for the plan.
 func (q *query) countOffered(now time.Duration, missed bool) {
 	d, p := q.d, q.party
-	if q.timing.inTime {
+	if q.inTime {
 		d.recent.served += q.Size
 	}
 	p.Count(now, q.cause == scored && !missed, causes[q.cause].outcome == wire.Overloaded)
