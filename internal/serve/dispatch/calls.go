@@ -116,7 +116,7 @@ func (w *worker) reportCalls() {
 	}
 	if each != w.config.CallForEach || unshared != w.config.Unshared {
 		w.config.CallForEach, w.config.Unshared = each, unshared
-		w.d.tally.note(w.config)
+		w.d.tally.Changed(&w.config)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 // describeWorkers adds the next few workers to a summary, for operators.
 func (d *Dispatcher) describeWorkers(now time.Duration, s *config.Summary) {
-	next := &d.tally.nextDescribed
+	next := &d.nextDescribed
 	for ; *next < len(d.workers) && len(s.Workers) < config.WorkersPerSummary; *next++ {
 		if w := d.workers[*next]; w.machine != nil && !w.left {
 			state, reason := w.describe(now)

@@ -15,6 +15,7 @@ import (
 	"larkspur/internal/serve/dispatch/blame"
 	"larkspur/internal/serve/dispatch/explain"
 	"larkspur/internal/serve/dispatch/health"
+	"larkspur/internal/serve/dispatch/tally"
 	"larkspur/internal/serve/hostgate"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/modelconfig"
@@ -99,8 +100,9 @@ type Dispatcher struct {
 	host        host
 	hedgeBudget hedgeBudget
 
-	tally tally
-	log   *explain.Log
+	tally         *tally.Tally
+	nextDescribed int // among the workers
+	log           *explain.Log
 }
 
 // New starts a dispatcher. It refuses queries and workers until a leader has confirmed the current version to it.
@@ -126,7 +128,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	}
 	d.readiness.closingUntil = env.Now()
 	d.alarms.Init(env, 2*maxTurnGap)
-	d.tally.init(env.Now())
+	d.tally = tally.New(env.Now())
 	d.matchDue = env.NewTimer(func() { d.matchAt, d.rematch = node.Never, true })
 	d.ingress = ingress.New(env)
 	env.EachTurn(d.turn)

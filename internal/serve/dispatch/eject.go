@@ -48,7 +48,7 @@ func (w *worker) noteOutcome(now time.Duration, h *holding, probe, failed bool) 
 // eject takes one of the machine's versions out of service, or keeps it out for longer.
 func (w *worker) eject(now time.Duration, h *holding) {
 	if !h.ejection.Ejected() {
-		w.d.tally.ejections++
+		w.d.tally.Ejections++
 	}
 	h.ejection.Eject(now, machineBackoff, w.d.env.Rand())
 }

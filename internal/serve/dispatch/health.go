@@ -88,8 +88,7 @@ func (w *worker) report(state config.MachineState) {
 	if state != c.State || (state == config.Serving && healthChanged) {
 		c.Lost = state == config.Gone && c.State != config.Drained && !w.leavesWell
 		c.State, c.Slow, c.Degraded, c.TooSlow, c.Outlier = state, slow, degraded, tooSlow, outlier
-		w.d.tally.note(*c)
-		w.d.tally.lost.note(w.d.env.Now(), c)
+		w.d.tally.ChangedState(w.d.env.Now(), c)
 	}
 }
 

@@ -64,7 +64,7 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 					q.troubled().hedgedFrom = w
 				}
 				d.hedgeBudget.spent += float64(p.Count)
-				d.tally.hedged += uint64(p.Count)
+				d.tally.Hedged += uint64(p.Count)
 				copies, d.rematch = append(copies, p), true
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/tally"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/route"
 )
@@ -37,7 +38,7 @@ type listedModel struct {
 	*config.Model
 	first    bool   // it is the default model
 	target   uint64 // the wire.Target that names it, and no version
-	offered  offers
+	offered  tally.Offers
 	versions []*version // that the cell has
 	places   []uint32   // as in config.Summary; nil if there were none
 }
@@ -334,7 +335,7 @@ func (l *listing) summarize(s *config.Summary) {
 	l.unlisted, l.described = nil, ""
 	s.Unfit, l.unfit = l.unfit, nil
 	for _, t := range l.tracks {
-		s.Offered = t.model.offered.take(s.Offered, t.model.Name)
+		s.Offered = t.model.offered.Take(s.Offered, t.model.Name)
 		if m := t.model; m.places != nil {
 			if s.Places == nil {
 				s.Places = map[string][]uint32{}

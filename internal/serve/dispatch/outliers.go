@@ -44,7 +44,7 @@ func (d *Dispatcher) ejectOutliers(c *crew) {
 		if s.Eject != w.ejectedOutlier {
 			w.ejectedOutlier = s.Eject
 			if s.Eject {
-				d.tally.ejections++
+				d.tally.Ejections++
 			}
 			w.reconsider()
 		}

@@ -97,7 +97,7 @@ func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.
 func (d *Dispatcher) passedBack(r *route.Result) {
 	q := d.queries.all[r.Handle]
 	if c := q.client; r.Crossed && !c.foreign && !c.relay {
-		d.tally.origins.of(c.zone).Crossed += uint64(q.Size)
+		d.tally.Origin(c.zone).Crossed += uint64(q.Size)
 	}
 	if r.Outcome == wire.Overloaded && q.refusal == overShare && r.Crossed {
 		d.relay.abroad.failed(q.party)

@@ -73,11 +73,7 @@ func (q *query) countOutcome(now time.Duration) {
 				q.count(missed, took)
 			}
 		}
-		d.tally.answer(why.outcome, took, q.limit)
-		if q.isShort() && q.inTime {
-			d.tally.short.Queries++
-			d.tally.short.Unscored += uint64(q.Cut)
-		}
+		d.tally.Answer(why.outcome, took, q.limit, q.Cut)
 		if why.outcome != wire.Overloaded { // refusals are what the limit itself causes
 			d.recent.answer(why.outcome == wire.DeadlineExceeded || now > q.Deadline)
 		}

@@ -10,9 +10,9 @@ func (d *Dispatcher) untagWorkers(c *catalog.Catalog) {
 		if tag == "" || c.Find(w.config.Type) != nil || c.Find(plain) == nil {
 			continue
 		}
-		w.config.Type, w.usage = plain, d.tally.usageOf(plain)
+		w.config.Type, w.usage = plain, d.tally.UsageOf(plain)
 		if w.machine != nil && !w.left {
-			d.tally.changed = append(d.tally.changed, w.config)
+			d.tally.Changed(&w.config)
 		}
 	}
 }

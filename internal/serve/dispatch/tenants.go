@@ -272,20 +272,20 @@ func (q *query) countOffered(now time.Duration, missed bool) {
 	p.Judge(unlike || q.cause == overShare || q.overdrawn || q.surplus)
 	switch {
 	case p.Weight == 0:
-		d.tally.lent.Queries++
+		d.tally.Lent.Queries++
 	case d.tenants.calm && (unlike || !p.Calm(now)):
-		d.tally.lent.Queries++
+		d.tally.Lent.Queries++
 		if q.cause == scored || q.cause == overShare { // more machines may do nothing for the others
-			d.tally.lent.Products += uint64(q.Listed())
+			d.tally.Lent.Products += uint64(q.Listed())
 			if q.track != nil {
 				q.track.usage.Lent += uint64(q.Listed())
 			}
 		}
 	case q.track != nil:
-		q.track.model.offered.add(q.limit, q.Listed(), missed)
+		q.track.model.offered.Add(q.limit, q.Listed(), missed)
 		q.client.urgency.Note(d.shortest, q.limit)
 	default:
-		d.tally.offered.add(q.limit, q.Listed(), missed)
+		d.tally.Offered.Add(q.limit, q.Listed(), missed)
 		q.client.urgency.Note(d.shortest, q.limit)
 	}
 }

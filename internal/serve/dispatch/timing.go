@@ -64,12 +64,8 @@ func (q *query) impossible() bool {
 		return false
 	}
 	left := q.limit - 2*(q.Way+d.network.Usual().Hop)
-	for _, u := range d.tally.usage {
-		if t := d.types[u.Type]; t != nil && t.Curve.Quickest().Time < left {
-			return float64(q.Size) > d.readiness.capacity*left.Seconds()
-		}
-	}
-	return true
+	quickEnough := d.tally.AnyType(func(name string) bool { return d.types[name] != nil && d.types[name].Curve.Quickest().Time < left })
+	return !quickEnough || float64(q.Size) > d.readiness.capacity*left.Seconds()
 }
 
 // account counts a query's miss under its cause, if it has one, and records its hops' times, if it is one of the sampled
@@ -82,7 +78,7 @@ func (q *query) account(missed bool) {
 	if !missed && !mayBeLate && !timed {
 		return
 	}
-	out := wire.Timing{Key: key, Machine: d.tally.machineName[:0], Hops: q.record.Hops()}
+	out := wire.Timing{Key: key, Hops: q.record.Hops()}
 	if q.owesMiss { // its reply is long gone
 		out.Hops[wire.HopWayBack] = wire.NotTaken
 	}
@@ -93,7 +89,7 @@ func (q *query) account(missed bool) {
 	if missed {
 		d.log.Charge(&q.record, out.Miss, machine)
 		if !q.passedOn {
-			d.tally.miss(out.Miss, machine)
+			d.tally.Miss(out.Miss, machine)
 		}
 	}
 	// A refusal with no timing is known to be for the backlog, and a short answer says what it is, so an overload adds no frames.
@@ -101,15 +97,14 @@ func (q *query) account(missed bool) {
 	takesTimings := d.opts.SendTimings && !c.gateway && !c.link.IsClosed()
 	if takesTimings && (timed || !evident) {
 		if machine != nil {
-			out.Machine = append(out.Machine, machine.Name...)
+			out.Machine = []byte(machine.Name)
 		}
-		d.tally.machineName = out.Machine
 		out.Send(c.conn, wire.PingEvery) // it leaves with the next reply or answer to a ping, and so costs no write
 	}
 	if timed && !q.passedOn {
 		if !q.owesMiss {
 			out.Hops[wire.HopWayBack] += c.link.Hop()
 		}
-		d.tally.hops.Observe(&out.Hops)
+		d.tally.Hops.Observe(&out.Hops)
 	}
 }

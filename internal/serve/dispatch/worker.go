@@ -146,7 +146,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		h.Model.OtherConfig = ""
 		w.holdOnly(h.Model)
 	}
-	w.config.Type, w.config.Own, w.config.Model, w.usage = machineType, h.Own, h.Model, d.tally.usageOf(machineType)
+	w.config.Type, w.config.Own, w.config.Model, w.usage = machineType, h.Own, h.Model, d.tally.UsageOf(machineType)
 	d.readiness.lastWelcomed = now
 	wire.SendHeartbeat(w.conn, wire.KindWelcome, now)
 	return nil
