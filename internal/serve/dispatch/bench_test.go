@@ -11,7 +11,12 @@ import (
 
 // BenchmarkQuery is the CPU of a query of 244 IDs in its router, its dispatcher and its worker, with no kernel.
 // Set LARKSPUR_POISON=0.
-func BenchmarkQuery(b *testing.B) {
+func BenchmarkQuery(b *testing.B) { benchmarkQuery(b, true) }
+
+// BenchmarkReservedQuery is the same for a query whose ID must be won, which adds the ingress stage's part and the registrars'.
+func BenchmarkReservedQuery(b *testing.B) { benchmarkQuery(b, false) }
+
+func benchmarkQuery(b *testing.B, generated bool) {
 	const perMillisecond, products = 50, 244
 	r := newRig(new(testing.T), map[string]int{"mid": 300})
 	predicted, sent := 0, uint64(0)
@@ -21,11 +26,11 @@ func BenchmarkQuery(b *testing.B) {
 		}
 	}})
 	r.world.RunFor(2 * time.Second)
-	q, _ := route.Pack(route.FreshID(), 1, make([]uint64, products), nil, deadline)
+	q, _ := route.Pack("id", 1, make([]uint64, products), nil, deadline)
 	node.Every(r.client, ms, func() {
 		for range perMillisecond {
 			sent++
-			q.Handle, q.Key, q.Due, q.Generated = sent, sent, r.client.Now(), true
+			q.Handle, q.Key, q.Due, q.Generated = sent, sent, r.client.Now(), generated
 			router.Send(&q)
 		}
 	})
