@@ -65,7 +65,10 @@ func (c *call) Cancel(now time.Duration, why ingress.Failure) {
 	}
 }
 
-func (c *call) Expect() { prefetch.Slice(c.scores) }
+func (c *call) Expect() {
+	prefetch.Value(c)
+	prefetch.Slice(c.scores)
+}
 
 func (c *call) Release() {
 	c.awaited = false
