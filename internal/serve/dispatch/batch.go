@@ -254,7 +254,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 	want, model, scores := 0, b.holding.version.namedBy(r.Naming), r.Body
 	for _, p := range b.parts {
-		if format := owner(p).format; !format.IsColumnar() {
+		if format := owner(p).ownRows.Format(); !format.IsColumnar() {
 			want += p.Count * format.ScoreBytes(tensor.Scoring(model, format).Scores)
 		} else if table, _, err := wire.CutTable(scores[min(want, len(scores)):], p.Count); err == nil {
 			want += len(table)
@@ -269,13 +269,13 @@ func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 	for _, p := range b.parts {
 		q := owner(p)
 		q.noteFlaws(b.holding.version, model, p.Count, scores)
-		if q.format.IsColumnar() {
+		if q.ownRows.Format().IsColumnar() {
 			scores = q.collect(now, model, p, scores, r.Buffer)
 		} else {
-			by := tensor.Scoring(model, q.format)
-			width := q.format.ScoreBytes(by.Scores)
+			by := tensor.Scoring(model, q.ownRows.Format())
+			width := q.ownRows.Format().ScoreBytes(by.Scores)
 			if !q.Ended && !superseded(p) {
-				q.score(by, p.From*width, q.Size*width, scores[:p.Count*width])
+				q.answer.Score(&q.d.queries.buffers, by, p.From*width, q.Size*width, scores[:p.Count*width])
 			}
 			scores = scores[p.Count*width:]
 			parameters = q.collectParameters(now, by, p, parameters)

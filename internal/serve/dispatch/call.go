@@ -67,7 +67,7 @@ func (c *call) Cancel(now time.Duration, why ingress.Failure) {
 
 func (c *call) Expect() {
 	prefetch.Value(c)
-	prefetch.Slice(c.scores)
+	prefetch.Slice(c.answer.Scores())
 }
 
 func (c *call) Release() {

@@ -19,7 +19,7 @@ import (
 // The buffer is the result's.
 func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body []byte, buffer payload.Ref) (rest []byte) {
 	table, rest, _ := wire.CutTable(body, p.Count)
-	if q.format.IsColumnar() && p.Count < q.Size {
+	if q.ownRows.Format().IsColumnar() && p.Count < q.Size {
 		q.recallIfUnlike(now, p, tensor.Form(table, p.Count))
 	}
 	for from, count := range q.unscoredRuns(p) {
@@ -40,7 +40,7 @@ func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body
 func (q *query) recallIfUnlike(now time.Duration, p match.Part, form uint64) {
 	switch {
 	case form == 0 || q.Ended || q.passedOn || superseded(p):
-	case len(q.pieces) == 0:
+	case len(q.answer.Pieces()) == 0:
 		q.answerForm = form
 	case form != q.answerForm && !q.undivided:
 		q.troubled()
@@ -59,7 +59,7 @@ func cutParameters(parts []match.Part, body []byte, scores int) (tables []byte, 
 	}
 	rest := body[scores:]
 	for i := 0; i < len(parts) && err == nil; i++ {
-		if !owner(parts[i]).format.IsColumnar() {
+		if !owner(parts[i]).ownRows.Format().IsColumnar() {
 			_, rest, err = wire.CutTable(rest, parts[i].Count)
 		}
 	}
@@ -103,19 +103,10 @@ func (q *query) unscoredRuns(p match.Part) iter.Seq2[int, int] {
 func (q *query) addPiece(now time.Duration, model *wire.Model, piece wire.Piece, buffer payload.Ref) {
 	switch {
 	case q.Ended:
-	case q.answerBytes()+piece.Size() > wire.MaxAnswerBytes:
+	case q.answer.Size()+piece.Size() > wire.MaxAnswerBytes:
 		q.reject(now, model, fmt.Appendf(nil, "a query's outputs may take %d bytes, and these take more", wire.MaxAnswerBytes))
 	default:
 		var refs [2]payload.Ref
-		q.extendAnswer(model, piece.Keep(refs[:0], buffer)...)
+		q.answer.Extend(&q.d.queries.buffers, model, piece.Keep(refs[:0], buffer)...)
 	}
-}
-
-// extendAnswer takes the references over.
-func (q *query) extendAnswer(model *wire.Model, refs ...payload.Ref) {
-	for i := range refs {
-		q.d.queries.bytes += refs[i].Footprint()
-	}
-	q.nameAnswer(len(q.pieces) == 0 && q.scores == nil, model)
-	q.pieces = append(q.pieces, refs...)
 }

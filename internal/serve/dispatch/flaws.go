@@ -14,12 +14,12 @@ func (q *query) noteFlaws(v *version, model *wire.Model, rows int, body []byte) 
 		return
 	}
 	var found tensor.Census
-	if q.format.IsColumnar() {
+	if q.ownRows.Format().IsColumnar() {
 		table, _, _ := wire.CutTable(body, rows) // deliver has checked it
 		found = tensor.FlawsOfOutputs(table, rows)
 	} else {
-		precision := tensor.Scoring(model, q.format).Scores
-		found = tensor.FlawsOfScores(precision, body[:rows*q.format.ScoreBytes(precision)])
+		precision := tensor.Scoring(model, q.ownRows.Format()).Scores
+		found = tensor.FlawsOfScores(precision, body[:rows*q.ownRows.Format().ScoreBytes(precision)])
 	}
 	if !q.scanned {
 		v.track.usage.Scanned++

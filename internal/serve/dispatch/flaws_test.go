@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/dispatch/buffer"
 )
 
 func TestASplitQueryCountsOnceForEachFlawOfItsOutputs(t *testing.T) {
@@ -21,12 +22,13 @@ func TestASplitQueryCountsOnceForEachFlawOfItsOutputs(t *testing.T) {
 		return body
 	}
 	ranking, typed := new(query), new(query)
-	ranking.format.IDBytes, ranking.Size = 8, 8
+	ranking.ownRows.Keep(new(buffer.Pool), &wire.Rows{Format: wire.Format{IDBytes: 8}})
+	ranking.Size = 8
 	ranking.noteFlaws(v, model, 2, scores(1, 2, math.Inf(1))) // the last is the next query's
 	ranking.noteFlaws(v, model, 2, scores(1, math.NaN()))
 	ranking.noteFlaws(v, model, 2, scores(math.NaN(), 1))
 
-	typed.format = wire.Columnar
+	typed.ownRows.Keep(new(buffer.Pool), &wire.Rows{Format: wire.Columnar})
 	output := tensor.Tensor{Name: "y", Datatype: tensor.Float32, Shape: []int64{2}, Raw: scores(math.NaN(), math.Inf(-1))}
 	typed.noteFlaws(v, model, 2, wire.NewTable(nil).Add(output.Column(true)))
 

@@ -15,10 +15,3 @@ func (v *version) namedBy(n wire.Naming) *wire.Model {
 	unknown.Version, unknown.AnyInputs = wire.UnknownVersion, tensor.SignatureOf(&v.model).TakesAnyInputs()
 	return &unknown
 }
-
-// nameAnswer notes the model of a part of the query's answer. If one part names no version, the answer names none.
-func (q *query) nameAnswer(first bool, model *wire.Model) {
-	if first || model.Version == wire.UnknownVersion {
-		q.model = model
-	}
-}

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"larkspur/internal/base/node/prefetch"
-	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/alarm"
+	"larkspur/internal/serve/dispatch/buffer"
 	"larkspur/internal/serve/dispatch/explain"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/match"
@@ -37,14 +37,12 @@ type query struct {
 	back    wire.WayBack  // from the client to the caller
 	wanted  uint64        // the wire.Target of the model and the version that it names
 	version *version      // the model version that it is admitted to
-	scores  []byte        // nil until the first arrive. If the model rejects the query, they give way to its reason.
-	model   *wire.Model   // that gave them
-	pieces  []payload.Ref // the rest of its answer, which is opaque here. See columns.go.
+	ownRows buffer.Rows
+	answer  buffer.Answer // if the model rejects the query, it has the reason in place of scores
 	// expiry ends the query if nothing else has. See setExpiry.
 	expiry alarm.Alarm
 	record explain.Record
 	parent wire.Trace // for the cell that it may be passed on to
-	ownRows
 	assignment
 	form
 	exposure
@@ -80,7 +78,7 @@ type query struct {
 type queryPool struct {
 	all, free []*query
 	open      int
-	buffers
+	buffers   buffer.Pool
 }
 
 // get returns a query whose fields may still be its last use's. open sets those that put doesn't clear.
@@ -103,10 +101,10 @@ func (p *queryPool) get(d *Dispatcher) *query {
 func (p *queryPool) put(q *query) {
 	p.open--
 	q.party.Open--
-	q.dropRows()
-	q.dropAnswer()
+	q.party.Bytes -= int64(q.ownRows.Drop(&p.buffers))
+	q.answer.Drop(&p.buffers)
 	q.leaveVersion()
-	q.client, q.lent, q.model, q.hasScore, q.hedged = nil, nil, nil, nil, false
+	q.client, q.lent, q.hasScore, q.hedged = nil, nil, nil, false
 	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
 	q.scanned, q.flaws = false, 0
 	p.free = append(p.free, q)
@@ -149,37 +147,22 @@ func (q *query) setExpiry() {
 	q.d.alarms.Set(&q.expiry, at)
 }
 
-// score stores a model's scores at an offset among that many bytes of them.
-func (q *query) score(model *wire.Model, offset, total int, scores []byte) {
-	q.nameAnswer(q.scores == nil, model)
-	if q.scores == nil {
-		q.scores = q.d.queries.buffers.get(total)
-	}
-	copy(q.scores[offset:], scores)
+// keep makes rows that the query has been lent its own. Their memory counts against the dispatcher's limit and its party's.
+func (q *query) keep(rows *wire.Rows) {
+	q.needs.kept = true
+	q.party.Bytes += int64(q.ownRows.Keep(&q.d.queries.buffers, rows))
 }
 
-// answerBytes is the size of the answer so far.
-func (q *query) answerBytes() int {
-	size := len(q.scores)
-	for i := range q.pieces {
-		size += q.pieces[i].Len()
-	}
-	return size
-}
-
-func (q *query) dropAnswer() {
-	pool := &q.d.queries
-	pool.buffers.put(&q.scores)
-	for i := range q.pieces {
-		pool.bytes -= q.pieces[i].Footprint()
-		q.pieces[i].Release()
-	}
-	q.pieces = q.pieces[:0]
+// rows lends all of the query's rows.
+func (q *query) rows() *wire.Rows {
+	rows := new(wire.Rows)
+	q.ownRows.Slice(rows, 0, q.Listed())
+	return rows
 }
 
 // forgetScores makes way for those of another version.
 func (q *query) forgetScores() {
-	q.dropAnswer()
+	q.answer.Drop(&q.d.queries.buffers)
 	q.unscored, q.hasScore = q.Size, nil
 }
 
@@ -191,7 +174,7 @@ func (q *query) reject(now time.Duration, model *wire.Model, reason []byte) {
 	}
 	if !q.Ended {
 		q.forgetScores()
-		q.score(model, 0, len(reason), reason)
+		q.answer.Score(&q.d.queries.buffers, model, 0, len(reason), reason)
 		q.end(now, rejected)
 	}
 }

@@ -25,7 +25,7 @@ func (c *call) Ready(now time.Duration) (spare time.Duration) {
 // Reply counts the query's outcome, and describes it.
 func (c *call) Reply(now time.Duration, r *wire.Reply) []payload.Ref {
 	q := (*query)(c)
-	if q.cause == scored && !q.client.hasRoomFor(q.answerBytes()) {
+	if q.cause == scored && !q.client.hasRoomFor(q.answer.Size()) {
 		q.cause = unread
 	}
 	q.countOutcome(now)
@@ -34,8 +34,8 @@ func (c *call) Reply(now time.Duration, r *wire.Reply) []payload.Ref {
 		r.Body = q.errorText()
 		return nil
 	}
-	r.Model, r.Body = *q.model, q.body()
-	return q.pieces
+	r.Model, r.Body = *q.answer.Model(), q.body()
+	return q.answer.Pieces()
 }
 
 // adopt ends a query with the reply of the cell that it was passed on to.
@@ -48,7 +48,7 @@ func (q *query) adopt(now time.Duration, r *wire.Reply) {
 		why = scored
 		q.forgetScores()
 		q.cutTo(r.Rows(q.Listed()))
-		q.extendAnswer(new(r.Model), wire.KeepBytes(r.Buffer, r.Body))
+		q.answer.Extend(&q.d.queries.buffers, new(r.Model), wire.KeepBytes(r.Buffer, r.Body))
 	case r.Outcome == wire.Invalid:
 		q.reject(now, new(r.Model), r.Body)
 	case r.Outcome == wire.ModelError && !q.Ended:

@@ -73,10 +73,10 @@ func (q *query) Trimmed(products int) {
 
 // body returns the start of the reply's body. The first scores may have come, and sized their buffer, before a trim.
 func (q *query) body() []byte {
-	if !q.isShort() || len(q.scores) == 0 {
-		return q.scores
+	if !q.isShort() || len(q.answer.Scores()) == 0 {
+		return q.answer.Scores()
 	}
-	return q.scores[:q.Size*q.format.ScoreBytes(q.model.Scores)]
+	return q.answer.Scores()[:q.Size*q.ownRows.Format().ScoreBytes(q.answer.Model().Scores)]
 }
 
 // setRate sets the load above which a version counts as over its rating in this cell. When some shared machines load, the leader moves

@@ -190,7 +190,7 @@ func (d *Dispatcher) hasMemory(p *share.Party) bool {
 		part = 1 / float64(len(d.clients))
 	}
 	return share.Fits(p.Open, int64(d.queries.open), memory.Bound[int64](maxOpenQueries), part) &&
-		share.Fits(p.Bytes, int64(d.queries.bytes), memory.Bound[int64](maxOpenBytes), part)
+		share.Fits(p.Bytes, int64(d.queries.buffers.Bytes()), memory.Bound[int64](maxOpenBytes), part)
 }
 
 // withinShare reports whether the query may go to the policy.

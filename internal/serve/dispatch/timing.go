@@ -33,7 +33,7 @@ func (q *query) logAnswer(now time.Duration) {
 		a.Listed = &q.track.usage.ModelID
 	}
 	if q.cause == scored || q.cause == rejected {
-		a.Scorer = q.model
+		a.Scorer = q.answer.Model()
 	}
 	q.d.log.Add(&q.record, &a)
 }

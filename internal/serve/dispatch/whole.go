@@ -65,8 +65,8 @@ func superseded(p match.Part) bool {
 func appendRows(list []wire.Rows, p match.Part) []wire.Rows {
 	list = append(list, wire.Rows{})
 	q, rows := owner(p), &list[len(list)-1]
-	q.slice(rows, p.From, p.Count)
-	if q.format.IsColumnar() && p.Count == q.Size && q.version.takesWhole(q) {
+	q.ownRows.Slice(rows, p.From, p.Count)
+	if q.ownRows.Format().IsColumnar() && p.Count == q.Size && q.version.takesWhole(q) {
 		*rows = tensor.Undivided(*rows) // its count is now only a measure of its work
 	}
 	return list

@@ -1,4 +1,6 @@
-package dispatch
+// Package buffer holds the memory of a cell's open queries: their [Rows], and their [Answer] as its parts come in. Every byte of
+// either is counted in one [Pool], against which the cell bounds its memory.
+package buffer
 
 import (
 	"math/bits"
@@ -14,19 +16,22 @@ const (
 	maxSpareBytes = 32 << 20
 )
 
-// buffers reuses the memory of small rows and of scores, the latest first, as it may still be in a cache.
+// Pool reuses the memory of small rows and of scores, the latest first, as it may still be in a cache.
 //
 // They are kept by size. If each query kept its own, all would grow to the largest query's size, which costs a dispatcher
 // a thousand page faults a second for its first half minute at the peak.
-type buffers struct {
+type Pool struct {
 	spare       [largestShift + 1][][]byte
 	bytes, idle int // in use, and spare
 }
 
+// Bytes is the memory of all rows and answers.
+func (p *Pool) Bytes() int { return p.bytes }
+
 func sizeClass(size int) int { return bits.Len(uint(size - 1)) }
 
 // get returns a buffer of that length, with whatever it last held.
-func (p *buffers) get(size int) []byte {
+func (p *Pool) get(size int) []byte {
 	p.bytes += size
 	if size == 0 || size > 1<<largestShift {
 		return make([]byte, size)
@@ -45,7 +50,7 @@ func (p *buffers) get(size int) []byte {
 }
 
 // put takes back what get returned, and leaves nil in its place.
-func (p *buffers) put(b *[]byte) {
+func (p *Pool) put(b *[]byte) {
 	size := len(*b)
 	p.bytes -= size
 	if size > 0 && size <= 1<<largestShift && p.idle < memory.Bound(maxSpareBytes) {
