@@ -63,7 +63,7 @@ What could was to run both binaries at once on one core, so that they meet the s
 
 ## Splitting the cell
 
-Six packages were then taken out of `dispatch`, one at a time. Go forbids import cycles, so none can reach the dispatcher, a query or a machine. Around each move, eight scenarios gave the same JSON report byte for byte. The exception is `blame`, whose code runs only with real models, and which the dispatcher's tests of failing models checked.
+Seven packages were then taken out of `dispatch`, one at a time. Go forbids import cycles, so none can reach the dispatcher, a query or a machine. Across the moves, eight scenarios with faults, noise, zones, tenants and gRPC gave the same JSON reports byte for byte. Those have no real model, so `blame` rests on the dispatcher's tests of failing models.
 
 | package | what it decides or keeps | how it meets the cell |
 | --- | --- | --- |
@@ -72,11 +72,25 @@ Six packages were then taken out of `dispatch`, one at a time. Go forbids import
 | `blame` | a query's trial, a machine's record, a version's debut | events in. A trial asks the cell through an interface |
 | `explain` | where a query's time went | ages in |
 | `tally` | the counts for a summary | counts in |
+| `buffer` | a query's rows and answer, and the count of their bytes | bytes in and out |
 | `alarm` | the timing wheel | a callback |
 
-@SIZES@
+A struct that is embedded counts as one field. The later figures include what other changes added meanwhile, such as the host's gate and the learning of curves.
+
+| type | fields in 0.6.0 | methods | fields after | methods |
+| --- | --- | --- | --- | --- |
+| `dispatch.Dispatcher` | 43 | 129 | 39 | 118 |
+| `dispatch.worker` | 27 | 124 | 25 | 126 |
+| `dispatch.query` | 36 | 106 | 39 | 91 |
+| `dispatch.client` | 32 | 36 | 15 | 26 |
+| `gateway.pool` | 12 | 18 | 11 | 16 |
+| `ingress.Stage` | | | 7 | 15 |
+| `ingress.Query` | | | 13 | 11 |
+| `ingress.Conn` | | | 14 | 22 |
+
+`dispatch` went from 10,450 lines to 8,930. Its seven parts have 2,220, and `ingress` 960. So there is more code than before: interfaces, accessors and their comments outweigh the copy that was deleted.
 
 **The three largest types are still large.** What moved was state and rules. What remains is mostly the code that acts on them: sending a retry, a hedge or a control needs the batch, the machine, the version and the query together.
 An interface for that would have had about as many methods as it hid, so `blame` asks only the eight questions that a trial needs, and the sending stays in the cell.
 
-**There is no package `cell`.** After the stage had left, `dispatch` is the cell, with the few hundred lines that start it and talk to its clients and the leader. Moving the rest would rename 80 files, and separate no state.
+**There is no package `cell`.** `dispatch` is now the cell, together with the code that starts it, tells clients of its capacity and reports to the leader. Those two still share `Dispatcher`. Parting them touches nearly every file, and admission was being rewritten at the same time.

@@ -18,6 +18,12 @@
 // A query is reused only when nothing refers to it, which may be long after its reply: a batch that is late still holds
 // its products. query.held counts those references, and query.release drops them.
 //
+// # Parts
+//
+// The packages below this one hold state and rules that need no access to the cell: health (paths and heartbeats), blame (whose fault
+// a model's failure is), partition (when to give the machines up), explain and tally (records and counts), buffer and alarm.
+// The files here tell them what has happened, and act on what they say.
+//
 // # Words
 //
 //   - A cell is one dispatcher and the machines attached to it. A worker is the process that runs one machine.
