@@ -108,6 +108,11 @@ func showStatus(t table, s telemetry.Status) {
 		t.row("%s\t$%g\t%d\t%d\t%d\t%d\t%d\t%d\t%.0f%%\t%d\t%s",
 			m.Name, m.PriceUSD, m.Machines, m.Serving, m.Booting, m.Warned, m.Draining, m.Throttled, 100*m.Share, m.Own, wanted)
 	}
+	for _, m := range s.Types {
+		if m.MeasuredTimes != "" {
+			t.row("%s differs from the catalog, and is planned by its measured times: %s", m.Name, m.MeasuredTimes)
+		}
+	}
 	t.row("\nDISPATCHER\tVERSION\tMACHINES\tQUERIES/S\tADDRESS\tHTTP\tGRPC\tCONCURRENCY LIMIT\tDELAY\tJITTER")
 	for _, d := range s.Dispatchers {
 		version := "silent"

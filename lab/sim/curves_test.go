@@ -2,8 +2,11 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/report"
 )
@@ -93,4 +96,26 @@ func TestASlowdownThatWasLearnedAsTheProfileEndsWithItsCause(t *testing.T) {
 			t.Errorf("at %v s it has %.2f of its first rating, want %v", second, share, want)
 		}
 	}
+}
+
+// By the times that are learned, no machine could answer the later queries, so none would get the batch that shows its recovery.
+func TestMeasuredTimesThatLeaveMachinesNoBatchAreDropped(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	r, _ := playText(t, `{name: shut, budget_usd_per_hour: 2, pool: {m: 2}, dispatchers: 2,
+  catalog: {name: c, types: [{name: m, usd_per_hour: 1, curve: [[1, 10], [1000, 20]]}]},
+  classes: [{name: all, share: 1, deadline: 2s, sizes: [[20, 1]]}], load: [{at: 0s, qps: 50}, {at: 70s, qps: 50}],
+  events: [{at: 0s, slow: {type: m, share: 1, factor: 15, for: 30s}},
+    {at: 30s, classes: [{name: all, share: 1, deadline: 60ms, sizes: [[20, 1]]}]}]}`, 1)
+	if !slices.ContainsFunc(r.Versions, func(v report.Version) bool { return v.At < 30 && strings.Contains(v.Reason, "measured times") }) {
+		t.Fatal("the slowdown wasn't taken for the profile")
+	}
+	if r.InTimeShare < 0.9 || ratingAt(r, 70) < 50 {
+		t.Errorf("%.0f%% were in time, and it ends rated for %.0f", 100*r.InTimeShare, ratingAt(r, 70))
+	}
+}
+
+func TestKnownIssueATimeForEachQueryIsFoundUnderALightLoad(t *testing.T) {
+	known.Issue(t, "each batch holds one query, so nothing shows what a second would add")
+	wantNoViolation(t, playTimes(t, "curve: [[1, 3.811], [4000, 47.8]]", sequenceTimes, sequenceSizes, "load: [{at: 0s, qps: 20}, {at: 30s, qps: 20}]"))
 }

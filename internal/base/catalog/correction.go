@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -76,4 +78,13 @@ func (c *Correction) Changes(t *Type, share float64) bool {
 func (t Type) Corrected(c *Correction) Type {
 	t.Curve, t.QueryTime, t.Learned = c.Curve, c.QueryTime, true
 	return t
+}
+
+// TimesText returns the type's curve and query_time, as a catalog file has them between braces.
+func (t *Type) TimesText() string {
+	points := make([]string, len(t.Curve))
+	for i, p := range t.Curve {
+		points[i] = fmt.Sprintf("[%d, %.3f]", p.Products, 1000*p.Time.Seconds())
+	}
+	return fmt.Sprintf("curve: [%s], query_time: %.4fms", strings.Join(points, ", "), 1000*t.QueryTime.Seconds())
 }

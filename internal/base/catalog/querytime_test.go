@@ -42,3 +42,11 @@ func TestWorkCountsAQuerysOwnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestMeasuredTimesCanBePastedIntoACatalog(t *testing.T) {
+	kind := Type{Curve: Curve{{1, time.Microsecond}, {1000, 11 * time.Millisecond}}, QueryTime: 1900100 * time.Nanosecond}
+	c, err := Parse("c.yaml", []byte("{name: c, types: [{name: t, usd_per_hour: 1, "+kind.TimesText()+"}]}"))
+	if err != nil || !c.Types[0].SameTimes(&kind) {
+		t.Errorf("%s gives %+v, %v", kind.TimesText(), c, err)
+	}
+}

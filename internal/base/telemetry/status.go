@@ -142,6 +142,8 @@ type Type struct {
 	// Model and Version are what the machines run, unless they are shared or no model has been named.
 	Model   string `json:"model,omitempty"`
 	Version string `json:"version,omitempty"`
+	// MeasuredTimes has the keys curve and query_time as a catalog would, if the type is planned by those in place of the catalog's.
+	MeasuredTimes string `json:"measured_times,omitempty"`
 	Work
 }
 

@@ -91,6 +91,9 @@ func (s *Service) types(wanted map[string]int) []telemetry.Type {
 		}
 		if t := known.Find(name); t != nil {
 			types[i].PriceUSD = t.Price.USD()
+			if inUse := s.Config().Settings.Corrected(t); inUse.Learned {
+				types[i].MeasuredTimes = inUse.TimesText()
+			}
 		}
 	}
 	return types

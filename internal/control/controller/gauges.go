@@ -25,6 +25,7 @@ type gauges struct {
 	origins     observe.Origins
 	speeds      observe.Speeds
 	dispatchers observe.DispatcherSpeed
+	shutOut     map[string]int // by type: see reopenTypes
 	boots       boots
 	// shares follows each model's part of a common demand.
 	shares watch.Shares

@@ -29,9 +29,11 @@ type Sample struct {
 	Delay       catalog.Delay // that the cells have in common; zero if none has measured it
 	Offered     []config.Offered
 	Refusing    bool                          // over refusingShare of the queries were refused as overloaded
+	Impossible  bool                          // some query had too little time for any profile, and so isn't in Offered
 	Speeds      map[string]float64            // by type, over its machines that aren't degraded: what a new one is likely to have
 	Degraded    map[string]float64            // by type, the speed of its degraded machines that are at work
 	InUse       map[string]float64            // by type, the share of its machines that aren't parked
+	Batches     map[string]uint64             // by type, those that its machines were sent
 	Shown       map[string]float64            // by type, as in config.Usage
 	Corrections map[string]catalog.Correction // by type, the latest that a dispatcher has found
 	Dispatchers DispatcherLoad
@@ -42,8 +44,10 @@ type Sample struct {
 type Meter struct {
 	readings          map[string]*reading
 	offered           []config.Offered
+	batches           map[string]uint64
 	corrections       map[string]catalog.Correction
 	refused, answered uint64
+	impossible        bool
 }
 
 type reading struct {
@@ -64,6 +68,9 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 	if m.readings == nil {
 		m.readings = map[string]*reading{}
 	}
+	if m.batches == nil {
+		m.batches, m.corrections = map[string]uint64{}, map[string]catalog.Correction{}
+	}
 	r := m.readings[dispatcher]
 	if r == nil {
 		r = new(reading)
@@ -79,15 +86,14 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 		r.products, r.queries = r.products+o.Products, r.queries+o.Queries
 	}
 	for _, u := range s.Types {
+		m.batches[u.Type] += u.Batches
 		if u.Correction != nil {
-			if m.corrections == nil {
-				m.corrections = map[string]catalog.Correction{}
-			}
 			m.corrections[u.Type] = *u.Correction
 		}
 	}
 	r.zones = append(r.zones, s.Zones...)
 	r.products, r.lent = r.products+s.Lent.Products, r.lent+s.Lent.Products
+	m.impossible = m.impossible || s.Misses[wire.MissImpossible] > 0
 	m.offered = append(m.offered, s.Offered...)
 	m.refused += s.Outcomes[wire.Overloaded]
 	m.answered += s.Outcomes[wire.Overloaded] + s.Outcomes[wire.Predicted]
@@ -96,7 +102,8 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 // Take returns the sample since the last one.
 func (m *Meter) Take() Sample {
 	s := Sample{Offered: m.offered, Speeds: map[string]float64{}, Degraded: map[string]float64{}, InUse: map[string]float64{}}
-	s.Origins, s.Shown, s.Corrections = map[string]float64{}, map[string]float64{}, m.corrections
+	s.Origins, s.Shown, s.Batches, s.Corrections = map[string]float64{}, map[string]float64{}, m.batches, m.corrections
+	s.Impossible, m.impossible = m.impossible, false
 	s.Refusing = float64(m.refused) > refusingShare*float64(m.answered)
 	types := map[string]config.Usage{} // with sums in place of the mean speeds
 	var delays []catalog.Delay
@@ -139,6 +146,6 @@ func (m *Meter) Take() Sample {
 	}
 	s.Delay = common(delays)
 	clear(m.readings)
-	m.offered, m.corrections, m.refused, m.answered = nil, nil, 0, 0
+	m.offered, m.batches, m.corrections, m.refused, m.answered = nil, nil, nil, 0, 0
 	return s
 }

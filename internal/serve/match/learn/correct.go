@@ -12,14 +12,15 @@ const (
 	// A fit is believed if it gains a chi-square of minGain. Chance gains about 1 for each unknown, and it takes 8 pairs to gain this.
 	minGain = 70
 	// It is worth a new profile if it moves the times of some batches by minEffect more than those of others.
-	minEffect = 0.08
+	// The last keptCorrections of a burst are for a largeEffect, so that small ones on a noisy host never hold up one that matters.
+	minEffect, largeEffect, keptCorrections = 0.08, 0.25, 2
 	// So is a profile that is off by minOffset times at every size. See offset.
 	minOffset = 1.2
 
 	// A fit takes under a millisecond. One is due soonAfter the last if there are pairs of a new kind, and otherwise after routine.
 	soonAfter, routine = time.Second, 8 * time.Second
 	// Each new profile has the pool planned and rated again. So correctionBurst may come at once, and then one in each correctionEvery.
-	correctionBurst, correctionEvery = 6, 30 * time.Second
+	correctionBurst, correctionEvery = 7, 30 * time.Second
 )
 
 // schedule says when the next fit is due.
@@ -33,6 +34,13 @@ type schedule struct {
 
 func (s *schedule) allowed(now time.Duration) float64 {
 	return min(correctionBurst, s.corrections+float64(now-s.correctedAt)/float64(correctionEvery))
+}
+
+func (s *schedule) leastEffect(now time.Duration) float64 {
+	if s.allowed(now) < keptCorrections+1 {
+		return largeEffect
+	}
+	return minEffect
 }
 
 func (s *schedule) corrected(now time.Duration) {
@@ -62,7 +70,7 @@ func (e *Estimator) Correct(now time.Duration) *catalog.Correction {
 	e.crowd = best.crowd
 	mean, median := e.level(best)
 	wrongLevel := e.offset.lasts(now, median)
-	if !wrongLevel && (best == prior || ev.effect(best, prior) < minEffect) {
+	if !wrongLevel && (best == prior || ev.effect(best, prior) < e.schedule.leastEffect(now)) {
 		return nil
 	}
 	return best.correction(mean, ev.largestSeen(best, e.partSize()))

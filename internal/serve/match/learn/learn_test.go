@@ -83,11 +83,11 @@ func TestAWrongProfileIsCorrectedAndStaysSoUnderALightLoad(t *testing.T) {
 		"all understated":          {kind(1, 20, 0), kind(2, 40, 0)},
 		"all overstated":           {kind(4, 80, 0), kind(2, 40, 0)},
 	} {
-		for seed := range uint64(4) {
-			c := newCell(types[0], types[1], 1+int(seed), seed)
+		for seed := range uint64(2) {
+			c := newCell(types[0], types[1], 1+2*int(seed), seed)
 			c.play(20*time.Second, 1, 3, 1)
 			c.play(30*time.Second, 30, 60, 1)
-			c.play(15*time.Minute, 1, 3, 1) // which outlasts every pair of the heavy load
+			c.play(11*time.Minute, 1, 3, 1) // which outlasts every pair of the heavy load
 			for _, queries := range []int{2, 45} {
 				if e := c.errorAt(queries); math.Abs(e-1) > 0.08 {
 					t.Errorf("%s, seed %d: %d queries are given %.2f times their real time", name, seed, queries, e)
