@@ -35,6 +35,8 @@ type Link struct {
 //   - credit: how much longer it can work before it is throttled
 //   - knee: where the profile has that credit wrong
 //   - shapes: whether it stalls on the first batch of each size
+//
+// The pace scales every size alike. Package learn corrects a profile that is off by more at some sizes than at others.
 type Machine struct {
 	Type *catalog.Type
 	Link *Link
