@@ -41,7 +41,7 @@ func ratingAt(r *report.Result, second float64) float64 {
 
 func TestAPoolWithATimeForEachQueryHoldsItsRating(t *testing.T) {
 	t.Parallel()
-	// If every batch ended by splitting a query, the second would be rated for under 0.6 of its limit.
+	// If every batch ended by splitting a query, the second would be rated for 0.72 of its limit, and not 0.79.
 	for _, c := range []struct {
 		times, sizes string
 		least        float64
