@@ -99,4 +99,4 @@ No ID was then won twice in 400 seeds.
 
 It costs availability only with no leader: a registrar that is restarted in good order, while another is down or restarting, then waits for one. Crashes and rolling restarts need none. If it is stopped again while it waits, its folder stays tied to that host.
 
-The leader's part is as good as its log. A restore from a backup that predates the original's start forgets it, which is a return of old disks: the copy can then be accepted beside a peer that was cut off throughout.
+The leader's part is as good as its log. A restore from a backup that predates the original's start forgets it, and the copy could then be recorded too, beside a peer that had missed the first start. So a restored leader records no start until every registrar has answered, or the operator has confirmed the restore. Queries with the client token wait for that anyway. What is left is that confirmation, or a partition that parts the registrars from each other and not from the leader.

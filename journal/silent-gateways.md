@@ -91,6 +91,27 @@ In virtual time, one reserver and one registrar together took 374 to 603 ns of C
 
 On real processes, three registrars and two dispatchers were killed, and started again under a new boot ID. IDs were served after 6.3 s, as after any restart. With one dispatcher left out, `members` named the wait, and IDs were served 0.25 s after the word. In another run, three gateways and three proxies were stopped or killed, and two of the killed ones restarted. The registrars kept exactly the 36 IDs of the two that stayed dead.
 
+## A list of the gateways and proxies
+
+An independent check attacked what that design had left, and played ordinary power cuts on real processes.
+
+| finding | what was built |
+| --- | --- |
+| A gateway that arrived in the last second before a power cut, or after the disks had filled, was in no folder | Each registrar keeps a list of them in a file of its own. It has 256 KB set aside, is overwritten in place, and is synced as soon as it changes |
+| A stalled disk was said to look like a paused registrar. But a dispatcher that outlives the registrars says when it last heard them | A folder that ends over 0.5 s before then puts its gateways and proxies in doubt |
+| A full or damaged disk was trusted again 30 minutes later, even if no registrar had run since | That time counts back from the folder's last block |
+| Slots were ordered by the wall clock alone. If that was set back, a dead gateway "proved" that its paused successor had ended | The successor must also have been heard later |
+| After a power cut, IDs waited for the word if the dispatchers came back under other names | A reboot that a registrar or a gateway proves ends everything that had the same boot ID |
+| They also waited if a proxy dropped an idle tenant's session during the outage | A session lasts until the registrars can be told of its end |
+
+| option | verdict |
+| --- | --- |
+| Grant a newcomer nothing until its name is synced | It would close the last milliseconds. But a proxy opens a session with a tenant's first query, which would be `unavailable`. And with most disks stalled, no new gateway could serve |
+| Have the leader say which gateways there are | It knows no proxies, and a dispatcher serves before it is listed |
+| Wait for the word after any restart on a disk that was full | It closes the full disk too, but a restart on one's own folder would need a person |
+| Take `$NODE_NAME` alone for the host, so that any Pod proves its node's reboot | A sandboxed Pod has a boot ID of its own, so a new one would "prove" that a paused neighbour had ended |
+| Take a container's own folder and name for proof of the same host | A volume can follow its container to another host, while a paused gateway stays behind |
+
 ## What is left
 
 In each case the first answer waits in a paused kernel, and the copy has a new date.
@@ -98,7 +119,7 @@ In each case the first answer waits in a paused kernel, and the copy has a new d
 | case | the argument |
 | --- | --- |
 | The word is untrue, or the paused host is cloned with its name and machine ID | Each is just what a true word or a reboot shows |
-| Most registrars return with folders from before they first heard of the gateway or proxy, or from while it had been silent for 45 s with no IDs open | No node in reach has heard of the ID or of its owner, so the folders are those of a cluster that should serve. A loss of power does that only within a second of the owner's arrival. Refusing its IDs until a sync would close that, but a registrar with a slow or full disk must go on serving |
-| Most registrars are killed while their disks are stalled, or are full since before the owner came | A stalled folder is just that of a registrar which was paused and then killed. A full one does show that it lacks something, and puts the owners that it lists in doubt. Waiting for those that it can't list would make a restart on one's own folder need the word, and wasn't built |
+| Most registrars return with folders that nothing of the gateway or proxy has reached | No node in reach has heard of the ID or of its owner, so the folders are those of a cluster that should serve. A loss of power does that only within one sync of the owner's arrival, and a stalled disk for as long as it stalls |
+| Most registrars are killed while their disks are stalled, and nobody that heard them during the stall is left | Each folder is just that of a registrar which was paused and then killed |
 
 A Go client whose host stops between its last check and its return was listed here too. Its answer has reached the caller's host by then, so the query has ended, and its ID is covered for the usual 30 minutes.

@@ -73,6 +73,7 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 			return running{}, fmt.Errorf("--dir: %w", err)
 		}
 		options.MaxKeys, options.Disk, options.Host, options.Boot = keys, folder, lifetime.Host(), lifetime.Boot()
+		options.RebootsAs = lifetime.KnownHost()
 		options.OnReplaced = func() {
 			replaced = errors.New("this registrar's address now leads to another process, which has taken its place")
 			loop.Stop()

@@ -81,10 +81,7 @@ func claim(name string) (s Slot, socket int) {
 	if s.Boot == 0 {
 		return s, -1
 	}
-	// A container's name and machine ID go with it to any node, so they identify a host only together with the node's name.
-	if os.Getenv("NODE_NAME") != "" || (read("/etc/machine-id") != "" && container.Sign() == "") {
-		s.Host = hash(Host())
-	}
+	s.Host = KnownHost()
 	network, err := os.Readlink("/proc/self/ns/net")
 	if err != nil {
 		return s, -1
@@ -110,6 +107,15 @@ func claim(name string) (s Slot, socket int) {
 func Host() string {
 	name, _ := os.Hostname() // any part may be missing
 	return strings.Join([]string{name, read("/etc/machine-id"), os.Getenv("NODE_NAME")}, "/")
+}
+
+// KnownHost is a hash of Host, or 0 if another host could have the same. A container's name and machine ID go with it to any node, so they
+// identify a host only together with the node's name.
+func KnownHost() uint64 {
+	if os.Getenv("NODE_NAME") == "" && (read("/etc/machine-id") == "" || container.Sign() != "") {
+		return 0
+	}
+	return hash(Host())
 }
 
 // Boot tells the kernel's present boot from every other. It is 0 if that can't be found out.

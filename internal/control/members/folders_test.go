@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/edits"
 	"larkspur/internal/control/members"
 	"larkspur/internal/serve/registrar"
 )
@@ -15,6 +16,7 @@ import (
 // folder is a registrar's disk, for one cluster.
 type folder struct {
 	identity, blocks []byte
+	outlets          []byte
 	keepsakes        map[string][]byte
 	host             string // that it is mounted on
 	reboots          uint64 // of that host
@@ -22,7 +24,7 @@ type folder struct {
 
 // copy returns a snapshot of the folder, which has yet to be mounted.
 func (f *folder) copy() *folder {
-	return &folder{identity: f.identity, blocks: slices.Clone(f.blocks), keepsakes: maps.Clone(f.keepsakes)}
+	return &folder{identity: f.identity, outlets: f.outlets, blocks: slices.Clone(f.blocks), keepsakes: maps.Clone(f.keepsakes)}
 }
 
 func newFolders(registrars int) map[string]registrar.Disk {
@@ -45,6 +47,8 @@ func (f *folder) KeepIdentity(identity []byte)             { f.identity = identi
 func (f *folder) Append(block []byte)                      { f.blocks = append(f.blocks, block...) }
 func (f *folder) KeepKeepsake(cluster string, data []byte) { f.keepsakes[cluster] = data }
 func (f *folder) Keepsake(cluster string) []byte           { return f.keepsakes[cluster] }
+func (f *folder) KeepOutlets(list []byte)                  { f.outlets = list }
+func (f *folder) Outlets() []byte                          { return f.outlets }
 func (*folder) FailedUntil() time.Duration                 { return 0 }
 func (*folder) IsCopy() bool                               { return false }
 
@@ -164,6 +168,31 @@ func TestARestoreIsNoFounding(t *testing.T) {
 	maps.Copy(c.folders, newFolders(3))
 	c.start("r0", "r1", "r2", "c0", "c1", "c2")
 	c.expectNamedWait("d0", "at r0, r1, r2 have", 8)
+}
+
+// After the backup, r0's folder is copied at an orderly stop. The original is started and recorded, and then cut off with r2 and d1.
+func TestARestoreRecordsNoSecondStartOfACopiedFolder(t *testing.T) {
+	c := newClusterWith(t, 1, 3, 2, newFolders(3))
+	c.RunFor(5 * time.Second)
+	c.kill("r1")
+	putBack := c.copyDisks(firstControllers...)
+	c.kill("r0")
+	c.registrars["r0"].Ended()
+	copied := c.folders["r0"].(*folder).copy()
+	c.start("r0")
+	c.RunFor(2 * registrar.LookBack)
+	c.expect("d1", 7, won)
+
+	c.kill("c0", "c1", "c2", "d0", "d1", "r0", "r2") // as the other side sees it
+	putBack()
+	c.restore("c0", 3)
+	c.folders["r0"] = copied
+	c.start("r0", "r1", "c0", "c1", "c2", "d0")
+	c.RunFor(time.Minute)
+	c.expect("d0", 8, unknown)
+	c.must(c.send(edits.Edit{ConfirmRestore: true}))
+	c.RunFor(registrar.LookBack)
+	c.expect("d0", 9, won)
 }
 
 func TestARestoreThatOnlyRenamesTheRunningRegistrarsNeedsNoWord(t *testing.T) {

@@ -43,7 +43,12 @@ func (l Lists) withIdentities(latest []config.Identity) Lists {
 func (d *Driver) stepIdentities(l Lists) (next Lists, note string) {
 	var news []config.Identity
 	for _, addr := range l.lineup().All() {
-		if a := d.accountAt(addr); a != nil && a.Identity.Addr == addr && a.Identity.IsNewsAfter(l.Handover.IdentityAt(addr)) {
+		a := d.accountAt(addr)
+		// A lost version may have recorded the start of another copy of this folder, which serves on beside a registrar that is silent here.
+		if a == nil || (a.Unproven && a.Identity.Starts > 0 && d.cluster.AwaitsEveryRegistrar()) {
+			continue
+		}
+		if a.Identity.Addr == addr && a.Identity.IsNewsAfter(l.Handover.IdentityAt(addr)) {
 			news = append(news, a.Identity)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -197,7 +198,8 @@ func (s *splitter) mend() {
 		switch change := s.underWay(); {
 		case change != nil && change.NeedsOperator:
 			s.t.Logf("%v: giving the word, for %s", s.Now(), change.WaitsFor)
-			s.must(s.edit(members.Edit{Forget: true}))
+			releases := strings.Contains(change.WaitsFor, "release-ids") // which is true too, since every earlier dispatcher has been killed
+			s.must(s.edit(members.Edit{Forget: !releases, ReleaseIDs: releases}))
 		case change == nil && slices.ContainsFunc(s.attempts[len(s.attempts)-len(splitDispatchers):], func(a *attempt) bool { return a.verdict == won }):
 			return
 		}

@@ -115,6 +115,11 @@ func (s *State) withholdsClientToken() bool {
 	return hadTenants || s.AwaitsAnyAnswer()
 }
 
+// AwaitsEveryRegistrar reports whether a restore keeps even the client token waiting, since it has yet to hear from every registrar.
+func (s *State) AwaitsEveryRegistrar() bool {
+	return s.Unconfirmed() && !s.AwaitsRegistrars() && s.withholdsClientToken()
+}
+
 // AwaitsAnyAnswer reports whether a restore of a backup with no tenants withholds the client token. That token isn't in the backup,
 // but the operator may have added a tenant since, and revoked the default. So it waits for every registrar, or every dispatcher if all
 // have kept running, to tell what they know, even if that is nothing.

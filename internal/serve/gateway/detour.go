@@ -23,7 +23,7 @@ func (p *pool) reviewDetour() {
 	case p.dispatcher.Detour == nil:
 	case p.ingress.Reached() || !p.router.SeesRegistrars():
 		d.unneeded = now
-		if now-d.needed > keepDetour {
+		if now-d.needed > keepDetour && p.ingress.Reached() { // or the registrars couldn't be told that it has ended
 			d.close()
 		}
 	case d.Backend == nil && now-d.unneeded > detourAfter:

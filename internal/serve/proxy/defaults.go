@@ -41,7 +41,7 @@ func (h *overheard) Opened(c node.Conn) {
 	h.session.refusals = 0
 	h.Handler.Opened(c)
 	h.session.self.Send(c)
-	h.session.conns[h.addr] = c
+	h.session.conns[h.addr], h.session.isKnown = c, true
 }
 
 func (h *overheard) Closed(c node.Conn, err error) {

@@ -40,8 +40,9 @@ type session struct {
 	token   string // empty for the proxy's own
 	router  *route.Router
 	// self is how it makes itself known, on each of its connections.
-	self  wire.Proxy
-	conns map[string]node.Conn // the latest to each address
+	self    wire.Proxy
+	conns   map[string]node.Conn // the latest to each address
+	isKnown bool                 // some dispatcher has been sent self
 
 	began, used time.Duration
 	settled     bool           // its first connections have been made, or have failed
@@ -153,7 +154,9 @@ func (b *Backend) sweep() {
 	for _, token := range sets.Sorted(b.others) {
 		s := b.others[token]
 		idle := s.settled && s.router.Open() == 0 && !s.router.Holding()
-		if idle && (s.denied() || b.env.Now()-s.used > idleSession) {
+		// The registrars wait to hear of a session that they know, so it lasts until they can be told of its end.
+		mayEnd := !s.isKnown || s.router.SeesRegistrars()
+		if idle && (s.denied() || (mayEnd && b.env.Now()-s.used > idleSession)) {
 			b.end(s)
 		}
 	}

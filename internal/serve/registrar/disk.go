@@ -26,6 +26,9 @@ type Disk interface {
 	FailedUntil() time.Duration
 	// Append adds a block, which outlasts the process from then on unless the disk is slow.
 	Append(block []byte)
+	// KeepOutlets has a list of outlets synced at once, even if the disk is full. Outlets returns the last that was kept.
+	KeepOutlets(list []byte)
+	Outlets() []byte
 	// KeepKeepsake has a Keepsake's data synced soon, and Keepsake returns the last that was kept. Neither needs Use.
 	KeepKeepsake(cluster string, data []byte)
 	Keepsake(cluster string) []byte
@@ -52,6 +55,9 @@ type archive struct {
 	givenBack map[Key]bool  // the keys whose next grant to be loaded was returned
 	// outlets has what the earlier runs knew of those, by ID, until all has been read.
 	outlets map[uint64]*storedOutlet
+	// trusted has those that it lists as present, for as long as nothing shows that it lacks some of their grants.
+	trusted      []*outlet
+	gaveIdentity bool // the registrar has taken up the identity that the disk had
 
 	// last is the stamp of the newest block. Nothing is written until that is known.
 	last    time.Duration
@@ -61,7 +67,7 @@ type archive struct {
 	// from is when the earlier runs' keys begin to be complete, and until is when they end. See credible.
 	from, until time.Duration
 	hasAll      bool // as block.hasAll, with no gap since
-	isLacking   bool // a block of the last Keep is missing
+	isLacking   bool // a block is missing, from the last Keep before until
 	overtaken   bool // this address has had keys that went to no run on this disk
 }
 
@@ -131,9 +137,11 @@ func (a *archive) follow(k *block, written time.Duration) {
 // noteGap takes the stamp of a block that is missing.
 func (a *archive) noteGap(stamp time.Duration) {
 	env := a.server.env
-	if age := env.WallClock() - stamp; stamp != 0 && age < Keep {
-		a.from, a.hasAll, a.isLacking = max(a.from, env.Now()-age), false, true
+	age := env.WallClock() - stamp
+	if stamp != 0 && age < Keep {
+		a.from, a.hasAll = max(a.from, env.Now()-age), false
 	}
+	a.isLacking = a.isLacking || a.isLate(stamp)
 	clear(a.givenBack)
 }
 
@@ -169,7 +177,11 @@ func (a *archive) restore(k *block, ticks int) {
 // write gives the disk the turn's changes, before the votes for them leave. With none, it still shows in each tick that the run lives.
 func (a *archive) write() {
 	s, t := a.server, a.server.keys
-	if a.timer == nil || (len(t.changes) == 0 && a.tick == t.now) {
+	if a.timer == nil {
+		return
+	}
+	a.saveList()
+	if len(t.changes) == 0 && a.tick == t.now {
 		return
 	}
 	if a.last == 0 && a.older != nil {
@@ -185,12 +197,16 @@ func (a *archive) write() {
 }
 
 // credible reports whether nothing that the registrar has heard shows its disk to be old.
-func (a *archive) credible() bool { return !a.overtaken && a.server.lastRunHeard-oldAfter <= a.until }
+func (a *archive) credible() bool { return !a.overtaken && !a.isOld() }
+
+// isOld reports whether the disk's writer was heard well after its last block.
+func (a *archive) isOld() bool { return a.server.lastRunHeard-oldAfter > a.until }
 
 // hearOfLastRun takes a time at which a peer or a reserver heard some run at this address.
 func (s *Server) hearOfLastRun(running time.Duration) {
 	if running <= s.started {
 		s.lastRunHeard = max(s.lastRunHeard, running)
+		s.archive.reviewTrust()
 	}
 }
 

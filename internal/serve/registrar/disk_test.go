@@ -13,14 +13,16 @@ import (
 
 // fakeDisk serves one cluster.
 type fakeDisk struct {
-	identity []byte
-	files    [][]byte // oldest first
-	isFull   bool
-	isCopy   bool
-	host     string // that it is mounted on
-	reboots  uint64 // of that host
-	failed   time.Duration
-	delay    time.Duration // before it gives its first file
+	identity  []byte
+	files     [][]byte // oldest first
+	outlets   []byte
+	isFull    bool
+	isCopy    bool
+	host      string // that it is mounted on
+	reboots   uint64 // of that host
+	rebootsAs uint64 // as in Options
+	failed    time.Duration
+	delay     time.Duration // before it gives its first file
 
 	keepsakes map[string][]byte
 }
@@ -52,10 +54,13 @@ func (d *fakeDisk) Append(block []byte) {
 	}
 }
 
+func (d *fakeDisk) KeepOutlets(list []byte) { d.outlets = list }
+func (d *fakeDisk) Outlets() []byte         { return d.outlets }
+
 func (d *fakeDisk) FailedUntil() time.Duration { return d.failed }
 
 func (d *fakeDisk) copy() *fakeDisk {
-	other := &fakeDisk{identity: d.identity}
+	other := &fakeDisk{identity: d.identity, outlets: d.outlets}
 	for _, file := range d.files {
 		other.files = append(other.files, slices.Clone(file))
 	}

@@ -1,8 +1,15 @@
 package registrar
 
+import (
+	"time"
+
+	"larkspur/internal/base/node"
+)
+
 // A registrar that loses power loses the grants of about its last second, which weren't yet synced. If most registrars do, an ID may be in
 // no folder while its answer waits in a paused outlet. Nobody can say which ID that is. But the folder does say which outlets there were.
-// The same goes for a folder that is damaged, or has lately been full.
+// The same goes for a folder that is damaged, that was full lately before its registrar stopped, or that ends before its registrar was last heard,
+// as a stalled disk does.
 //
 // So after a loss of power, each of those outlets is in doubt, and the registrar's votes don't count while any is. The doubt about one
 // outlet ends with any proof that its grants are settled (outlets.go). All of it ends once the registrar has copied enough others that are
@@ -13,6 +20,24 @@ package registrar
 
 // mayVote reports whether the registrar has its identity, and is in no doubt.
 func (s *Server) mayVote() bool { return s.hasTenure() && s.outlets.inDoubt == 0 }
+
+// isLate reports whether what was lost at that wall clock, which may be 0 for none, is missing from the disk for good. What an outlet still
+// needs goes there again within Keep, but only while a registrar runs and can write. So the time since the last block doesn't count.
+func (a *archive) isLate(lost time.Duration) bool {
+	env := a.server.env
+	return lost != 0 && (a.until == node.Never || a.until-(env.Now()-(env.WallClock()-lost)) < Keep)
+}
+
+// reviewTrust puts the disk's outlets in doubt once it is known to lack some grants. An old disk that has lost its identity needs no
+// doubt, since its registrar then waits for the others' IDs, or for the operator's word that no outlet is paused.
+func (a *archive) reviewTrust() {
+	if a.isLacking || (a.gaveIdentity && a.isOld()) {
+		for _, o := range a.trusted {
+			a.server.outlets.doubt(o)
+		}
+		a.trusted = nil
+	}
+}
 
 // doubt puts an outlet in doubt, unless its grants up to this run's start are known to be settled.
 func (ol *outlets) doubt(o *outlet) {

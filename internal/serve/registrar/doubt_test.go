@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/lifetime"
+	"larkspur/lab/known"
 )
 
 var firstBoot = lifetime.Slot{Lock: 1, Host: 10, Boot: 100, Claimed: 1}
@@ -75,6 +76,123 @@ func TestAnIDThatFullDisksHaveLostIsNotWonWhileItsGatewayIsSilent(t *testing.T) 
 	if v := c.stockVerdict(0, 7, 0); v != Unknown {
 		t.Errorf("the key is %v", v)
 	}
+}
+
+// Each case has the disks fail in some way, as a gateway arrives, wins a key and is paused. Then the registrars are killed.
+func TestAnIDIsNotWonAgainThoughTheBlocksLackItsGateway(t *testing.T) {
+	fill := func(c *cluster) {
+		for _, d := range c.disks {
+			d.isFull = true
+		}
+	}
+	arrive := func(c *cluster) {
+		gateway := c.joinIn("gateway", firstBoot)
+		c.answer(gateway, 7)
+		c.nodes[gateway].Pause()
+	}
+	// loseBlocks keeps what has been synced at once.
+	loseBlocks := func(c *cluster, reboots uint64, meanwhile func(*cluster)) {
+		var synced []*fakeDisk
+		for _, d := range c.disks {
+			synced = append(synced, d.copy())
+		}
+		meanwhile(c)
+		for i, d := range c.disks {
+			c.registrars[i].Kill()
+			d.files, d.reboots = synced[i].files, reboots
+		}
+	}
+	for name, fault := range map[string]func(*cluster){
+		"they are full":   func(c *cluster) { fill(c); arrive(c) },
+		"they lose power": func(c *cluster) { loseBlocks(c, 1, arrive) },
+		"they stall": func(c *cluster) {
+			gateway := c.joinIn("gateway", firstBoot)
+			loseBlocks(c, 0, func(c *cluster) {
+				c.RunFor(time.Second)
+				c.answer(gateway, 7)
+				c.nodes[gateway].Pause()
+			})
+		},
+		"they are full, and the registrars are down for long": func(c *cluster) {
+			gateway := c.joinIn("gateway", firstBoot)
+			fill(c)
+			c.answer(gateway, 7)
+			c.nodes[gateway].Pause()
+			c.nodes[0].Pause()
+			for i, r := range c.registrars {
+				r.Kill()
+				c.disks[i].isFull = false
+			}
+			c.RunFor(Keep + time.Minute)
+			c.nodes[0].Resume()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDiskCluster(t, 1, 3, 1)
+			c.RunFor(time.Second)
+			fault(c)
+			c.restartAll()
+			if v := c.stockVerdict(0, 7, 0); v != Unknown {
+				t.Fatalf("the key is %v", v)
+			}
+			c.nodes[1].Resume()
+			c.RunFor(2 * LookBack)
+			c.answer(0, 8)
+		})
+	}
+}
+
+func TestKnownIssueAnIDIsNotWonAgainThoughNothingOfItsGatewayHasReachedTheDisks(t *testing.T) {
+	known.Issue(t, "the folders are those of a cluster that never had that gateway")
+	c := newDiskCluster(t, 1, 3, 2)
+	c.RunFor(time.Second)
+	synced := []*fakeDisk{c.disks[0].copy(), c.disks[1].copy(), c.disks[2].copy()}
+	gateway := c.joinIn("gateway", firstBoot)
+	c.answer(gateway, 7)
+	c.nodes[gateway].Pause()
+	copy(c.disks, synced)
+	c.restartAll()
+	c.expectNoSecondWin(0)
+}
+
+// The gateway shares its host with a registrar, and comes back under another name, as a Pod may.
+func TestARegistrarsRebootAccountsForTheGatewaysOnItsHost(t *testing.T) {
+	for name, then := range map[string]struct {
+		before, after uint64
+		want          Verdict
+	}{"the same host": {5, 5, Won}, "another host": {5, 6, Unknown}, "an unknown host": {0, 0, Unknown}} {
+		t.Run(name, func(t *testing.T) {
+			c := newDiskCluster(t, 1, 3, 1)
+			c.RunFor(time.Second)
+			c.disks[0].rebootsAs = then.before
+			c.restartAll()
+			gateway := c.joinIn("gateway", lifetime.Slot{Lock: 1, Boot: 1, Claimed: 1})
+			c.answer(gateway, 7)
+			c.nodes[gateway].Kill()
+			c.disks[0].rebootsAs = then.after
+			for _, d := range c.disks {
+				d.reboots++
+			}
+			c.restartAll()
+			if v := c.stockVerdict(0, 8, 0); v != then.want {
+				t.Errorf("a new key is %v, want %v", v, then.want)
+			}
+		})
+	}
+}
+
+func TestOneGatewaysRebootAccountsForAllOnItsHost(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	first, beside := c.joinIn("first", firstBoot), c.joinIn("beside", lifetime.Slot{Lock: 2, Host: 11, Boot: firstBoot.Boot, Claimed: 2})
+	c.nodes[first].Kill()
+	c.nodes[beside].Kill()
+	for _, d := range c.disks {
+		d.reboots++
+	}
+	c.restartAll()
+	c.joinIn("next", lifetime.Slot{Lock: 3, Host: 10, Boot: 101, Claimed: 3})
+	c.RunFor(2 * time.Second)
+	c.answer(0, 7)
 }
 
 // The registrars have lost their identities too, so they wait for the operator's word.

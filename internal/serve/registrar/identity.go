@@ -204,6 +204,8 @@ func (s *Server) seekIdentity() {
 			}
 			if isHandedOver || !t.unrecorded || s.isRecorded() {
 				s.hold(t.kept)
+				s.archive.gaveIdentity = true
+				s.archive.reviewTrust()
 			}
 		}
 		return

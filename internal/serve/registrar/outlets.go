@@ -15,7 +15,7 @@ import (
 //
 //   - The outlet has run for settleSpan since the grant. By then it has delivered the answer, dropped it, or asked for the key again.
 //   - It has said, as it stopped, that it has no answer left.
-//   - Another process has its lock, or runs on a later boot of its host. See package lifetime.
+//   - Another process has its lock, or a gateway, proxy or registrar runs on a later boot of its host. See package lifetime.
 //   - The operator has given the word, with 'larkspur members release-ids'.
 //
 // Silence and a closed connection prove nothing. Nor does the fate of the dispatcher through which a proxy got its keys. Trails go to the
@@ -98,6 +98,8 @@ type outlets struct {
 	byID     map[uint64]*outlet
 	all      []*outlet // the same, in a fixed order
 	reviewed time.Duration
+	// listChanged says that the disk's list of them may be out of date, and isStopped that the registrar has stopped in good order.
+	listChanged, isStopped bool
 	anchoring
 	// These are as of the last review.
 	silent, inDoubt int
@@ -110,6 +112,7 @@ func (ol *outlets) get(id uint64) *outlet {
 	if o == nil {
 		o = &outlet{id: id, heard: ol.server.started, settled: longAgo}
 		ol.byID[id], ol.all = o, append(ol.all, o)
+		ol.listChanged = true
 	}
 	return o
 }
@@ -129,6 +132,9 @@ func (ol *outlets) add(o *outlet, key Key, sender uint32, now time.Duration) {
 	n := len(o.trail)
 	if n == 0 || now-o.trail[n-1].began >= stretchSpan || o.trail[n-1].foreign {
 		o.trail = append(o.trail, &stretch{of: o, began: now, keys: o.spare})
+		if o.absent {
+			o.noteAt, ol.listChanged = now, true
+		}
 		o.spare, o.heard, o.absent, n = nil, now, false, n+1
 		if o.isProxy && o.sender == 0 {
 			o.sender, o.noteAt = sender, now
@@ -227,16 +233,34 @@ func (ol *outlets) endThoseWithSuccessors(now time.Duration) {
 	if !slices.ContainsFunc(ol.all, isSilent) {
 		return
 	}
-	latest := map[uint64]lifetime.Slot{} // by lock, and by host
+	latest := map[uint64]*outlet{} // by lock, and by host
 	for _, o := range ol.all {
 		for _, place := range [...]uint64{o.slot.Lock, o.slot.Host} {
-			if o.slot.Claimed > latest[place].Claimed {
-				latest[place] = o.slot
+			if latest[place] == nil || o.slot.Claimed > latest[place].slot.Claimed {
+				latest[place] = o
 			}
 		}
 	}
 	for _, o := range ol.all {
-		if isSilent(o) && (latest[o.slot.Lock].Follows(o.slot) || latest[o.slot.Host].Follows(o.slot)) {
+		for _, next := range [...]*outlet{latest[o.slot.Lock], latest[o.slot.Host]} {
+			// Slots are ordered by a wall clock, which may have been set back. So the successor must also be the later one to be heard.
+			if isSilent(o) && next.slot.Follows(o.slot) && next.heard > o.heard {
+				ol.end(o)
+				ol.endCompanions(o, next, isSilent)
+			}
+		}
+	}
+}
+
+// endCompanions ends the silent outlets that have gone with a gateway: those in its process, or after a reboot all those on its host.
+// A proxy's end proves nothing of others, since any client can make a slot up.
+func (ol *outlets) endCompanions(gone, next *outlet, isSilent func(*outlet) bool) {
+	if gone.isProxy || next.isProxy {
+		return
+	}
+	for _, o := range ol.all {
+		wentWithIt := o.slot.Boot == gone.slot.Boot && (o.slot.Claimed == gone.slot.Claimed || next.slot.Boot != gone.slot.Boot)
+		if wentWithIt && isSilent(o) && next.heard > o.heard {
 			ol.end(o)
 		}
 	}

@@ -219,8 +219,16 @@ func TestAGatewaysIDsAreKeptUnlessItIsProvedToHaveEnded(t *testing.T) {
 			c.RunFor(time.Second)
 			c.start(0, false)
 		}, 0},
-		"it is restarted":              {killAndStart(lifetime.Slot{Lock: 1, Host: 10, Boot: 100, Claimed: 2}), 0},
-		"its host is rebooted":         {killAndStart(lifetime.Slot{Lock: 2, Host: 10, Boot: 101, Claimed: 2}), 0},
+		"it is restarted":      {killAndStart(lifetime.Slot{Lock: 1, Host: 10, Boot: 100, Claimed: 2}), 0},
+		"its host is rebooted": {killAndStart(lifetime.Slot{Lock: 2, Host: 10, Boot: 101, Claimed: 2}), 0},
+		"it had followed one whose clock was ahead": {func(c *cluster, who int) {
+			before := c.joinIn("before", lifetime.Slot{Lock: 2, Host: 10, Boot: 99, Claimed: 2})
+			c.nodes[before].Kill()
+			c.answer(who, 8)
+			c.nodes[who].Pause()
+			c.RunFor(time.Minute)
+			c.restartAll()
+		}, 2},
 		"another starts beside it":     {killAndStart(lifetime.Slot{Lock: 2, Host: 10, Boot: 100, Claimed: 2}), 1},
 		"another starts on a new host": {killAndStart(lifetime.Slot{Lock: 2, Host: 11, Boot: 101, Claimed: 2}), 1},
 	} {

@@ -69,6 +69,7 @@ func (c *cluster) start(i int, fresh bool) *Server {
 	o := Options{Listen: c.addrs[i], Fresh: fresh, MaxKeys: c.maxKeys}
 	if c.disks[i] != nil {
 		o.Disk, o.Host, o.Boot = c.disks[i], c.disks[i].host, 1+c.disks[i].reboots
+		o.RebootsAs = c.disks[i].rebootsAs
 	}
 	s, err := New(resolver{c.registrars[i], c}, o)
 	if err != nil {

@@ -39,6 +39,8 @@ type Options struct {
 	Host string
 	// Boot is as lifetime.Boot. It tells a loss of power from a crash.
 	Boot uint64
+	// RebootsAs is as lifetime.KnownHost. With it, a new Boot proves that the gateways and proxies on this host have ended.
+	RebootsAs uint64
 	// Fresh has the registrar vote at once. It is for a process that makes a whole cluster, and so knows that there is nothing
 	// to have forgotten.
 	Fresh bool

@@ -74,11 +74,12 @@ func (ol *outlets) noteUnder(o *outlet, boot uint64) {
 		t.note(readKey(b), markData, markAge)
 	}
 	t.note(Key{Hash: o.id}, markState, markAge)
-	o.noteAt = ol.server.env.Now() + renoteEvery
+	o.noteAt, ol.listChanged = ol.server.env.Now()+renoteEvery, true
 }
 
 // noteOrderlyStop tells the next run that the disk lacks no grant.
 func (ol *outlets) noteOrderlyStop() {
+	ol.isStopped = true
 	for _, o := range ol.all {
 		ol.noteUnder(o, 0)
 	}
@@ -92,16 +93,19 @@ type storedOutlet struct {
 	keys     []Key
 }
 
+func (a *archive) storedOutlet(id uint64) *storedOutlet {
+	if a.outlets[id] == nil {
+		a.outlets[id] = &storedOutlet{settled: longAgo}
+	}
+	return a.outlets[id]
+}
+
 // restoreMark takes a mark, and the changes before it in a block with that stamp.
 func (a *archive) restoreMark(mark Key, kind holder, before []byte, stamp time.Duration) {
 	if kind < markGrants || kind > markState {
 		return
 	}
-	o := a.outlets[mark.Hash]
-	if o == nil {
-		o = &storedOutlet{settled: longAgo}
-		a.outlets[mark.Hash] = o
-	}
+	o := a.storedOutlet(mark.Hash)
 	last := func(changes int) []byte { return before[max(0, len(before)-changes*changeBytes):] }
 	switch {
 	case kind == markSettled:
@@ -127,16 +131,19 @@ func (a *archive) restoreMark(mark Key, kind holder, before []byte, stamp time.D
 // resumeTrails takes over what the disk had of the outlets, once all of it has been read.
 func (a *archive) resumeTrails() {
 	s := a.server
-	failed := s.opts.Disk.FailedUntil()
-	isLacking := a.isLacking || (failed != 0 && s.env.WallClock()-failed < Keep)
+	a.restoreList()
+	a.isLacking, s.outlets.listChanged = a.isLacking || a.isLate(s.opts.Disk.FailedUntil()), true
 	for _, id := range slices.Sorted(maps.Keys(a.outlets)) {
 		stored := a.outlets[id]
-		stored.inDoubt = stored.inDoubt || (isLacking && stored.hasState && !stored.absent)
 		slices.SortFunc(stored.keys, func(x, y Key) int { return cmp.Or(cmp.Compare(x.Hash, y.Hash), cmp.Compare(x.Rest, y.Rest)) })
 		o := s.outlets.merge(id, stored.outletState)
 		s.outlets.inherit(o, slices.Clone(slices.Compact(stored.keys)), s.started)
+		if stored.hasState && !stored.absent {
+			a.trusted = append(a.trusted, o)
+		}
 	}
 	a.outlets = nil
+	a.reviewTrust()
 }
 
 // merge takes an outlet's state from the disk or from a copy.

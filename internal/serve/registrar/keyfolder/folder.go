@@ -1,8 +1,8 @@
 // Package keyfolder is a registrar's disk. It never holds up its caller for long, and drops what the disk can't take.
 //
 // Each owner has a folder for each cluster that it has served, such as registrar@17.ids. That has numbered files of blocks, each of
-// which is only ever appended to, by the run that made it. It also has the file "identity", which belongs to the one process that has
-// locked the folder. Beside those folders an owner has a keepsake for each cluster, which is replaced whole.
+// which is only ever appended to, by the run that made it. It also has the files "identity" and "outlets", which belong to the one
+// process that has locked the folder. Beside those folders an owner has a keepsake for each cluster, which is replaced whole.
 package keyfolder
 
 import (

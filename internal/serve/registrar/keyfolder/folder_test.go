@@ -119,6 +119,29 @@ func TestTheNextRunLearnsWhenAnAppendFailed(t *testing.T) {
 	}
 }
 
+func TestTheListOfOutletsIsOverwrittenInPlaceAndChecked(t *testing.T) {
+	dir := t.TempDir()
+	path, was := filepath.Join(dir, "a@1"+shelfSuffix, outletsFile), ""
+	for _, list := range []string{"a long list", "short", "damaged", ""} {
+		f := open(t, dir, "a")
+		f.Use(1)
+		if got := string(f.Outlets()); got != was {
+			t.Fatalf("the list is %q, want %q", got, was)
+		}
+		f.KeepOutlets([]byte(list))
+		f.Close()
+		file, err := os.ReadFile(path)
+		if err != nil || len(file) != outletsRoom {
+			t.Fatalf("the file has %d bytes: %v", len(file), err)
+		}
+		was = list
+		if list == "damaged" {
+			file[outletsHeader], was = 0, ""
+			check(t, os.WriteFile(path, file, 0o600))
+		}
+	}
+}
+
 func TestOldFilesAndAbandonedClustersAreDeleted(t *testing.T) {
 	dir, long := t.TempDir(), time.Now().Add(-2*abandonedAfter)
 	run(t, dir, "one", "")

@@ -29,13 +29,14 @@ const (
 )
 
 // shelf is one owner's folder for one cluster. Only the Folder's caller uses recalled, isCopy and failedUntil, and only its jobs use the
-// fields after those.
+// fields after outlets.
 type shelf struct {
 	folder      *Folder
 	path        string
 	recalled    []byte // the identity
 	isCopy      bool
 	failedUntil time.Duration
+	outlets     outletList
 
 	lock     *os.File // nil unless it has been taken
 	isShared bool     // a namesake has had the lock
@@ -71,6 +72,7 @@ func (f *Folder) recall(name string) *shelf {
 		if b, _ := os.ReadFile(filepath.Join(s.path, failedFile)); len(b) == 8 {
 			s.failedUntil = time.Duration(binary.LittleEndian.Uint64(b))
 		}
+		s.outlets.latest = readOutlets(s.path)
 		_ = held.Close()
 	}
 	return s
@@ -241,6 +243,7 @@ func (s *shelf) beginFile(now time.Time) (err error) {
 	if err := s.saveIdentity(); err != nil {
 		return err
 	}
+	s.folder.warn(s.saveOutlets())
 	var disk unix.Statfs_t
 	if unix.Statfs(s.path, &disk) == nil && disk.Blocks > 0 && disk.Bavail < min(leastFree/uint64(disk.Bsize), disk.Blocks/100) {
 		return fmt.Errorf("%s: %w", s.path, unix.ENOSPC)
@@ -279,7 +282,7 @@ func (f *Folder) tidy(ending string) (failure error) {
 			continue
 		}
 		if held, err := lock(path, unix.LOCK_EX); err == nil {
-			for _, own := range append(namesIn(path, fileSuffix), identityFile, failedFile, birthFile) {
+			for _, own := range append(namesIn(path, fileSuffix), identityFile, failedFile, birthFile, outletsFile) {
 				_ = os.Remove(filepath.Join(path, own)) // if any is left, the next step fails
 			}
 			failure = cmp.Or(failure, os.Remove(path), held.Close())
