@@ -1,10 +1,6 @@
 package wire
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -43,22 +39,6 @@ func ParseConfigDigest(text string) (d ConfigDigest) {
 // Stated reports whether the server has shown its configuration.
 func (d ConfigDigest) Stated() bool {
 	return d.Settings != "" && d.Settings != NoSettings && d.Settings != HiddenSettings
-}
-
-// StartHash identifies a catalog's start command, before {model} and {version} are filled in. It is empty for no command.
-// It ignores the port of the server's URL, if that is given, since each worker on a host needs another.
-func StartHash(command []string, serverURL string) string {
-	if len(command) == 0 {
-		return ""
-	}
-	args := slices.Clone(command)
-	if u, err := url.Parse(serverURL); err == nil && u.Port() != "" {
-		port := regexp.MustCompile(`\b` + u.Port() + `\b`)
-		for i := range args {
-			args[i] = port.ReplaceAllLiteralString(args[i], "{port}")
-		}
-	}
-	return fmt.Sprintf("%.4x", sha256.Sum256(fmt.Appendf(nil, "%q", args)))
 }
 
 // Digests is a set of digests as text, with spaces between them.

@@ -20,6 +20,37 @@ func TestAStartHashCountsEveryArgumentButTheServersPort(t *testing.T) {
 	}
 }
 
+func TestAStartHashIgnoresWhereAServerRunsAndNothingElse(t *testing.T) {
+	hash := func(command string) string { return StartHash(strings.Split(command, " "), "") }
+	for command, same := range map[string]bool{
+		"env CUDA_VISIBLE_DEVICES=1 OMP_NUM_THREADS=4 serve model.txt":            true,
+		"/usr/bin/taskset -c 0-3 serve model.txt":                                 true,
+		"numactl --cpunodebind=1 --membind=1 serve model.txt":                     true,
+		"serve --http-port=8010 --grpc_port 8011 --metrics-port=8012 model.txt":   true,
+		"serve --http-address=127.0.0.1 --listen :80 --uds /run/a.sock model.txt": true,
+		"serve --log-file /var/log/a --log-verbose=1 --log=a.log model.txt":       true,
+		"serve --threads 8 --gpu=1 --device cuda:1 model.txt":                     true,
+		"env SCALE=2 serve model.txt":                                             false,
+		"serve --redis-port=6380 model.txt":                                       false,
+		"serve --host=features.internal model.txt":                                false,
+		"serve --log-scale=1 model.txt":                                           false,
+		"serve --log=true model.txt":                                              false,
+		"serve --log-verbose other.txt model.txt":                                 false,
+		"serve --log-file --scale=2 model.txt":                                    false,
+		"serve --device=cpu model.txt":                                            false,
+		"serve -c 2 model.txt":                                                    false,
+		"serve env model.txt":                                                     false,
+	} {
+		if got := hash(command) == hash("serve model.txt"); got != same {
+			t.Errorf("%s is taken for the plain command: %v", command, got)
+		}
+	}
+	script := func(text string) string { return StartHash([]string{"sh", "-c", text}, "") }
+	if first := script("GPU=0 serve --port 81 --scale 1"); script("GPU=1 serve --port 82 --scale 1") != first || script("serve --scale 2") == first {
+		t.Error("a shell's script isn't read by the same rules")
+	}
+}
+
 func TestAConfigScopeIsReadAsItWasWritten(t *testing.T) {
 	for bits := range 4 {
 		scope := ConfigScope{Type: "gpu", Started: bits&1 != 0, Numbered: bits&2 != 0}

@@ -86,13 +86,14 @@ func (j Judge) extend(saved Saved, reports []Report) Saved {
 
 // withStarts notes the catalog's start commands. A type's first machine may come much later, after its command has been edited.
 func (j Judge) withStarts(saved Saved) Saved {
-	var hashes wire.Digests
+	var commands, hashes wire.Digests
 	for _, t := range j.Types {
 		if len(t.Start) > 0 {
-			hashes = hashes.With(wire.StartHash(t.Start, t.ModelURL))
+			possible := wire.StartHashes(t.Start, t.ModelURL)
+			commands, hashes = commands.With(possible[0]), hashes.With(possible...)
 		}
 	}
-	if len(hashes.All()) < 2 {
+	if len(commands.All()) < 2 {
 		return saved
 	}
 	return saved.with(wire.ConfigKey(j.Version, starts), hashes)

@@ -50,6 +50,16 @@ func TestALaterDigestIsSavedOnlyIfItAgreesInAllThatCanBeCompared(t *testing.T) {
 	}
 }
 
+func TestATypesOwnCommandNeedsNoWordThoughItPrintsAURLWithItsPort(t *testing.T) {
+	const printed = "http://127.0.0.1:8000/v2/models/m"
+	onCPU, onGPU := []string{"serve", "8000"}, []string{"serve", "8000", "--half"}
+	j := Judge{Version: "1", Types: []catalog.Type{{Name: "cpu", Start: onCPU}, {Name: "gpu", Start: onGPU}}}
+	saved := j.Settle(nil, []Report{report("1", "cpu started", "none-tensors-"+wire.StartHash(onCPU, printed))})
+	if !j.admits(saved, report("1", "gpu started", "none-tensors-"+wire.StartHash(onGPU, printed))) {
+		t.Errorf("the second type is refused beside %v", saved)
+	}
+}
+
 func TestAWordHoldsForLaterVersionsWithTheSameTwoConfigurations(t *testing.T) {
 	earlier := Saved{"1 cpu": "a-onnx", "1 gpu": wire.NoDigest}.Accept("1", "b-trt")
 	j := Judge{Version: "2", Model: earlier}
