@@ -157,16 +157,44 @@ A field that the table lacks counts as bytes, so it errs towards a refusal. Gene
 
 Until the restore is confirmed, only a shared copy that still serves gives a version its first digest. If no informant knows what ran, the machines must all agree. A disagreement is saved, so the death of the one right machine doesn't end it.
 
-**Cost.** A keepsake grows by about 60 bytes for each real version and type, and the registrars write it with each saved change. A machine whose server states no configuration now also waits about a second if it is the first of its type and version. A harmless edit of `start`, such as a log level, needs the word, and so do two workers of one type whose commands differ in more than the port. A restricted Triton is asked after each batch, and refuses each time: two chance refusals used to turn the check off for good.
+**Cost.** A keepsake grows by about 60 bytes for each real version and type, and the registrars write it with each saved change. A machine whose server states no configuration now also waits about a second if it is the first of its type and version. A harmless edit of `start` needs the word, unless it is one that [says where the server runs](#commands-that-differ-harmlessly). A restricted Triton is asked after each batch, and refuses each time: two chance refusals used to turn the check off for good.
 
 ### The read after each batch
 
 It stays on the batch's path. Scores are safe only if the configuration was the same at some moment after they were computed, and no answer of Triton's says which one it used. A read beside the call, or a periodic one, may come before the change.
 The gRPC path now keeps the digest of the last message, as REST did. That wasn't measured, and helps only if the server encodes its maps in the same order each time.
 
+## A third check
+
+It played the rule on real processes, with one run for each row. The first three gave wrong answers, and the last stopped a model that the last release serves.
+
+| trigger | at first | now |
+| --- | --- | --- |
+| [a version is rolled out again](bugs/a-version-came-back-with-another-configuration.md), after its `start` command was edited for later ones | 205 wrong answers after a `retire`, and 225 as a cluster's first rollout | 0 |
+| a Triton with a changed file is behind a proxy that passes on only the models' calls | 147 wrong of 402 as another type, and 240 of 487 if all are behind one | 0 |
+| MLServer's `content_type` changes | 195 wrong of 392 | 0 |
+| a configuration takes 1 MiB or more | never served | serves |
+
+[The last three](bugs/a-configuration-that-a-call-showed-was-not-read.md) were settings that a call does show.
+
+### Commands that differ harmlessly
+
+Two workers on one host had commands that differed in a GPU, a log file, a thread count, a second port or a `taskset`. In all five runs, about half of the answers named `(unknown)`. So they did in a mixed pool whose commands took their port as a plain argument, since the worker hid that port from the hash and the leader didn't.
+
+| option | outcome |
+| --- | --- |
+| compare a worker only with its own earlier command | not built. A replacement machine has none, and it is the usual way for an edit to arrive |
+| accept a command whose answer to a fixed request is equal | not built. The prototype below shows that this misses thresholds |
+| ignore any option whose name has `port`, `log` or `thread` in it | not built. `--redis-port` may choose the features, and `--log-scale` the formula |
+| **ignore a list of exact names, each with the form of its value** | built, as for Triton's thread counts. An unknown option still counts, so a gap in the list costs a word and no answer |
+
+### The table of Triton's fields
+
+`protojson` would need Triton's whole schema as generated code, many times the table's 50 lines. It also prints 64-bit integers as strings, where Triton prints numbers, and drops unknown fields, which must count. So the table stays. 1,440 random configurations from `tritonclient`'s descriptor showed one field that it lacked, `is_non_linear_format_io`. With that, only those with sequences or ragged batches have two digests.
+
 ## What is left
 
-**Settings that no call shows, and that aren't in a command which the worker runs.** Those are a settings file of KServe or MLServer, the file of a Triton that refuses `/config` on every machine, and the arguments or environment of a server that something else starts. KServe's and MLServer's calls give a model's name, versions, platform and tensors, and nothing that it was loaded with. That is from their source: neither was run.
+**Settings that no call shows, and that aren't in a command which the worker runs.** Those are a settings file of KServe or MLServer, a file that the command names, the file of a Triton that refuses `/config` on every machine, any server's environment, and the arguments of a server that something else starts. KServe's and MLServer's calls give a model's name, versions, platform and tensors, and MLServer's its content types, but nothing else that it was loaded with. That is from their source: neither was run.
 
 The worker can't find the file, since the URL doesn't say where it is, and it may be in another container. Hashing every file that the command names was rejected: logs, sockets and rotated tokens are named there too, and a folder's settings aren't. What remains is to judge the settings by the answers. A prototype took the hash of the answer to a fixed request as the digest, on unshared machines:
 
@@ -178,6 +206,8 @@ The worker can't find the file, since the URL doesn't say where it is, and it ma
 
 So it misses thresholds, which are what such settings often hold, and refuses sound machines. A tolerance for hardware that rounds differently would only widen the first gap, and a word can't end the second, since the answers keep moving. It was dropped. To the worker this is the same as other weights under one name, and the manual's rule is the same: roll a change out as a new version. `TestKnownIssueAVersionKeepsItsSettingsOnAServerThatStatesNone` shows it.
 
-**A type's runtime is the one that its first machine reads.** If only `backend`, `platform`, `runtime` or `optimization` is edited before that, the type runs the version with the same settings on the edited runtime. No machine of that type has answered otherwise, and the result is the same as a file that was written that way. Refusing it would make the first start of every mixed pool wait for a word.
+**A type's runtime is the one that its first machine reads.** If only `backend`, `platform`, `runtime` or `optimization` is edited before that, the type runs the version with the same settings on the edited runtime. No machine of that type has answered otherwise, and the result is the same as a file that was written that way. Refusing it would make the first start of every mixed pool wait for a word. Nor does time tell the two apart, since the planner may first rent a type weeks later. `TestKnownIssueATypesFirstMachineTakesNoEditedRuntime` shows it.
 
-**A restore with no folder, dispatcher, registrar or shared worker left** has lost the digest with the other changes since the backup. If the machines that then report all have the changed file, it becomes the version's.
+**A restore with no folder, dispatcher, registrar or shared worker left** has lost the digest with the other changes since the backup. If the machines that then report all have the changed file, it becomes the version's. A word for each version that has no digest would end that only for the versions in the backup, and would stop every model after the restore of an earlier release's backup, which has no digests. `TestKnownIssueARestoreThatNobodyInformsKeepsAVersionsConfiguration` shows it.
+
+**A version that left the list more than 4,096 versions ago** has no digest either. The bound keeps a snapshot's share of them to about 400 kB for each type.

@@ -96,5 +96,5 @@ func MetadataFromProto(m *pb.ModelMetadataResponse) Metadata {
 		}
 		return list
 	}
-	return Metadata{m.GetName(), m.GetVersions(), m.GetPlatform(), specs(m.GetInputs()), specs(m.GetOutputs())}
+	return Metadata{Name: m.GetName(), Versions: m.GetVersions(), Platform: m.GetPlatform(), Inputs: specs(m.GetInputs()), Outputs: specs(m.GetOutputs())}
 }

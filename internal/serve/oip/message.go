@@ -40,6 +40,8 @@ type Metadata struct {
 	Platform string        `json:"platform"`
 	Inputs   []tensor.Spec `json:"inputs"`
 	Outputs  []tensor.Spec `json:"outputs"`
+	// ContentTypes has the content_type that a model's server shows for the model, under "", and for tensors, as under "input x".
+	ContentTypes map[string]string `json:"-"`
 }
 
 // Request asks for one inference.

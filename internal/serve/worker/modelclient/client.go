@@ -26,12 +26,16 @@ type serverInfo struct {
 type Config struct {
 	// Offered says that the server has a call for the configuration, whether or not it has answered it.
 	Offered bool
+	// Shown says that it has answered. Stated may still be empty, if the answer is too large to pass on.
+	Shown bool
 	// Ungreeted says that the server has denied having the call which lists its extensions. A proxy may say that by mistake.
 	Ungreeted bool
 	MaxBatch  int        // the most rows in one call, or 0 for any number
 	Optional  []string   // the inputs that a request may leave out
 	Stated    oip.Config // all of it
 	Server    string     // the name in the server's metadata
+
+	isTritons bool // the answer has the form of a configuration. A small server may give one answer at every path
 }
 
 // protocol is REST or gRPC.
@@ -122,13 +126,26 @@ func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 		if err != nil && !isRefusal(err) {
 			return config, fmt.Errorf("reading the model's configuration: %w", err)
 		}
-		config.Offered = true
+		config.Offered, config.Shown = true, err == nil
+	} else if ungreeted {
+		config = c.unlistedConfig(ctx)
 	}
 	config.Server, config.Ungreeted = server.Name, ungreeted
 	if stated := c.target.maxBatch; config.MaxBatch <= 0 || (stated > 0 && stated < config.MaxBatch) {
 		config.MaxBatch = stated
 	}
 	return config, nil
+}
+
+// unlistedConfig asks a server that can't list its extensions for the configuration, since it may be a Triton behind a proxy that
+// passes on only the models' calls. It returns zero unless the server gives one.
+func (c *Client) unlistedConfig(ctx context.Context) Config {
+	config, err := c.protocol.config(ctx)
+	if err != nil || !config.isTritons {
+		return Config{}
+	}
+	config.Offered, config.Shown = true, true
+	return config
 }
 
 // Describe reads the model's metadata.

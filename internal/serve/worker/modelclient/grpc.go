@@ -111,6 +111,7 @@ func (ch *channel) greet(ctx context.Context) (serverInfo, error) {
 func (ch *channel) config(ctx context.Context) (c Config, err error) {
 	r, err := ch.service.ModelConfig(ctx, &pb.ModelConfigRequest{Name: ch.model, Version: ch.version})
 	c.MaxBatch, c.Stated = int(r.GetConfig().GetMaxBatchSize()), oip.ConfigFromProto(r.GetConfig())
+	c.isTritons = r.GetConfig().GetName() != ""
 	for _, in := range r.GetConfig().GetInput() {
 		if in.GetOptional() {
 			c.Optional = append(c.Optional, in.GetName())
@@ -121,7 +122,9 @@ func (ch *channel) config(ctx context.Context) (c Config, err error) {
 
 func (ch *channel) describe(ctx context.Context) (oip.Metadata, error) {
 	r, err := ch.service.ModelMetadata(ctx, &pb.ModelMetadataRequest{Name: ch.model, Version: ch.version})
-	return oip.MetadataFromProto(r), err
+	m := oip.MetadataFromProto(r)
+	readContentTypesFromProto(&m, r)
+	return m, err
 }
 
 func (ch *channel) ready(ctx context.Context) error {

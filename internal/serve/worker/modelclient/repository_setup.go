@@ -109,6 +109,9 @@ func (c *Client) statesNoConfig(ctx context.Context) bool {
 // OffersConfig reports whether the server says, just now, that it has a call for a model's configuration.
 func (c *Client) OffersConfig(ctx context.Context) bool { return c.hasExtension(ctx, configExtension) }
 
+// ShowsConfig reports whether it answers that call, whatever it says.
+func (c *Client) ShowsConfig(ctx context.Context) bool { return c.unlistedConfig(ctx).Shown }
+
 func (c *Client) hasExtension(ctx context.Context, name string) bool {
 	server, _ := c.protocol.greet(ctx) // a server without that call has none
 	return slices.Contains(server.Extensions, name)

@@ -35,7 +35,8 @@ func (r *rest) greet(ctx context.Context) (server serverInfo, err error) {
 
 func (r *rest) config(ctx context.Context) (c Config, err error) {
 	var said struct {
-		MaxBatchSize int `json:"max_batch_size"`
+		MaxBatchSize *int `json:"max_batch_size"`
+		Policy       any  `json:"version_policy"`
 		Input        []struct {
 			Name     string
 			Optional bool
@@ -46,7 +47,7 @@ func (r *rest) config(ctx context.Context) (c Config, err error) {
 		return c, err
 	}
 	err = json.Unmarshal(body, &said)
-	c.MaxBatch, c.Stated = said.MaxBatchSize, oip.ConfigFromJSON(body)
+	c.MaxBatch, c.Stated, c.isTritons = *cmp.Or(said.MaxBatchSize, new(0)), oip.ConfigFromJSON(body), said.MaxBatchSize != nil || said.Policy != nil
 	for _, in := range said.Input {
 		if in.Optional {
 			c.Optional = append(c.Optional, in.Name)
@@ -56,7 +57,12 @@ func (r *rest) config(ctx context.Context) (c Config, err error) {
 }
 
 func (r *rest) describe(ctx context.Context) (m oip.Metadata, err error) {
-	err = r.getJSON(ctx, r.path, &m)
+	body, err := r.get(ctx, r.path)
+	if err != nil {
+		return m, err
+	}
+	err = json.Unmarshal(body, &m)
+	readContentTypesFromJSON(&m, body)
 	return m, err
 }
 

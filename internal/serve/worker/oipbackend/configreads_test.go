@@ -3,7 +3,9 @@ package oipbackend
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -141,6 +143,69 @@ func TestAServerThatOnceDeniedHavingExtensionsIsAskedAgain(t *testing.T) {
 	s.deniesGreeting.Store(false)
 	if after := m.checkGreeting(t.Context()); before != nil || !errors.Is(after, errChanged) {
 		t.Errorf("the check gave %v, and once the server had listed its extensions, %v", before, after)
+	}
+}
+
+func TestAConfigurationCountsThoughTheServerCannotListItsExtensions(t *testing.T) {
+	s := startHiccupingServer(t, http.StatusNotFound)
+	direct := digestAt(t, s.url())
+	s.deniesGreeting.Store(true)
+	if behindProxy := digestAt(t, s.url()); behindProxy != direct {
+		t.Errorf("the digest is %s, and with no greeting %s", direct, behindProxy)
+	}
+	s.fail(0, 1)
+	m, err := Connect(t.Context(), s.url(), Names{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	if err := m.checkGreeting(t.Context()); !errors.Is(err, errChanged) {
+		t.Errorf("after one failed read at the join, the check gave %v", err)
+	}
+}
+
+// digestAt returns the digest of the model at a URL, which must pass the checks that it has while it serves.
+func digestAt(t *testing.T, url string) wire.ConfigDigest {
+	m, err := Connect(t.Context(), url, Names{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	if err := errors.Join(m.checkConfig(t.Context()), m.checkGreeting(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	return m.digest()
+}
+
+// digestOfAnswers returns the digest of a server that has one answer at /v2, or none, and another at every other path.
+func digestOfAnswers(t *testing.T, greeting, other string) wire.ConfigDigest {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path != "/v2":
+			_, _ = io.WriteString(w, other)
+		case greeting == "":
+			http.NotFound(w, r)
+		default:
+			_, _ = io.WriteString(w, greeting)
+		}
+	}))
+	defer s.Close()
+	return digestAt(t, s.URL+"/v2/models/a")
+}
+
+func TestAConfigurationThatIsTooLargeToPassOnStillHasADigest(t *testing.T) {
+	large := fmt.Sprintf(`{"name": "a", "parameters": {"words": {"string_value": "%s"}}}`, strings.Repeat("a", wire.MaxConfigBytes))
+	if d := digestOfAnswers(t, `{"extensions": ["model_configuration"]}`, large); !d.Stated() {
+		t.Errorf("its digest is %s", d)
+	}
+}
+
+func TestADigestOfAServerThatStatesNoConfigurationCoversItsContentTypeAndNoOtherParameter(t *testing.T) {
+	digest := func(contentType, host string) wire.ConfigDigest {
+		return digestOfAnswers(t, "", fmt.Sprintf(`{"name": "a", "parameters": {"content_type": %q, "host": %q}}`, contentType, host))
+	}
+	if first := digest("np", "a"); first.Stated() || digest("np", "b") != first || digest("pd", "a") == first {
+		t.Errorf("the digest is %s, on another host %s, and with another content type %s", first, digest("np", "b"), digest("pd", "a"))
 	}
 }
 

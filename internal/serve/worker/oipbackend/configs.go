@@ -39,10 +39,10 @@ func (m *Model) digest() wire.ConfigDigest {
 	return d
 }
 
-// metadataHash covers the model's platform and tensors, in any order.
+// metadataHash covers the model's platform, content types and tensors, in any order.
 func (m *Model) metadataHash() string {
 	hash := sha256.New()
-	_, _ = fmt.Fprintf(hash, "%q", m.metadata.Platform) // a hash takes any write
+	_, _ = fmt.Fprintf(hash, "%q %q", m.metadata.Platform, m.metadata.ContentTypes) // a hash takes any write
 	for _, specs := range [][]tensor.Spec{m.metadata.Inputs, m.metadata.Outputs} {
 		var each []string
 		for _, s := range specs {
@@ -143,9 +143,10 @@ func (m *Model) checkConfig(ctx context.Context) error {
 	return err
 }
 
-// checkGreeting returns nil unless a server that listed no extensions when it was described now offers its configuration.
+// checkGreeting returns nil unless a server that listed no extensions when it was described now offers its configuration, or
+// has begun to show it.
 func (m *Model) checkGreeting(ctx context.Context) error {
-	if m.ungreeted && m.client.OffersConfig(ctx) {
+	if m.ungreeted && (m.client.OffersConfig(ctx) || (!m.offersConfig && m.client.ShowsConfig(ctx))) {
 		return errChanged
 	}
 	return nil

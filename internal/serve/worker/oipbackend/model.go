@@ -101,7 +101,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 	if err != nil {
 		return nil, err
 	}
-	if config.Stated != "" {
+	if config.Shown {
 		m.setup, err = m.client.Setup(ctx)
 		if err != nil {
 			return nil, err
