@@ -190,7 +190,7 @@ Two workers on one host had commands that differed in a GPU, a log file, a threa
 
 ### The table of Triton's fields
 
-`protojson` would need Triton's whole schema as generated code, many times the table's 50 lines. It also prints 64-bit integers as strings, where Triton prints numbers, and drops unknown fields, which must count. So the table stays. 1,440 random configurations from `tritonclient`'s descriptor showed one field that it lacked, `is_non_linear_format_io`. With that, only those with sequences or ragged batches have two digests.
+`protojson` would need Triton's whole schema as generated code, many times the table's 50 lines. It also prints 64-bit integers as strings, where Triton prints numbers, and drops unknown fields, which must count. So the table stays. Of 1,440 random configurations from `tritonclient`'s descriptor, only those with sequences or ragged batches had two digests, if every tensor had a datatype.
 
 ## What is left
 

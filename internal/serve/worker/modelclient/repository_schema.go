@@ -55,7 +55,6 @@ var (
 	enabled  = schema{1: {name: "enable", kind: boolean}}
 	plugin   = schema{1: {name: "name"}, 2: mapOf("parameters", field{})} // an accelerator or a repository agent
 
-	nonLinear   = field{name: "is_non_linear_format_io", kind: boolean}
 	graphBatch  = field{name: "batch_size", kind: integer}
 	graphInputs = mapOf("input", nest("", schema{1: list(field{name: "dim", kind: integer})}))
 
@@ -79,11 +78,9 @@ var (
 		5: list(nest("input", schema{
 			1: {name: "name"}, 2: dataType, 3: {name: "format", kind: integer, enum: pb.ModelInput_Format_name}, 4: dims, 5: reshape,
 			6: {name: "is_shape_tensor", kind: boolean}, 7: {name: "allow_ragged_batch", kind: boolean}, 8: {name: "optional", kind: boolean},
-			9: nonLinear,
 		})),
 		6: list(nest("output", schema{
 			1: {name: "name"}, 2: dataType, 3: dims, 4: {name: "label_filename"}, 5: reshape, 6: {name: "is_shape_tensor", kind: boolean},
-			7: nonLinear,
 		})),
 		9:  mapOf("cc_model_filenames", field{}),
 		12: nest("optimization", optimizationSchema),

@@ -89,8 +89,7 @@ func TestOneFileHasOneDigestByBothProtocols(t *testing.T) {
 	}
 	byProtocol := func(scale string) (rest, grpc string) {
 		const form = `{"name":"a","platform":"onnxruntime_onnx","backend":"onnxruntime","runtime":"","version_policy":{"latest":{"num_versions":1}},
-			"max_batch_size":8,"input":[{"name":"x","data_type":"TYPE_FP32","format":"FORMAT_NONE","dims":[-1,300],"is_shape_tensor":false,"optional":true,
-				"is_non_linear_format_io":true}],
+			"max_batch_size":8,"input":[{"name":"x","data_type":"TYPE_FP32","format":"FORMAT_NONE","dims":[-1,300],"is_shape_tensor":false,"optional":true}],
 			"output":[{"name":"y","data_type":"TYPE_FP16","dims":[1],"reshape":{"shape":[]},"label_filename":""}],"batch_input":[],
 			"optimization":{"priority":"PRIORITY_DEFAULT","input_pinned_memory":{"enable":true},"gather_kernel_buffer_threshold":0,
 				"execution_accelerators":{"gpu_execution_accelerator":[{"name":"tensorrt","parameters":{"precision_mode":"FP16"}}],"cpu_execution_accelerator":[]}},
@@ -99,7 +98,7 @@ func TestOneFileHasOneDigestByBothProtocols(t *testing.T) {
 		accelerator := message(1, textField(1, "tensorrt"), message(2, textField(1, "precision_mode"), textField(2, "FP16")))
 		return setupFromJSON(fmt.Appendf(nil, form, scale)).Digest, setupFromProto(slices.Concat(
 			textField(1, "a"), textField(2, "onnxruntime_onnx"), number(4, 8),
-			message(5, textField(1, "x"), number(2, 11), message(4, dims), number(8, 1), number(9, 1)),
+			message(5, textField(1, "x"), number(2, 11), message(4, dims), number(8, 1)),
 			message(6, textField(1, "y"), number(2, 10), number(3, 1), message(5)),
 			textField(8, "model.onnx"), message(12, message(4, accelerator), message(5, number(1, 1))),
 			message(14, textField(1, "scale"), message(2, textField(1, scale))), message(14, textField(1, "blank"), message(2)),
