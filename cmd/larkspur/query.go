@@ -29,6 +29,7 @@ type queryCommand struct {
 	Shopper     uint64        `default:"42" help:"The shopper's ID."`
 	Features    []float32     `xor:"features" placeholder:"X" help:"The same number of FP32 values for each product, one product after another."`
 	Features64  []float64     `xor:"features" name:"features64" placeholder:"X" help:"The same, in FP64."`
+	Request     string        `xor:"features" placeholder:"FILE" help:"Send the model's own tensors: the JSON body of a REST request. Flags give its ID, shopper and deadline."`
 	ID          string        `help:"The query's ID. Default: a fresh one."`
 	Deadline    time.Duration `default:"60ms" help:"How long the answer may take."`
 	LeastScored float64       `default:"1" placeholder:"SHARE" help:"The least share of the products to score, from the first on, in place of a refusal."`
@@ -42,25 +43,40 @@ type exactScore float64
 func (s exactScore) MarshalJSON() ([]byte, error) { return oip.AppendFloat(nil, float64(s)), nil }
 
 // Validate is called once the flags have been parsed.
-func (c *queryCommand) Validate() error { return wire.CheckLeastScored(c.LeastScored) }
+func (c *queryCommand) Validate() error {
+	if c.Request != "" && len(c.Products) > 0 {
+		return errors.New("--request holds the whole query, so it takes no products")
+	}
+	return wire.CheckLeastScored(c.LeastScored)
+}
 
 func (c *queryCommand) Run(ctx context.Context) error {
 	var out struct {
 		client.Result
 		// Exact replaces Scores, so that a reader which parses doubles gets the very same numbers.
-		Exact        []exactScore `json:"scores"`
+		Exact []exactScore `json:"scores"`
+		// Tensors replaces Outputs, whose elements are raw bytes.
+		Tensors      []outputJSON `json:"outputs,omitempty"`
 		Milliseconds float64      `json:"ms"`
 	}
-	if len(c.Products) == 0 {
+	if len(c.Products) == 0 && c.Request == "" {
 		c.Products = []uint64{1, 2, 3}
+	}
+	id := catalog.ParseModelID(c.Model)
+	q := client.Query{
+		ID: c.ID, Shopper: c.Shopper, Products: c.Products, Features: c.Features, Features64: c.Features64, Deadline: c.Deadline,
+		Model: id.Model, ModelVersion: id.Version, LeastScored: c.LeastScored,
+	}
+	if c.Request != "" {
+		q.HasShopper = true
+		if err := readRequest(c.Request, &q); err != nil {
+			return c.print(nil, err, nil)
+		}
 	}
 	conn, err := c.dial(ctx)
 	if err == nil {
-		start, id := time.Now(), catalog.ParseModelID(c.Model)
-		out.Result, err = conn.Score(ctx, client.Query{
-			ID: c.ID, Shopper: c.Shopper, Products: c.Products, Features: c.Features, Features64: c.Features64, Deadline: c.Deadline,
-			Model: id.Model, ModelVersion: id.Version, LeastScored: c.LeastScored,
-		})
+		start := time.Now()
+		out.Result, err = conn.Score(ctx, q)
 		out.Milliseconds = float64(time.Since(start).Microseconds()) / 1000
 		conn.Close()
 	}
@@ -71,12 +87,24 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		}
 	}
 	out.Scores64 = nil
+	if err == nil {
+		out.Tensors, err = outputsAsJSON(out.Outputs)
+	}
 	return c.print(out, err, func(t table) {
-		t.row("PRODUCT\tSCORE")
+		if out.Tensors == nil {
+			t.row("PRODUCT\tSCORE")
+		} else {
+			t.row("OUTPUT\tTYPE\tSHAPE\tDATA")
+		}
+		for _, o := range out.Tensors {
+			t.row("%s\t%s\t%v\t%s", o.Name, o.Datatype, o.Shape, o.Data)
+		}
 		for i, score := range out.Exact {
 			t.row("%d\t%v", c.Products[i], score)
 		}
-		if out.Short {
+		if out.Short && c.Request != "" {
+			t.row("\na short answer: there was room for %d rows", out.Scored)
+		} else if out.Short {
 			t.row("\na short answer: there was room for %d of the %d products", out.Scored, len(c.Products))
 		}
 		t.row("\nquery %s: answered in %.1f ms by %s, on version %d, with model %s/%s",
