@@ -71,6 +71,8 @@ type ModelVersion struct {
 	RatedPart float64 `json:"rated_part,omitempty"`
 	// MemoryGB is its size on shared machines. Dispatchers only hand it back, and clients aren't sent it.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
+	// Settings are handed back, and kept from clients, in the same way.
+	Settings wire.ModelSettings `json:"settings,omitzero"`
 	// Configs has the digests that its machines may have, by wire.ConfigKey. Clients aren't sent it.
 	Configs map[string]wire.Digests `json:"configs,omitempty"`
 }
@@ -128,6 +130,7 @@ func (s *Snapshot) Routes() Routes {
 		m.Workload, m.Versions = nil, slices.Clone(m.Versions)
 		for j := range m.Versions {
 			m.Versions[j].RatedPart, m.Versions[j].MemoryGB, m.Versions[j].Configs = 0, 0, nil
+			m.Versions[j].Settings = wire.ModelSettings{}
 		}
 	}
 	return r

@@ -33,6 +33,8 @@ type Wanted struct {
 	Version string `json:"version"`
 	// MemoryGB is how much of the machine's memory the version takes.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
+	// Settings go into the URL that the version is called by.
+	Settings ModelSettings `json:"settings,omitzero"`
 	// Share is the part of the machine's time that is planned for the version, from 0 to 1. Cells ask for the version's load in
 	// proportion to it, and a version that is sent more gives way to the others. With 0, it is one part for each version held.
 	Share float64 `json:"share,omitempty"`

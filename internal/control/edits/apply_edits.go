@@ -269,6 +269,7 @@ func (a *applier) setVersions() {
 	})
 	a.eachModel(a.setVersionDemands)
 	a.eachModel(a.setFootprint)
+	a.eachModel(a.setModelSettings)
 	a.eachModel(a.setPace)
 }
 

@@ -243,6 +243,7 @@ func (ed Editor) AddVersion(d *store.Draft, model string, e *RolloutEdit) error 
 func sizedVersion(m *store.Model, e *RolloutEdit) *store.ModelVersion {
 	if m.Version(e.Version) == nil {
 		m.Versions = append(m.Versions, store.ModelVersion{Version: e.Version, Tag: m.Name + "/" + e.Version})
+		m.Version(e.Version).Settings = m.Heaviest().Settings
 	}
 	v := m.Version(e.Version)
 	v.MemoryGB = cmp.Or(e.MemoryGB, v.MemoryGB, m.Heaviest().MemoryGB)

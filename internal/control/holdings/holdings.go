@@ -312,7 +312,7 @@ func (t *Tracker) withLingering(wanted []place.Version, now time.Duration) []pla
 		delete(was, v.ID)
 	}
 	for _, id := range slices.Sorted(maps.Keys(was)) {
-		v := &version{Version: place.Version{ID: id, MemoryGB: was[id].MemoryGB}, unloadAt: min(was[id].unloadAt, now+lingerFor)}
+		v := &version{Version: place.Version{ID: id, MemoryGB: was[id].MemoryGB, Settings: was[id].Settings}, unloadAt: min(was[id].unloadAt, now+lingerFor)}
 		if now < v.unloadAt {
 			t.versions[id], all = v, append(all, v.Version)
 			t.wakeAt(v.unloadAt)
@@ -410,7 +410,7 @@ func (t *Tracker) list(m *machine, copies []place.Copy, shares map[string]float6
 		}
 		id, v := catalog.ParseModelID(c.ID), t.versions[c.ID]
 		w := wire.Wanted{Name: id.Model, Version: id.Version, MemoryGB: v.MemoryGB, Cost: t.speeds[c.ID].Cost, Tilt: t.speeds[c.ID].Tilt}
-		w.Debut = t.debutOn(m, c.ID)
+		w.Debut, w.Settings = t.debutOn(m, c.ID), v.Settings
 		w.Config, w.ConfigSaved = t.configOn(m, v)
 		w.Share = max(1, math.Floor(shares[c.ID]/leastShare)) / (1 / leastShare)
 		if _, useful := shares[c.ID]; !useful && t.usable > 0 {

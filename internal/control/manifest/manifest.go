@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/wire"
 )
 
 // Cluster is all that operators have asked of a cluster. Its slices, maps and pointers are never changed in place.
@@ -65,6 +66,8 @@ type Model struct {
 	Demand   *Demand `json:"demand_qps,omitempty"`
 	MemoryGB float64 `json:"memory_gb,omitempty"`
 	MinZones int     `json:"min_zones,omitempty"`
+	// Its ModelSettings are for each version that has none of its own.
+	wire.ModelSettings
 	// Canary, a share of the shoppers, and Bake say how a new version is rolled out. Nil stands for the default.
 	Canary *float64       `json:"canary,omitempty"`
 	Bake   *time.Duration `json:"bake,omitempty"`
@@ -85,6 +88,7 @@ type Version struct {
 	DemandQPS float64          `json:"demand_qps,omitempty"`
 	MemoryGB  float64          `json:"memory_gb,omitempty"`
 	Catalog   *catalog.Catalog `json:"catalog,omitempty"`
+	wire.ModelSettings
 }
 
 // Weights has the part of config.WholeWeight that each version is to end with. It leaves out those with none.
@@ -124,6 +128,7 @@ func (c *Cluster) VersionsOf(m *Model) []Version {
 	for i := range versions {
 		v := &versions[i]
 		v.MemoryGB, v.Catalog = cmp.Or(v.MemoryGB, m.MemoryGB), cmp.Or(v.Catalog, m.Catalog, &c.Catalog)
+		v.ModelSettings = cmp.Or(v.ModelSettings, m.ModelSettings)
 	}
 	slices.SortFunc(versions, func(a, b Version) int {
 		return cmp.Or(m.Weights[b.Name]-m.Weights[a.Name], cmp.Compare(a.Name, b.Name))

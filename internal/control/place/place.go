@@ -1,6 +1,10 @@
 package place
 
-import "time"
+import (
+	"time"
+
+	"larkspur/internal/base/wire"
+)
 
 // Version is one model version that the pool should hold. Copies of any other are unloaded.
 type Version struct {
@@ -9,6 +13,7 @@ type Version struct {
 	Model    string
 	MemoryGB float64
 	MinZones int
+	Settings wire.ModelSettings // only passed on, in its orders
 	// Load is what it is sent now, in products a second. Planned is what it must be ready for, which is more while a rollout brings
 	// it weight. With no Planned load it gets no new copy.
 	Load, Planned float64

@@ -44,7 +44,7 @@ func Gather(d *store.Draft, saved *store.State, serving *presence.Tracker, copie
 		if !awaited(m) || m.Open() {
 			continue
 		}
-		seen = append(seen, store.Sighting{ModelID: id, MemoryGB: held[id].MemoryGB})
+		seen = append(seen, store.Sighting{ModelID: id, MemoryGB: held[id].MemoryGB, Settings: held[id].Settings})
 		if counts[m.Name] == nil {
 			counts[m.Name] = map[string]int{}
 		}

@@ -86,6 +86,8 @@ type Version struct {
 	DemandQPS float64 `json:"demand_qps,omitempty"`
 	// MemoryGB is as in a Footprint.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
+	// Settings are its own, where it shares machines.
+	Settings wire.ModelSettings `json:"settings,omitzero"`
 	// Cost is how many times as long as the catalog says its queries take on shared machines. 0 stands for 1.
 	Cost float64 `json:"cost,omitempty"`
 	// Bytes is what its queries carry, if the model's versions differ in that. The model's Bytes is then the most of those in use.

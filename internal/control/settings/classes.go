@@ -3,6 +3,7 @@ package settings
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/input"
@@ -25,7 +26,7 @@ func (s *Cluster) ReadClasses(v input.Value) []catalog.Class {
 		c := catalog.Class{
 			Name:     item.Get("name").Name(),
 			Share:    item.Get("share").Float(0, maxWeight),
-			Deadline: item.Get("deadline").Duration(wire.MinDeadline, wire.MaxDeadline),
+			Deadline: s.readDeadline(item.Get("deadline")),
 			Sizes:    ReadSizes(item.Get("sizes")),
 			MayDrop:  1 - item.Get("least_scored").Or("1").Float(0, 1),
 		}
@@ -34,9 +35,6 @@ func (s *Cluster) ReadClasses(v input.Value) []catalog.Class {
 		}
 		if v.Failed() {
 			return nil
-		}
-		if err := plan.CheckDeadline(&s.Catalog, c.Deadline); err != nil {
-			item.Get("deadline").Failf("%w", err)
 		}
 		classes, total = append(classes, c), total+c.Share
 	}
@@ -48,6 +46,18 @@ func (s *Cluster) ReadClasses(v input.Value) []catalog.Class {
 		classes[i].Share /= total
 	}
 	return slices.DeleteFunc(classes, func(c catalog.Class) bool { return c.Share == 0 })
+}
+
+// readDeadline reads a deadline that the catalog can meet.
+func (s *Cluster) readDeadline(v input.Value) time.Duration {
+	deadline := v.Duration(wire.MinDeadline, wire.MaxDeadline)
+	if v.Failed() {
+		return deadline
+	}
+	if err := plan.CheckDeadline(&s.Catalog, deadline); err != nil {
+		v.Failf("%w", err)
+	}
+	return deadline
 }
 
 // ReadSizes reads a list of pairs, or the CSV file that v names.

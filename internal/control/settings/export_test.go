@@ -76,7 +76,11 @@ models: #as
     gap_cv: 2 #as?
     memory_gb: 2 #s
     min_zones: 2 #s?
-    versions: [{name: old, demand_qps: 20, memory_gb: 1}] #s?
+    per_row: ["*"] #s
+    per_query: [history, age] #s?
+    repeat: user #s?
+    sample_file: /samples/search.json #s?
+    versions: [{name: old, demand_qps: 20, memory_gb: 1, per_row: x}] #s?
     versions: [{name: "1.10", catalog: {name: test, types: [{name: v, usd_per_hour: 2, curve: [[1, 2], [1000, 9]]}]}}] #a?
   - name: ads #as
     canary: 0 #as?

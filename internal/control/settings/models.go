@@ -11,8 +11,10 @@ func (s *Cluster) readModels(v input.Value) {
 	const minShare, maxShare = 1e-9, 1e9
 	listed, asksToShare, sharesDemand := map[string]bool{}, false, false
 	for i, item := range v.List(1, store.MaxModels, "{name, version, share} models") {
-		item.Keys("name", "version", "share", "memory_gb", "min_zones",
-			"demand_qps", "first_demand_qps", "floors", "classes", "gap_cv", "expected_delay", "catalog", "versions", "canary", "bake")
+		item.Keys(append([]string{
+			"name", "version", "share", "memory_gb", "min_zones",
+			"demand_qps", "first_demand_qps", "floors", "classes", "deadline", "gap_cv", "expected_delay", "catalog", "versions", "canary", "bake",
+		}, modelSettingKeys...)...)
 		weights := readWeights(item.Get("version"))
 		id := catalog.ModelID{Model: item.Get("name").Text(), Version: weights.Heaviest()}
 		switch err := id.Check(); {

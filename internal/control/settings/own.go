@@ -56,6 +56,7 @@ func (s *Cluster) readOwn(v input.Value, weights manifest.Weights) *manifest.Mod
 		m.MemoryGB = catalog.ReadMemory(size)
 	}
 	plain := m
+	m.ModelSettings = readModelSettings(v, m.MemoryGB > 0)
 	if canary := v.Get("canary"); canary.Given() {
 		m.Canary = store.Unless(canary.Float(0, 1), rollout.DefaultCanary)
 	}
@@ -69,7 +70,7 @@ func (s *Cluster) readOwn(v input.Value, weights manifest.Weights) *manifest.Mod
 	}
 	own.readOwnWorkload(v, &m)
 	own.readOwnDemand(v, &m)
-	m.Versions = s.readVersions(v.Get("versions"), weights)
+	m.Versions = s.readVersions(v.Get("versions"), weights, m.MemoryGB > 0)
 	versions := (&manifest.Cluster{Catalog: s.Catalog}).VersionsOf(&m)
 	for _, other := range versions[1:] {
 		if first, features := versions[0], other.Catalog.Features; features != 0 && features != first.Catalog.Features {
@@ -86,6 +87,16 @@ func (s *Cluster) readOwn(v input.Value, weights manifest.Weights) *manifest.Mod
 func (s *Cluster) readOwnWorkload(v input.Value, m *manifest.Model) {
 	if classes := v.Get("classes"); classes.Given() {
 		m.Classes = s.ReadClasses(classes)
+		s.Workload.Classes = m.Classes
+	}
+	if deadline := v.Get("deadline"); deadline.Given() {
+		if m.Classes != nil {
+			deadline.Failf("is for a model that has the file's classes: this one's own have their deadlines")
+		}
+		m.Classes = slices.Clone(s.Workload.Classes)
+		for i := range m.Classes {
+			m.Classes[i].Deadline = s.readDeadline(deadline)
+		}
 		s.Workload.Classes = m.Classes
 	}
 	if gaps := v.Get("gap_cv"); gaps.Given() {
@@ -110,14 +121,15 @@ func (s *Cluster) readOwnDemand(v input.Value, m *manifest.Model) {
 	m.Demand, m.Floors = &manifest.Demand{QPS: s.DemandQPS, Auto: s.AutoDemand}, manifest.FloorsOf(s.Floors)
 }
 
-func (s *Cluster) readVersions(v input.Value, weights manifest.Weights) (versions []manifest.Version) {
+func (s *Cluster) readVersions(v input.Value, weights manifest.Weights, shared bool) (versions []manifest.Version) {
 	if !v.Given() {
 		return nil
 	}
 	for _, item := range v.List(0, rollout.MaxVersions, "{name, demand_qps} versions") {
-		item.Keys("name", "demand_qps", "memory_gb", "catalog")
+		item.Keys(append([]string{"name", "demand_qps", "memory_gb", "catalog"}, modelSettingKeys...)...)
 		version := manifest.Version{Name: item.Get("name").Text(), DemandQPS: item.Get("demand_qps").Or("0").Float(0, MaxQPS)}
 		checkVersion(item, version.Name)
+		version.ModelSettings = readModelSettings(item, shared)
 		if size := item.Get("memory_gb"); size.Given() {
 			version.MemoryGB = catalog.ReadMemory(size)
 		}

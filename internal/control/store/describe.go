@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/control/manifest"
 )
 
@@ -57,10 +58,18 @@ func (s *Settings) describeModel(c *manifest.Cluster, m *Model, weights manifest
 	if !s.SharesMachines {
 		out.Catalog = Unless(s.CatalogOf(m, heaviest), c.Catalog)
 	}
+	isNamed := func(v *ModelVersion) bool { return weights[v.Version] > 0 || v.DemandQPS > 0 }
+	// A version without settings would inherit its model's, so beside one, each of the others lists its own.
+	if !slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return isNamed(&v) && v.Settings == wire.ModelSettings{} }) {
+		out.ModelSettings = heaviest.Settings
+	}
 	for i := range m.Versions {
 		v := &m.Versions[i]
 		own := manifest.Version{DemandQPS: v.DemandQPS}
-		if v != heaviest && (weights[v.Version] > 0 || v.DemandQPS > 0) {
+		if isNamed(v) && v.Settings != out.ModelSettings {
+			own.ModelSettings = v.Settings
+		}
+		if v != heaviest && isNamed(v) {
 			own.Catalog = Unless(s.CatalogOf(m, v), *cmp.Or(out.Catalog, &c.Catalog))
 			if v.MemoryGB != out.MemoryGB {
 				own.MemoryGB = v.MemoryGB
@@ -180,7 +189,7 @@ func (s *Settings) Refine(c *manifest.Cluster) {
 			tag, weight := m.Name+"/"+v.Name, given.Weights[v.Name]
 			m.Versions = append(m.Versions, ModelVersion{
 				Version: v.Name, Tag: tag, Weight: weight, Goal: weight, Before: weight, DemandQPS: v.DemandQPS, MemoryGB: v.MemoryGB, Profiled: v.Catalog != &c.Catalog,
-				Dark: weight == 0,
+				Dark: weight == 0, Settings: v.ModelSettings,
 			})
 			if !s.SharesMachines {
 				byTag[tag] = catalog.Retagged(v.Catalog.Types, tag)

@@ -250,6 +250,7 @@ func (c *Config) listModels() (models []config.Model) {
 		for j, places := range m.Places() {
 			v := &m.Versions[j]
 			version := config.ModelVersion{Version: v.Version, Weight: v.Weight, Tag: s.PoolTag(v.Tag), Dormant: c.Dormant(m, v), MemoryGB: v.MemoryGB, Configs: v.Configs}
+			version.Settings = v.Settings
 			if v.Weight < config.WholeWeight { // so a model that has one version costs a snapshot nothing more
 				version.Places = places
 			}

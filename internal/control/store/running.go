@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -15,8 +16,9 @@ import (
 // Sighting says that machines may run a model version. An informant, the cloud or a worker may say so.
 type Sighting struct {
 	catalog.ModelID
-	MemoryGB float64        // 0 if it isn't known
-	Types    []catalog.Type // of its machines, as far as they are known, under any tag
+	MemoryGB float64            // 0 if it isn't known
+	Settings wire.ModelSettings // known if MemoryGB is
+	Types    []catalog.Type     // of its machines, as far as they are known, under any tag
 }
 
 // Keeps returns the model of that name if a restore keeps its machines, and nil if the settings lack it or retire it.
@@ -71,7 +73,10 @@ func (d *Draft) listSighted(m *Model, x Sighting, types map[string][]catalog.Typ
 	v := m.Version(x.Version)
 	d.Note("%s isn't in the backup, and serves until any machines of it have been replaced", m.ID(v))
 	if s.SharesMachines {
-		v.MemoryGB = like.MemoryGB
+		v.MemoryGB, v.Settings = like.MemoryGB, like.Settings
+		if x.MemoryGB > 0 {
+			v.Settings = x.Settings
+		}
 		if x.MemoryGB > 0 && s.AsPool().Lasting().Holds(x.MemoryGB) {
 			v.MemoryGB = x.MemoryGB
 		}
@@ -131,7 +136,7 @@ func (s *Settings) canPlan(m *Model, types []catalog.Type) bool {
 func sightings(known *uplink.Limits, types []catalog.Type) (seen []Sighting) {
 	c := catalog.Catalog{Types: types}
 	for _, v := range known.Running {
-		seen = append(seen, Sighting{v.ModelID, v.MemoryGB, c.TypesOf(v.Tag)})
+		seen = append(seen, Sighting{v.ModelID, v.MemoryGB, v.Settings, c.TypesOf(v.Tag)})
 	}
 	return seen
 }

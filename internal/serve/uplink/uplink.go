@@ -66,9 +66,10 @@ type Limits struct {
 // Running is a model version that has machines, or wants some. Its fields are as in config.ModelVersion.
 type Running struct {
 	catalog.ModelID
-	Weight   int     `json:"weight,omitempty"`
-	Tag      string  `json:"tag,omitempty"`
-	MemoryGB float64 `json:"memory_gb,omitempty"`
+	Weight   int                `json:"weight,omitempty"`
+	Tag      string             `json:"tag,omitempty"`
+	MemoryGB float64            `json:"memory_gb,omitempty"`
+	Settings wire.ModelSettings `json:"settings,omitzero"`
 }
 
 // UsedOf returns what a dispatcher says of a config snapshot that it uses.
@@ -91,7 +92,7 @@ func (d *Describer) UsedOf(v *config.Snapshot) Used {
 		for _, x := range m.Versions {
 			configs = configs.Add(m.Name, x.Configs)
 			if !x.Dormant {
-				running = append(running, Running{catalog.ModelID{Model: m.Name, Version: x.Version}, x.Weight, x.Tag, x.MemoryGB})
+				running = append(running, Running{catalog.ModelID{Model: m.Name, Version: x.Version}, x.Weight, x.Tag, x.MemoryGB, x.Settings})
 			}
 		}
 	}

@@ -107,12 +107,18 @@ func (s *store) follow(o wire.Order) {
 	s.order = o
 	s.failed = slices.DeleteFunc(slices.Clone(s.failed), func(f wire.LoadFailure) bool { return o.Find(f.Key()) == nil })
 	for _, v := range slices.Clone(s.held) {
-		if o.Find(v.key) == nil {
+		if !s.wants(&v) {
 			s.retire(v)
 		}
 	}
 	s.checkConfigs()
 	s.advanceAndReport()
+}
+
+// wants reports whether the order lists a copy as it was loaded. One with other settings for its tensors must be loaded again.
+func (s *store) wants(v *loaded) bool {
+	wanted := s.order.Find(v.key)
+	return wanted != nil && wanted.Settings.Tensors() == v.Settings.Tensors()
 }
 
 // holding returns a held version, or nil.
@@ -259,7 +265,7 @@ func (s *store) loadEnded(wanted wire.Wanted, m wire.Model, err error) {
 	case m.Key() != v.key:
 		s.fail(v.Wanted, fmt.Errorf("the server loaded %v in its place", m))
 		s.retire(v)
-	case s.order.Find(v.key) == nil:
+	case !s.wants(&v):
 		s.retire(v)
 	default:
 		s.held = append(s.held, s.withConfig(v))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/worker"
 	"larkspur/internal/serve/worker/modelclient"
 )
@@ -23,13 +24,14 @@ type loadResult struct {
 
 // loadTask is one load, while it runs off the node's goroutine.
 type loadTask struct {
-	id      catalog.ModelID
-	known   lineage
-	cost    costMeter   // as it was last measured here, if it has been
-	exited  func(error) // as in source.load
-	options modelclient.LoadOptions
-	turn    turn
-	paused  []pausedSibling
+	id       catalog.ModelID
+	settings wire.ModelSettings
+	known    lineage
+	cost     costMeter   // as it was last measured here, if it has been
+	exited   func(error) // as in source.load
+	options  modelclient.LoadOptions
+	turn     turn
+	paused   []pausedSibling
 }
 
 // load has the source load a version, and then tests it as a machine with one model does before it joins. It blocks.
@@ -72,7 +74,7 @@ func (l *loader) open(ctx context.Context, t *loadTask) (*backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	model, err := Connect(ctx, url, names)
+	model, err := Connect(ctx, t.settings.Apply(url), names)
 	if err != nil {
 		return nil, err
 	}

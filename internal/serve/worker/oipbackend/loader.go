@@ -106,7 +106,7 @@ func (l *loader) Load(v wire.Wanted, done func(wire.Model, error)) {
 		overdue := l.env.NewTimer(func() { l.worker.Overtake(v) })
 		overdue.Set(l.env.Now() + l.machine.Type.LoadLimit()/overdueShare)
 		var result loadResult
-		task := loadTask{id: id, known: r.lineage, cost: r.cost, options: l.loadOptions(r, v), turn: l.turnOf(id)}
+		task := loadTask{id: id, settings: v.Settings, known: r.lineage, cost: r.cost, options: l.loadOptions(r, v), turn: l.turnOf(id)}
 		task.exited = func(cause error) { l.env.Post(func() { l.processExited(r, cause) }) }
 		endCall := l.beginCall()
 		background(l.env, func() { result = l.load(&task) }, func() {

@@ -1,0 +1,50 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"larkspur/lab/mocktriton"
+)
+
+// Only m1 has the input "history", so no setting in the server's one URL could name it.
+func TestModelsOnOneServerHaveSettingsOfTheirOwn(t *testing.T) {
+	u := newUser(t)
+	s, settings := newSharedShop(u, "load_timeout: 30s")
+	s.put(1, 1, mocktriton.Weights{Input: "history"})
+	text, err := os.ReadFile(settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	u.write("shop.yaml", strings.NewReplacer("name: m0,", "name: m0, per_row: '*',", "name: m1,", "name: m1, per_query: history,").Replace(string(text)))
+	s.renter = u.startRenter(settings, "controller")
+	server, err := mocktriton.Start(mocktriton.Options{Repository: s.repository})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+	// With the URL's setting alone, only the models that have no settings of their own would load.
+	u.start("worker", "--dispatchers", s.dispatcher.addr("addr"), "--catalog", u.path("catalog.yaml"),
+		"--model", "http://"+server.HTTP+"/v2/models/{model}-{version}?per_query=features")
+
+	ask := func(model, body string, flags ...string) *command {
+		return s.operate(append([]string{"query", "--model", model, "--deadline=5s", "--request", u.write("request.json", body)}, flags...)...)
+	}
+	const history = "\ufeff" + `{"inputs": [{"name": "history", "datatype": "FP32", "shape": [2, 3], "data": [1, 0, 0, 2.5, 0, 0]}]}`
+	u.await("m1's answer", func() bool { return ask("m1", history).exit() == 0 })
+	var answer struct{ Outputs []struct{ Data []float32 } }
+	printed, want := ask("m1", history, "--json").succeed(), []float32{offsetOf(1, 1) + 1, offsetOf(1, 1) + 2.5}
+	if err := json.Unmarshal([]byte(printed), &answer); err != nil || len(answer.Outputs) != 1 || !slices.Equal(answer.Outputs[0].Data, want) {
+		t.Errorf("query printed %s: %v", printed, err)
+	}
+	const features = `{"inputs": [{"name": "features", "datatype": "FP32", "shape": [1, 2], "data": [7, 0]}]}`
+	u.await("m0's answer", func() bool { return ask("m0", features).exit() == 0 })
+	if table := ask("m0", features).succeed(); !strings.Contains(table, "[100007]") {
+		t.Errorf("query printed %s", table)
+	}
+	u.await("m0 alone to merge its queries", func() bool { return strings.Count(s.operate("versions").succeed(), "merges and splits") == 1 })
+	ask("m0", `{"inputs": [`).awaitText("request.json")
+}
