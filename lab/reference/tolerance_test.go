@@ -83,10 +83,12 @@ func TestRightAnswersPassAndAnotherProductsScoresDoNot(t *testing.T) {
 				got, want := answers[0][0], &set.query(id, 20).outputs[0]
 				passed = passed && set.matches(&got, want)
 				size := got.Datatype.Size()
-				if got.Raw = slices.Concat(got.Raw[size:], got.Raw[:size]); set.matches(&got, want) {
+				got.Raw = slices.Concat(got.Raw[size:], got.Raw[:size])
+				if set.matches(&got, want) {
 					t.Error("scores that had each moved by one product passed")
 				}
-				if got.Raw = slices.Clone(want.Raw); c.wobble == 0 {
+				if c.wobble == 0 {
+					got.Raw = slices.Clone(want.Raw)
 					got.Raw[0] ^= 1
 					if set.matches(&got, want) {
 						t.Error("an exact model's score passed with another last bit")

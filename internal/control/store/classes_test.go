@@ -16,7 +16,7 @@ const (
 		Model.Aliases Model.Features Model.Bytes Model.Traffic Model.Rollout Model.Share Model.GivenShare Model.MinZones
 		Model.Control Model.Seed Model.Salt Model.Proven Model.Canary Model.Bake Settings.Name
 		Version.Tag Version.Goal Version.Before Version.PlacesBefore Version.PlacesSettled Version.DemandQPS Version.MemoryGB
-		Version.Bytes Version.Profiled Version.ByName Version.Dark Version.Retired
+		Version.Bytes Version.Settings Version.Profiled Version.ByName Version.Dark Version.Retired
 		State.Controllers State.NextControllers restoration.GivenRegistrars annals.Applied`
 
 	// observations are made again by the restored leader.
