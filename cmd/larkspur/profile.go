@@ -33,7 +33,7 @@ type profileCmd struct {
 	Features     int           `help:"Features for each product. Default: what the model declares."`
 	QuerySize    int           `default:"64" placeholder:"N" help:"Products in a usual query, with which the slots are tried. Default: 64."`
 	IDs          uint64        `name:"ids" placeholder:"N" help:"Send random IDs below N, all of which the model must accept. Default: those of the sample_file, or else only 0 and 1."`
-	Repeats      int           `default:"20" help:"How often to time each size."`
+	Repeats      int           `placeholder:"N" help:"How often to time each size. Default: 20, or at least 8 if that takes over 30 s."`
 	Duty         float64       `default:"0.25" help:"How busy to keep the server while its curve is timed. It must be below any knee."`
 	Soak         time.Duration `default:"20s" help:"How long to look for a knee. 0 doesn't look."`
 	ModelVersion string        `placeholder:"VERSION" help:"The model's version, if its server names none and its workers will."`
@@ -52,7 +52,7 @@ func (c *profileCmd) Validate() error {
 		return fmt.Errorf("--features must be from 0 to %d", wire.MaxFeatures)
 	case c.QuerySize < 1:
 		return errors.New("--query-size must be 1 or more")
-	case c.Repeats < 2:
+	case c.Repeats < 2 && c.Repeats != 0:
 		return errors.New("--repeats must be 2 or more")
 	case !(c.Duty >= 0.01 && c.Duty <= 1):
 		return errors.New("--duty must be from 0.01 to 1")
@@ -113,10 +113,14 @@ func (c *profileCmd) measure(ctx context.Context, s *studied) (catalog.Type, err
 		limitThreads(slots + 1) // a worker's, and one that stands for the dispatcher
 		return profile.ThroughWorker(ctx, s.model.Score, slots)
 	}
-	return profile.Measure(ctx, profile.Live(timers, s.batches.Batch), profile.Options{
+	o := profile.Options{
 		Largest: s.largest, Exactly: c.Largest > 0, Slots: c.Slots, Whole: s.model.Whole(), QuerySize: c.QuerySize, NewFrom: s.batches.NewFrom(),
 		Repeats: c.Repeats, Duty: c.Duty, Soak: c.Soak, Progress: note,
-	})
+	}
+	if o.Repeats == 0 {
+		o.Repeats, o.Patience = profile.UsualRepeats, profile.UsualPatience
+	}
+	return profile.Measure(ctx, profile.Live(timers, s.batches.Batch), o)
 }
 
 // studied is a model that is ready to be timed in batches of up to largest products.

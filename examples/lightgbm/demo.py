@@ -85,7 +85,7 @@ def serve(larkspur: str, model: Path, folder: Path, queries: Sequence[Rows]) -> 
             return first_line(started.enter_context(server))
 
         urls = [start_server()]
-        options = ["--type=cpu", "--usd-per-hour=0.05", "--slots=1", "--repeats=10", "--soak=3s"]
+        options = ["--type=cpu", "--usd-per-hour=0.05", "--slots=1", "--largest=1000", "--repeats=10", "--soak=3s"]
         catalog.write_text(run(larkspur, "profile", urls[0], *options))
         print(catalog.read_text())
 

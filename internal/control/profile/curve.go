@@ -21,6 +21,11 @@ const (
 	// maxSpread keeps one wild round from making a profile that no plan can use.
 	maxSpread = 0.5
 
+	// fewestRounds are timed however long they take.
+	fewestRounds = 8
+	// Past usualBatch, sizes are sparser by the factor longStep. Few batches are so long, and they would take most of a profile's time.
+	usualBatch, longStep = 25 * time.Millisecond, 1.5
+
 	// A profile's runs disagree if its earlier and its later rounds differ by over mostApart, or its rounds drift by over mostSpread.
 	mostApart, mostSpread = 0.1, 0.15
 
@@ -31,8 +36,8 @@ const (
 )
 
 // sizes returns 1, 2, 5, 10 and so on, then steps of about a tenth of the largest, where the best batch usually lies.
-func sizes(smallest, largest int) []int {
-	var list []int
+func sizes(smallest int, rough catalog.Curve) (list []int) {
+	largest := rough.Max()
 	for i := 0; ; i++ {
 		n := [...]int{1, 2, 5}[i%3] * int(math.Pow10(i/3))
 		if 10*n >= largest {
@@ -43,7 +48,13 @@ func sizes(smallest, largest int) []int {
 	for tenth := 1; tenth <= 10; tenth++ {
 		list = append(list, max((largest*tenth+9)/10, smallest))
 	}
-	return slices.Compact(list)
+	list = slices.Compact(list)
+	for i := len(list) - 2; i > 0; i-- {
+		if n := list[i]; rough.Time(n) > usualBatch && float64(n)*longStep > float64(list[i+1]) {
+			list = slices.Delete(list, i, i+1)
+		}
+	}
+	return list
 }
 
 // series is the times of one shape of batch, in nanoseconds.
@@ -80,7 +91,7 @@ func (p *profiler) curve(ctx context.Context, t *catalog.Type, sizes []int, crow
 	if few := fewestQueries(crowded.Products); few != crowded {
 		all = append(all, series{Batch: crowded}, series{Batch: few})
 	}
-	p.Progress(fmt.Sprintf("timing %d sizes, %d times each", len(sizes), p.Repeats))
+	p.Progress(fmt.Sprintf("timing %d sizes, up to %d times each", len(sizes), p.Repeats))
 	if err := p.timeRounds(ctx, all, t.Slots); err != nil {
 		return err
 	}
@@ -112,7 +123,11 @@ func (p *profiler) curve(ctx context.Context, t *catalog.Type, sizes []int, crow
 // timeRounds goes round the batches, so that a slow minute spreads over all of them. The first round only warms the server up.
 func (p *profiler) timeRounds(ctx context.Context, all []series, slots int) error {
 	expected := make([]time.Duration, len(all))
+	begin := p.server.Now()
 	for round := range p.Repeats + 1 {
+		if round > fewestRounds && p.Patience > 0 && p.server.Now()-begin > p.Patience {
+			break
+		}
 		for i := range all {
 			if round%2 == 1 {
 				i = len(all) - 1 - i // or the smallest would always follow the largest, and pay for its garbage

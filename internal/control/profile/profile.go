@@ -9,6 +9,9 @@ import (
 	"larkspur/internal/base/catalog"
 )
 
+// By default each size is timed UsualRepeats times, or as often as fits in UsualPatience.
+const UsualRepeats, UsualPatience = 20, 30 * time.Second
+
 // Options say what to measure.
 type Options struct {
 	// Largest is the most products in a batch. The curve ends sooner if larger batches are of no use, unless Exactly is set.
@@ -22,7 +25,9 @@ type Options struct {
 	QuerySize int
 	// NewFrom is the fewest products with which a batch never repeats an earlier one.
 	NewFrom int
-	Repeats int // of each size
+	// Each size is timed Repeats times. Past Patience, unless that is 0, fewer will do.
+	Repeats  int
+	Patience time.Duration
 	// Duty is the share of time that the server is busy while its curve is measured. It must be below any knee.
 	Duty float64
 	// Soak is how long the server is driven flat out before it is taken to have no knee. 0 skips the search.
@@ -65,7 +70,7 @@ func Measure(ctx context.Context, s Server, o Options) (t catalog.Type, err erro
 		}
 	}
 	p.Progress(fmt.Sprintf("slots: %d; largest batch: %d products", t.Slots, rough.Max()))
-	err = p.curve(ctx, &t, sizes(smallest, rough.Max()), crowded)
+	err = p.curve(ctx, &t, sizes(smallest, rough), crowded)
 	if err != nil || o.Soak == 0 {
 		return t, err
 	}

@@ -83,29 +83,26 @@ func ladder(ceiling int) (list []int) {
 // roughCurve times ever larger batches in one slot, and ends at the largest that is of use.
 func (p *profiler) roughCurve(ctx context.Context) (rough catalog.Curve, err error) {
 	p.Progress("finding the largest useful batch")
-	flat := 0 // sizes in a row that have gained nothing
+	useful, best := 0, 0.0 // how many of the sizes so far are of use, and their best rate
 	for _, n := range ladder(p.Largest) {
 		times, err := p.typical(ctx, trial{fewestQueries(n), 1})
 		if err != nil && (len(rough) == 0 || p.Exactly) {
 			return nil, err
 		} else if err != nil {
-			return rough, p.survives(ctx, err, trial{fewestQueries(rough.Max()), 1}, "--largest")
+			return rough[:useful], p.survives(ctx, err, trial{fewestQueries(rough.Max()), 1}, "--largest")
 		}
 		took := times[0]
-		flat++
-		if len(rough) == 0 || float64(n)/took.Seconds() > sizeGain*rough.Rate(rough.Max()) {
-			flat = 0
-		}
 		rough = append(rough, catalog.Point{Products: n, Time: took})
-		switch {
-		case p.Exactly:
-		case flat > 1 && n > UsualLargest: // one may be chance
-			return rough[:len(rough)-1], nil
-		case (flat > 0 && took > slowBatch) || (n >= UsualLargest && took > usefulBatch):
-			return rough, nil
+		gained := rough.Rate(n) > sizeGain*best
+		if gained || n <= UsualLargest || p.Exactly {
+			useful, best = len(rough), max(best, rough.Rate(n))
+		}
+		isSlow := (!gained && took > slowBatch) || (n >= UsualLargest && took > usefulBatch)
+		if !p.Exactly && (isSlow || len(rough) > useful+1) { // one size without a gain may be chance
+			break
 		}
 	}
-	return rough, nil
+	return rough[:useful], nil
 }
 
 // smallest returns the size at which the curve starts. That is 1, unless a cache could answer the smallest batches.

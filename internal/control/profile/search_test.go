@@ -66,7 +66,8 @@ func (s server) measure(t *testing.T, seed uint64, slots int) (catalog.Type, str
 	s.random = rand.New(rand.NewPCG(seed, 1))
 	var said strings.Builder
 	got, err := profile.Measure(t.Context(), &s, profile.Options{
-		Largest: 128_000, Slots: slots, QuerySize: 64, NewFrom: 24, Repeats: 20, Duty: 0.25, Progress: func(line string) { said.WriteString(line + "\n") },
+		Largest: 128_000, Slots: slots, QuerySize: 64, NewFrom: 24, Repeats: 20, Patience: profile.UsualPatience, Duty: 0.25,
+		Progress: func(line string) { said.WriteString(line + "\n") },
 	})
 	return got, said.String(), err
 }
@@ -144,7 +145,7 @@ func TestBatchesThatACacheCouldAnswerAreNotTimed(t *testing.T) {
 
 func TestRunsThatDisagreeAreReported(t *testing.T) {
 	for name, slowdown := range map[string]func(time.Duration) float64{
-		"it slows down": func(now time.Duration) float64 { return 1 + now.Minutes() },
+		"it slows down": func(now time.Duration) float64 { return 1 + now.Seconds()/10 },
 		"it has spells": func(now time.Duration) float64 { return 1 + float64(now/(2*time.Second)%2)/2 },
 	} {
 		_, said, err := server{instances: 1, perCall: ms, perProduct: 10 * us, slowdown: slowdown}.measure(t, 1, 1)
