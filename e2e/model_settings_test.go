@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -27,7 +28,7 @@ func TestModelsOnOneServerHaveSettingsOfTheirOwn(t *testing.T) {
 	}
 	t.Cleanup(server.Close)
 	// With the URL's setting alone, only the models that have no settings of their own would load.
-	u.start("worker", "--dispatchers", s.dispatcher.addr("addr"), "--catalog", u.path("catalog.yaml"),
+	worker := u.start("worker", "--dispatchers", s.dispatcher.addr("addr"), "--catalog", u.path("catalog.yaml"),
 		"--model", "http://"+server.HTTP+"/v2/models/{model}-{version}?per_query=features")
 
 	ask := func(model, body string, flags ...string) *command {
@@ -45,6 +46,8 @@ func TestModelsOnOneServerHaveSettingsOfTheirOwn(t *testing.T) {
 	if table := ask("m0", features).succeed(); !strings.Contains(table, "[100007]") {
 		t.Errorf("query printed %s", table)
 	}
-	u.await("m0 alone to merge its queries", func() bool { return strings.Count(s.operate("versions").succeed(), "merges and splits") == 1 })
+	if log := worker.stderr.String(); regexp.MustCompile(`queries go whole.* model=m0 `).MatchString(log) {
+		t.Errorf("m0 has per_row, and the worker's log is %s", log)
+	}
 	ask("m0", `{"inputs": [`).awaitText("request.json")
 }
