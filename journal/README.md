@@ -54,6 +54,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [one-matcher](one-matcher.md) | Each version on shared machines has the usual policy, and cuts its lists by how crowded they are | stands |
 | [short-answers](short-answers.md) | Lists are cut by the work that waits, and trimmed again before any refusal | stands |
 | [baselines](baselines.md) | The policies that larkspur is compared with are tuned | stands |
+| [a cost for each query](a-cost-for-each-query.md) | A batch's time has a part for each query, and the matcher counts work and splits only where it pays | stands |
+| [learning a machine's curve](learning-a-machines-curve.md) | Pairs of batches correct a type's curve, which the leader saves and rates by | stands |
 
 ## Delay and overload
 
@@ -87,6 +89,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [resends](resends.md) | No design covers every resend, so gateways reset less, and registrars keep expired IDs while they have room | stands |
 | [registrar-identities](registrar-identities.md) | A replaced registrar votes only on a proof that the old one can't, or on the operator's word | stands |
 | [silent-gateways](silent-gateways.md) | A gateway's or proxy's last IDs are kept until there is proof that its answers can't leave | stands |
+| [one-owner-for-a-query](one-owner-for-a-query.md) | One stage owns each query's ID, deadline and outcome for every protocol, and cells know no IDs | stands |
 
 ## Transport and stock protocols
 
@@ -151,7 +154,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | entry | decision | status |
 | --- | --- | --- |
 | [planner](planner.md) | The planner searches for the cheapest mix, and doesn't list them all | stands |
-| [rating](rating.md) | A pool is rated by a rehearsal of one cell | stands |
+| [rating](rating.md) | A pool is rated by a rehearsal of one cell | stands, but for [its floor](a-rating-is-what-the-pool-holds.md) |
 | [huge-queries](huge-queries.md) | A pool with rare huge queries is rated by long trials | stands |
 | [planned-workload](planned-workload.md) | The rating follows the measured mix, and the plan keeps room for the declared one | stands |
 | [delay-in-the-plan](delay-in-the-plan.md) | Lasting delay changes the rating and the plan | stands, but for its fitted allowance ([reserve](reserve.md)) |
@@ -165,6 +168,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [outages](outages.md) | The leader rents away from a zone or a type whose machines don't come up | stands |
 | [renting-by-zone](renting-by-zone.md) | The leader rents where the load is, and one setting insures a zone | stands |
 | [figures-that-misled](figures-that-misled.md) | No figure may stand for something that nobody measured | stands |
+| [a-rating-is-what-the-pool-holds](a-rating-is-what-the-pool-holds.md) | No rating is raised to 80% of the limit | stands |
+| [rating-dispatchers-by-measurement](rating-dispatchers-by-measurement.md) | One starting estimate of a dispatcher's cost, which its own measurement replaces | stands |
 
 ## Saved state and the budget
 
