@@ -114,7 +114,7 @@ func (f *playFlags) play(perform func(play.Options, plan.Plan) (*play.Outcome, f
 	r.CountMisses(outcome.Misses)
 	r.ScoredBy = outcome.ScoredBy
 	r.Notes = play.Unplayed(opts.Scenario)
-	r.CountCores(opts.PlannedCores())
+	r.CountCores(opts.PlannedCores(first))
 	if annotate != nil {
 		annotate(r)
 	}

@@ -30,7 +30,7 @@ type simCommand struct {
 	ScoreEvery      int         `placeholder:"N" help:"Compute and check the scores of one query in N. Default: all of a small run, and a sample of a large one."`
 	Threads         int         `placeholder:"N" help:"Keep at most this many cores busy. The result is the same. Default: 8, or one for every two dispatchers, if the host leaves them free."`
 	FreeCPU         bool        `name:"free-cpu" help:"Charge no CPU time, so that only the machines and the network limit the cluster."`
-	DispatcherCores int         `placeholder:"N" help:"Give each dispatcher N cores of its own. Default: those that the plan counts on."`
+	DispatcherCores int         `placeholder:"N" help:"Give each dispatcher N cores of its own. Default: as many as it can use."`
 	Cores           int         `placeholder:"N" help:"Have the processes share hosts of N cores each, as in a bench. Default: each has cores of its own."`
 	Hosts           int         `placeholder:"N" help:"With --cores: how many hosts the processes are dealt out over. Default: 1."`
 	CoreSpeed       float64     `placeholder:"F" help:"A core's speed, as a multiple of the reference host's. Default: 1."`

@@ -31,7 +31,7 @@ func showAllIn(t table, a *catalog.AllIn) {
 	if a.OwnUSD > 0 {
 		own = fmt.Sprintf("$%.2f for your own machines, ", a.OwnUSD)
 	}
-	t.row("all in\t$%.2f an hour, with %s$%.2f for %d planned cores and $%.2f for traffic between zones%s",
+	t.row("all in\t$%.2f an hour, with %s$%.2f for %g planned cores and $%.2f for traffic between zones%s",
 		a.TotalUSD, own, a.CoresUSD, a.Cores, a.TrafficUSD, perBillion)
 }
 

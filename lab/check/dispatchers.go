@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/lab/record"
 )
 
 // measuredDispatchers has, by protocol, the most queries of measuredSize products that one dispatcher on its planned cores
@@ -44,9 +45,9 @@ func (j *judge) dispatchersLimit() func(t time.Duration, qps float64, classes []
 	})
 	return func(t time.Duration, qps float64, classes []catalog.Class) float64 {
 		surviving := 0.0
-		for _, s := range lost {
+		for i, s := range lost {
 			if !s.has(t) {
-				surviving++
+				surviving += j.hostSpeed(r.members[node.Dispatcher][i], t)
 			}
 		}
 		limit := surviving * dispatcherLimit(j.run.Scenario.Protocol, classes)
@@ -55,4 +56,15 @@ func (j *judge) dispatchersLimit() func(t time.Duration, qps float64, classes []
 		}
 		return min(qps, limit)
 	}
+}
+
+// hostSpeed returns the share of its usual speed at which a node's host counts. One that has been slowed counts so for a window longer.
+func (j *judge) hostSpeed(n node.Peer, t time.Duration) float64 {
+	speed := 1.0
+	for i := range j.facts.Faults {
+		if f := &j.facts.Faults[i]; f.Kind == record.SlowHost && union(j.reach.places.hit(f, n)).widen(0, Window).has(t) {
+			speed /= f.Factor
+		}
+	}
+	return speed
 }

@@ -25,6 +25,10 @@ func TestRatingWithTooFewDispatchers(t *testing.T) {
 	}
 	loseOne := func(r *run) { fault(r, record.Kill, node.Dispatcher, 15*s, node.Never, "d1") }
 	chosen := func(r *run) { r.Run.Scenario.Dispatchers = 0 }
+	slowOne := func(r *run) {
+		fault(r, record.SlowHost, node.Dispatcher, 15*s, node.Never, "d1")
+		r.Facts.Faults[len(r.Facts.Faults)-1].Factor = 2
+	}
 	// One carries 32,400 queries of 244 products a second, and these have 90.
 	const byJSON = 2 * 43_170
 	tryPlants(t, []plant{
@@ -33,6 +37,8 @@ func TestRatingWithTooFewDispatchers(t *testing.T) {
 		{"the same rating, by a cheaper protocol", rated(catalog.GRPC, 0.81*byJSON), breaks(UnderRated)},
 		{"half, once one is lost", rated(catalog.REST, 0.41*byJSON, loseOne), nil},
 		{"less than half", rated(catalog.REST, 0.39*byJSON, loseOne), breaks(UnderRated)},
+		{"three quarters, once one is twice as slow", rated(catalog.REST, 0.61*byJSON, slowOne), nil},
+		{"less than three quarters", rated(catalog.REST, 0.59*byJSON, slowOne), breaks(UnderRated)},
 		{"the product chose too few", rated(catalog.REST, 0.81*byJSON, chosen), breaks(UnderRated)},
 		{"and one of those is lost", rated(catalog.REST, 0.41*byJSON, chosen, loseOne), breaks(UnderRated)},
 		{"it chose enough, and one is lost", rated(catalog.REST, 45_000, chosen, loseOne), nil},

@@ -46,10 +46,10 @@ type Options struct {
 // Registrars is how many a stage starts.
 const Registrars = 3
 
-// PlannedCores counts the cores of dispatchers, registrars and controllers.
-func (o *Options) PlannedCores() int {
-	s := o.Scenario
-	return plan.Relay{Protocol: s.Protocol}.ClusterCores(&s.Catalog, &s.Workload, o.Dispatchers, Registrars+s.Controllers)
+// PlannedCores counts the cores of dispatchers, registrars and controllers, given the scenario's first plan.
+func (o *Options) PlannedCores(first plan.Plan) float64 {
+	first.Dispatchers = o.Dispatchers
+	return plan.CoresFor(o.Scenario.Request(o.Policy), first).Total(o.Dispatchers, Registrars+o.Scenario.Controllers)
 }
 
 // Player plays one scenario. Its methods are for the stage, which passes on what the roles report.

@@ -11,7 +11,7 @@ import (
 
 // CountCores sets the result's all-in cost, from the cores planned for dispatchers, registrars and controllers.
 // Call it before CountFrom.
-func (r *Result) CountCores(cores int) {
+func (r *Result) CountCores(cores float64) {
 	r.PlannedCores = cores
 	r.USDPerBillionAllIn = r.allIn(r.USDBilled, 0, r.InTime)
 }

@@ -80,7 +80,7 @@ type Result struct {
 
 	// A record holds none of these, so only bench and sim set them, with CountCores, CountMisses and CountWrites.
 	USDPerBillionAllIn *float64              `json:"usd_per_billion_all_in,omitempty"`
-	PlannedCores       int                   `json:"planned_cores,omitempty"`
+	PlannedCores       float64               `json:"planned_cores,omitempty"`
 	ScoredBy           map[string]uint64     `json:"scored_by,omitempty"` // with a rollout: the predictions of each model version
 	Misses             *Misses               `json:"misses,omitempty"`
 	WritesPerQuery     map[node.Role]float64 `json:"writes_per_query,omitempty"`

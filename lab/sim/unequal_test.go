@@ -3,8 +3,23 @@ package sim_test
 import (
 	"testing"
 
+	"larkspur/internal/serve/policy"
 	"larkspur/lab/long"
 )
+
+// The fast machine has one dispatcher, which has no time for the slow ones' batches too. So half of them make a cell of their own.
+func TestOneFastMachineAndManySlowOnesHoldTheFastOnesRating(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	s := readScaled(t, "testdata/cases/fast-and-slow.yaml", 1)
+	alone := s.Cluster
+	alone.Pool = map[string]int{"fast": 1}
+	r := playPlanned(t, s)
+	wantNoViolation(t, r)
+	if least := must(alone.Plan(policy.Default)).RatedQPS; r.RatedQPS < least {
+		t.Errorf("it is rated for %.0f, and the fast machine alone for %.0f", r.RatedQPS, least)
+	}
+}
 
 // The fast machine keeps its dispatcher busy enough to call for a second cell, in which no query would be in time.
 func TestOneFastMachineAndAFewSlowOnesHoldTheFastOnesRating(t *testing.T) {

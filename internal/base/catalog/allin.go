@@ -9,7 +9,7 @@ type AllIn struct {
 	// OwnUSD is the part of that which is for the operator's own machines, at the catalog's prices.
 	OwnUSD float64 `json:"own_machines_usd_per_hour,omitempty"`
 	// Cores counts those that are planned for dispatchers, registrars and controllers.
-	Cores    int     `json:"cores"`
+	Cores    float64 `json:"cores"`
 	CoresUSD float64 `json:"cores_usd_per_hour"`
 	// TrafficUSD is for the bytes that cross between zones.
 	TrafficUSD float64 `json:"traffic_usd_per_hour"`
@@ -19,8 +19,8 @@ type AllIn struct {
 }
 
 // NewAllIn adds up what a cluster costs while it gives so many answers a second in time.
-func NewAllIn(machinesUSD float64, cores int, trafficUSD, answersQPS float64) AllIn {
-	a := AllIn{MachinesUSD: machinesUSD, Cores: cores, CoresUSD: float64(cores) * coreUSD, TrafficUSD: trafficUSD}
+func NewAllIn(machinesUSD, cores, trafficUSD, answersQPS float64) AllIn {
+	a := AllIn{MachinesUSD: machinesUSD, Cores: cores, CoresUSD: cores * coreUSD, TrafficUSD: trafficUSD}
 	a.TotalUSD = a.MachinesUSD + a.CoresUSD + a.TrafficUSD
 	if answersQPS > 0 {
 		a.PerBillionUSD = a.TotalUSD / (answersQPS * 3600) * 1e9

@@ -88,3 +88,11 @@ func (w *Workload) ShortestDeadline() time.Duration {
 	}
 	return shortest
 }
+
+// LongestDeadline returns the longest of the classes' deadlines, or 0 if there is no class.
+func (w *Workload) LongestDeadline() (longest time.Duration) {
+	for i := range w.Classes {
+		longest = max(longest, w.Classes[i].Deadline)
+	}
+	return longest
+}

@@ -53,6 +53,8 @@ type Status struct {
 	RegistrarsLimitRating bool    `json:"registrars_limit_rating,omitempty"`
 	// WantedDispatchers is how many the wanted machines need, or 0 if that isn't known.
 	WantedDispatchers int `json:"wanted_dispatchers,omitempty"`
+	// WantedDispatcherCores is the CPU that each of the present dispatchers needs.
+	WantedDispatcherCores float64 `json:"wanted_dispatcher_cores,omitempty"`
 
 	Traffic     Sample             `json:"traffic"` // the last second's
 	Types       []Type             `json:"types"`

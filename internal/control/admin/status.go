@@ -51,7 +51,7 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 		status.Dispatchers = append(status.Dispatchers,
 			telemetry.Dispatcher{Name: d.Name, Addr: d.Addr, HTTP: d.HTTP, GRPC: d.GRPC, Cell: s.meter.Cell(d.Name)})
 	}
-	status.AllIn = s.allIn(&status)
+	status.AllIn, status.WantedDispatcherCores = s.allIn(&status), s.Cores().Dispatcher
 	status.Tenants = s.meter.Tenants(c.Settings.Tenants, status.AllIn.MachinesUSD)
 	status.Zones, status.InsureZone = s.zones(), c.Settings.InsureZone
 	if withHistory {

@@ -40,7 +40,7 @@ func (s *Service) allIn(status *telemetry.Status) catalog.AllIn {
 	if len(w.Classes) == 0 {
 		return catalog.AllIn{} // nothing has been saved yet
 	}
-	cores := plan.Relay{Protocol: c.Settings.Protocol}.ClusterCores(known, w, len(status.Dispatchers), len(status.Registrars)+len(status.Controllers))
+	cores := s.Cores().Total(len(status.Dispatchers), len(status.Registrars)+len(status.Controllers))
 	traffic := s.meter.Crossing(known, c.Membership.Dispatchers) * plan.CrossingPrice(known, w)
 	ownUSD := 0.0
 	for _, t := range status.Types {

@@ -8,31 +8,74 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/sets"
+	"larkspur/internal/control/observe"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/store"
 )
 
 // dispatchersRating returns the queries a second that the dispatchers which still report are rated for.
 func (l *leader) dispatchersRating(d *store.Draft) float64 {
-	reporting := 0
-	for _, member := range d.Membership().Dispatchers {
-		reporting += sets.OneIf(l.presence.StillReports(member.Name, l.env.Now()))
-	}
-	s, layout := d.Settings(), plan.Layout{Dispatchers: max(1, reporting), Cells: d.Membership().Cells}
-	relay := relayOf(d)
-	relay.Speed = l.gauges.dispatchers.Speed(s.Protocol)
-	return overModels(s, func(c *catalog.Catalog, w *catalog.Workload) float64 { return relay.Rating(layout, c, w) })
+	layout, relay := plan.Layout{Dispatchers: max(1, len(l.reporting(d))), Cells: d.Membership().Cells}, l.measuredRelay(d)
+	return overModels(d.Settings(), func(c *catalog.Catalog, w *catalog.Workload) float64 { return relay.Rating(layout, c, w) })
 }
 
-// relayOf returns what is assumed of the dispatchers. They use TLS unless all of them are on loopback.
-func relayOf(d *store.Draft) plan.Relay {
+// reporting names the dispatchers that still report.
+func (l *leader) reporting(d *store.Draft) (names []string) {
+	for _, member := range d.Membership().Dispatchers {
+		if l.presence.StillReports(member.Name, l.env.Now()) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// followDispatchers takes what each dispatcher has measured of itself.
+func (l *leader) followDispatchers(d *store.Draft, loads map[string]observe.DispatcherLoad) {
+	l.gauges.dispatchers.Observe(l.reporting(d), loads, d.Settings().Protocol, overModels(d.Settings(), assumedRelay(d).Capacity))
+}
+
+// measuredRelay is assumedRelay at the speeds that the dispatchers have measured.
+func (l *leader) measuredRelay(d *store.Draft) plan.Relay {
+	relay := assumedRelay(d)
+	relay.Speed, relay.CellSpeed = l.gauges.dispatchers.Speeds(relay.Protocol)
+	return relay
+}
+
+// assumedRelay returns the planner's starting estimate of the dispatchers. They use TLS unless all of them are on loopback.
+func assumedRelay(d *store.Draft) plan.Relay {
 	usesTLS := func(member config.Dispatcher) bool {
 		addr, err := netip.ParseAddrPort(member.Addr)
 		return err != nil || !addr.Addr().IsLoopback()
 	}
-	members := d.Membership().Dispatchers
-	return plan.Relay{Protocol: d.Settings().Protocol, Plaintext: len(members) > 0 && !slices.ContainsFunc(members, usesTLS)}
+	members, rating := d.Membership().Dispatchers, cmp.Or(d.Change.Rating, &d.Base.Rating)
+	relay := plan.Relay{Protocol: d.Settings().Protocol, Plaintext: len(members) > 0 && !slices.ContainsFunc(members, usesTLS)}
+	var seconds, limit, largest float64
+	d.Settings().EachPool(func(_ *store.Model, v *store.ModelVersion) {
+		r := rating.Pools[v.Tag]
+		seconds, limit = seconds+r.Fanout*r.LimitQPS, limit+r.LimitQPS
+		if r.LimitQPS > largest {
+			largest, relay.Light = r.LimitQPS, r.Light
+		}
+	})
+	relay.Fanout = seconds / cmp.Or(limit, 1)
+	if relay.Light.Cells > 0 { // the other pools' machines may be in those cells
+		relay.Light.QPS += (limit - largest) / float64(relay.Light.Cells)
+	}
+	return relay
+}
+
+// Cores returns the cores that each process needs at the machines' rating. Unless this controller leads, it has no measurement, and
+// gives the starting estimate.
+func (c *Controller) Cores() plan.Cores {
+	d, s := store.NewDraft(&c.state.Config), &c.state.Settings
+	if len(s.Workload.Classes) == 0 {
+		return plan.Cores{} // nothing has been saved yet
+	}
+	relay, used := assumedRelay(d), 0.0
+	if l := c.leader; l != nil {
+		relay, used = l.measuredRelay(d), l.gauges.dispatchers.MostCores()
+	}
+	return relay.Cores(&s.Catalog, &s.Workload, len(d.Membership().Dispatchers), c.state.Rating.OfMachines()).AtLeast(used)
 }
 
 // overModels returns a rate of the dispatchers', for the models' queries in the mix of their demands. Each model's queries

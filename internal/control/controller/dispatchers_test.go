@@ -7,9 +7,9 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/wire"
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/store"
 )
 
 func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
@@ -27,8 +27,11 @@ func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
 	}
 	r.expect(machines.RatedQPS >= demand, "rated for %v by the native protocol", machines.RatedQPS)
 
+	relay := assumedRelay(store.NewDraft(r.leader().Config()))
+	relay.Protocol = catalog.REST
+	r.expect(relay.Fanout > 0, "batches and connections cost nothing")
 	byJSON := func(dispatchers int) float64 {
-		return plan.Relay{Protocol: catalog.REST}.Rating(plan.Layout{Dispatchers: dispatchers}, &s.Catalog, &s.Workload)
+		return relay.Rating(plan.Layout{Dispatchers: dispatchers}, &s.Catalog, &s.Workload)
 	}
 	o := r.change(edits.Edit{Protocol: new(catalog.REST)})
 	r.expect(o.Version.RatedQPS == byJSON(3) && o.Plan.RatedQPS == byJSON(3), "by JSON: %+v", o)
@@ -38,14 +41,29 @@ func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
 	r.dispatchers[2].boot()
 	expectRating("its return", byJSON(3))
 
-	capacity := plan.Relay{Protocol: catalog.REST}.Capacity(&s.Catalog, &s.Workload)
-	r.edit = func(s *config.Summary) {
-		assumed := capacity * s.Span.Seconds()
-		s.Busy, s.Outcomes[wire.Predicted], s.Outcomes[wire.Overloaded] = 1, uint64(0.4*assumed), uint64(0.2*assumed)
-	}
+	wanted := r.leader().Wanted().Dispatchers
+	r.edit = func(sum *config.Summary) { sum.CPU.Capacity = relay.Capacity(&s.Catalog, &s.Workload) / 2 }
 	expectRating("dispatchers that carry half", byJSON(3)/2)
+	r.expect(r.leader().Wanted().Dispatchers >= 2*wanted-4, "%d dispatchers are wanted, and %d were", r.leader().Wanted().Dispatchers, wanted)
 
 	r.edit = nil
 	r.change(edits.Edit{Protocol: new(catalog.Native)})
 	expectRating("the native protocol again", machines.RatedQPS)
+}
+
+func TestTheCoresThatASmallClusterAsksForFollowWhatItsDispatchersMeasure(t *testing.T) {
+	t.Parallel()
+	s := settings(100, 4000)
+	r := ready(t, s)
+	assumed := r.leader().Cores()
+	r.expect(assumed.Dispatcher <= 0.5 && assumed.Quorum <= 0.25, "it asks for %+v", assumed)
+
+	r.edit = func(sum *config.Summary) { sum.CPU = config.CPU{Capacity: 10_000, Cores: 0.3} }
+	r.RunFor(5 * time.Second)
+	slow := r.leader().Cores()
+	r.expect(slow.Dispatcher > assumed.Dispatcher, "on slow hosts it asks for %+v", slow)
+
+	r.edit = func(sum *config.Summary) { sum.CPU = config.CPU{Capacity: 10_000, Cores: 1.6} }
+	r.RunFor(3 * time.Second)
+	r.expect(r.leader().Cores().Dispatcher == 1.75, "it asks for %+v, where 1.6 cores are in use", r.leader().Cores())
 }

@@ -24,7 +24,7 @@ type gauges struct {
 	// origins follows which zones the load comes from.
 	origins     observe.Origins
 	speeds      observe.Speeds
-	dispatchers observe.DispatcherSpeed
+	dispatchers observe.Dispatchers
 	shutOut     map[string]int // by type: see reopenTypes
 	boots       boots
 	// shares follows each model's part of a common demand.
@@ -273,7 +273,7 @@ func (l *leader) followSpread(d *store.Draft, m *store.Model, sample *observe.Sa
 // followSpeeds measures the machines and the dispatchers.
 func (l *leader) followSpeeds(d *store.Draft, sample observe.Sample) {
 	g, was := l.gauges, *d.Settings()
-	g.dispatchers.Observe(sample.Dispatchers, was.Protocol, overModels(&was, relayOf(d).Capacity))
+	l.followDispatchers(d, sample.Dispatchers)
 	measured := new(catalog.Catalog)
 	for name := range sample.Speeds {
 		if t := was.Catalog.Find(name); t != nil {

@@ -49,7 +49,7 @@ func TestTheDispatchersAreRatedForEveryModelsBytes(t *testing.T) {
 	r.await("its machines", time.Minute, func() bool { return r.steady() && r.leader().Config().ModelRating(r.model("images")) >= 3000 })
 	r.RunFor(2 * time.Second)
 	alone := func(c *catalog.Catalog) float64 {
-		return plan.Relay{Protocol: s.Protocol}.Rating(plan.Layout{Dispatchers: len(r.dispatchers)}, c, &s.Workload)
+		return assumedRelay(store.NewDraft(r.leader().Config())).Rating(plan.Layout{Dispatchers: len(r.dispatchers)}, c, &s.Workload)
 	}
 	want := 2 / (1/alone(&s.Catalog) + 1/alone(&heavy))
 	r.expect(want < 6000 && math.Abs(r.latest().RatedQPS-want) < 2, "the dispatchers carry %.0f, and the rating is %.0f", want, r.latest().RatedQPS)

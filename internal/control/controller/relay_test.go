@@ -21,7 +21,7 @@ func TestDispatchersAreRatedWithoutTLSOnlyIfAllAreOnLoopback(t *testing.T) {
 		for _, addr := range c.addrs {
 			base.Membership.Dispatchers = append(base.Membership.Dispatchers, config.Dispatcher{Addr: addr})
 		}
-		if got := relayOf((&store.Draft{Base: &base})).Plaintext; got != c.plaintext {
+		if got := assumedRelay((&store.Draft{Base: &base})).Plaintext; got != c.plaintext {
 			t.Errorf("%v: plaintext is %v", c.addrs, got)
 		}
 	}

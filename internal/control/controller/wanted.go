@@ -77,8 +77,7 @@ func (l *leader) adviceFor(m *store.Model, v *store.ModelVersion) *pool.Advice {
 
 // dispatchersFor returns how many dispatchers are rated for a load of all the models, once one of them is lost.
 func (l *leader) dispatchersFor(qps float64) int {
-	s, relay := &l.state.Settings, relayOf(store.NewDraft(&l.state.Config))
-	relay.Speed = l.gauges.dispatchers.Speed(s.Protocol)
+	s, relay := &l.state.Settings, l.measuredRelay(store.NewDraft(&l.state.Config))
 	each := overModels(s, func(c *catalog.Catalog, w *catalog.Workload) float64 {
 		return relay.Rating(plan.Layout{Dispatchers: 1}, c, w)
 	})

@@ -10,6 +10,9 @@ func (out sink) wanted(s *telemetry.Status) {
 	if s.WantedDispatchers > 0 {
 		out.gauge("wanted_dispatchers", "The dispatchers that the wanted machines need.", float64(s.WantedDispatchers))
 	}
+	if s.WantedDispatcherCores > 0 {
+		out.gauge("wanted_dispatcher_cores", "The cores that each of the present dispatchers needs.", s.WantedDispatcherCores)
+	}
 	for _, t := range s.Types {
 		plain, _ := catalog.Untagged(t.Name)
 		labels := []string{"type", plain, "model", t.Model, "version", t.Version}

@@ -9,70 +9,121 @@ import (
 	"larkspur/internal/base/stats"
 )
 
-// DispatcherLoad is what the dispatchers did in one period, and how busy that kept them.
+// DispatcherLoad is what one dispatcher measured of itself in one period.
 type DispatcherLoad struct {
-	// InTime and Missed are the queries a second that the mean dispatcher ended.
-	InTime, Missed float64
-	// MeanBusy and MaxBusy are over the dispatchers' config.Summary.Busy.
-	MeanBusy, MaxBusy float64
+	// Queries is how many it ended a second.
+	Queries float64
+	// Busy, Capacity and Cores are the means of its summaries' figures. Capacity is 0 if it was too idle to tell.
+	Busy, Capacity, Cores float64
+	HasMachines           bool
+}
+
+// likelyCapacity is the geometric mean of two figures. Capacity assumes that a fuller loop takes less for each query, and has been
+// up to 3 times too high. Queries / Busy assumes that it doesn't, and has been as much too low.
+func (l DispatcherLoad) likelyCapacity() float64 {
+	if l.Busy == 0 {
+		return l.Capacity
+	}
+	return math.Sqrt(l.Capacity * min(l.Capacity, l.Queries/l.Busy))
 }
 
 const (
-	// A dispatcher's CPU for each query falls as its load rises, because more queries share each wake-up and write. So only
-	// a busy one says much about its capacity: from minBusy it shows what it can do, and from saturatedBusy what it can't.
-	minBusy, saturatedBusy = 0.5, 0.8
-	// maxMissCost is the most that a refusal or a late answer is taken to cost, as a share of an answer in time.
-	maxMissCost = 0.5
-	// minMissedShare is the share of misses from which busy dispatchers count as too few. It is promise 2's allowance.
-	minMissedShare = 0.01
 	// dispatcherDrift is the least change of capacity, as a share of it, that is worth a new rating.
 	dispatcherDrift = 0.05
-	// slowSamples is how long a capacity under the assumed one is believed after the dispatchers were last saturated.
+	// slowSamples is how long a capacity under the assumed one is believed, once its dispatcher is too idle to measure it.
 	slowSamples = 60
 )
 
-// DispatcherSpeed estimates the dispatchers' capacity, as a multiple of the assumed one. Each sample bounds it:
-//
-//	at least InTime / MaxBusy                            if MaxBusy ≥ minBusy
-//	at most  (InTime + maxMissCost × Missed) / MeanBusy  if MeanBusy ≥ saturatedBusy, and over minMissedShare is missed
-//
-// The estimate moves only when fallSamples samples in a row all rule it out. Its zero value is ready.
-type DispatcherSpeed struct {
-	protocol        catalog.Protocol
-	speed           float64 // 0 means 1
-	atLeast, atMost []float64
-	sinceSaturated  int
+// Dispatchers follows each dispatcher's speed: the capacity that it measures, as a multiple of the planner's starting estimate. A speed
+// is 1 until it has been measured, and moves when fallSamples samples in a row are all off to one side, so a stall doesn't move it.
+// The zero value is ready.
+type Dispatchers struct {
+	protocol catalog.Protocol
+	byName   map[string]*dispatcher
+	// all and cells are what Speeds returns.
+	all, cells float64
 }
 
-// Speed returns the estimate for a protocol. What was measured under another says nothing of it.
-func (s *DispatcherSpeed) Speed(p catalog.Protocol) float64 {
-	if p != s.protocol {
-		return 1
-	}
-	return cmp.Or(s.speed, 1)
+type dispatcher struct {
+	speed  float64
+	recent []float64 // the speeds of the latest samples in a row that had one
+	latest DispatcherLoad
+	// It last measured its capacity idleSamples ago, at a load of measuredAt queries a second.
+	measuredAt  float64
+	idleSamples int
 }
 
-// Observe takes one sample, with the protocol and the plan.DispatcherCapacity that the rating assumes.
-func (s *DispatcherSpeed) Observe(l DispatcherLoad, p catalog.Protocol, assumed float64) {
-	if p != s.protocol {
-		*s = DispatcherSpeed{protocol: p}
+// Observe takes one sample of the named dispatchers, with the callers' protocol and the capacity that the planner assumes for it. It
+// forgets any other, which may come back on another host.
+func (ds *Dispatchers) Observe(names []string, loads map[string]DispatcherLoad, p catalog.Protocol, assumed float64) {
+	if p != ds.protocol {
+		*ds = Dispatchers{protocol: p}
 	}
-	atLeast, atMost := 0.0, math.Inf(1)
-	if l.MaxBusy >= minBusy {
-		atLeast = l.InTime / l.MaxBusy / assumed
+	var all, cells weightedMean
+	kept := make(map[string]*dispatcher, len(names))
+	for _, name := range names {
+		d := cmp.Or(ds.byName[name], &dispatcher{speed: 1})
+		if load, heard := loads[name]; heard {
+			d.observe(load, assumed)
+		}
+		all.add(d.speed, 1+d.latest.Queries)
+		if d.latest.HasMachines {
+			cells.add(d.speed, 1+d.latest.Queries)
+		}
+		kept[name] = d
 	}
-	s.sinceSaturated++
-	if l.MeanBusy >= saturatedBusy && l.Missed > minMissedShare*(l.InTime+l.Missed) {
-		atMost, s.sinceSaturated = (l.InTime+maxMissCost*l.Missed)/l.MeanBusy/assumed, 0
+	ds.byName, ds.all, ds.cells = kept, all.unlessNear(ds.all), cells.unlessNear(ds.cells)
+}
+
+type weightedMean struct{ sum, weight float64 }
+
+func (m *weightedMean) add(x, weight float64) { m.sum, m.weight = m.sum+x*weight, m.weight+weight }
+
+// unlessNear returns the mean, or the one before if that is as good, since the weights waver from one sample to the next.
+func (m *weightedMean) unlessNear(before float64) float64 {
+	if m.weight == 0 {
+		return before
 	}
-	s.atLeast, s.atMost = append(stats.Last(s.atLeast, fallSamples-1), atLeast), append(stats.Last(s.atMost, fallSamples-1), atMost)
-	switch speed := s.Speed(p); {
-	case len(s.atLeast) < fallSamples:
-	case slices.Max(s.atMost) < speed*(1-dispatcherDrift):
-		s.speed = slices.Max(s.atMost)
-	case slices.Min(s.atLeast) > speed*(1+dispatcherDrift):
-		s.speed = slices.Min(s.atLeast)
-	case s.sinceSaturated > slowSamples:
-		s.speed = max(speed, 1)
+	if mean := m.sum / m.weight; mean == 1 || math.Abs(mean-before) > before*dispatcherDrift/2 {
+		return mean
 	}
+	return before
+}
+
+func (d *dispatcher) observe(l DispatcherLoad, assumed float64) {
+	d.latest = l
+	if l.Capacity == 0 {
+		d.recent, d.idleSamples = nil, d.idleSamples+1
+		// To be idle under a load that kept it busy, it must have become quicker.
+		if d.idleSamples > slowSamples || l.Queries >= d.measuredAt {
+			d.speed = max(d.speed, 1)
+		}
+		return
+	}
+	d.measuredAt, d.idleSamples = l.Queries, 0
+	d.recent = append(stats.Last(d.recent, fallSamples-1), l.likelyCapacity()/assumed)
+	switch lowest, highest := slices.Min(d.recent), slices.Max(d.recent); {
+	case len(d.recent) < fallSamples:
+	case highest < d.speed*(1-dispatcherDrift):
+		d.speed = highest
+	case lowest > d.speed*(1+dispatcherDrift):
+		d.speed = lowest
+	}
+}
+
+// Speeds returns the dispatchers' mean speed, and that of those with machines. Each counts for its share of the queries. What was
+// measured under another protocol says nothing of this one.
+func (ds *Dispatchers) Speeds(p catalog.Protocol) (all, cells float64) {
+	if p != ds.protocol {
+		return 1, 1
+	}
+	return cmp.Or(ds.all, 1), cmp.Or(ds.cells, 1)
+}
+
+// MostCores returns the most cores that any dispatcher used in its latest sample.
+func (ds *Dispatchers) MostCores() (cores float64) {
+	for _, d := range ds.byName {
+		cores = max(cores, d.latest.Cores)
+	}
+	return cores
 }

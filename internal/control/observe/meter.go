@@ -36,7 +36,7 @@ type Sample struct {
 	Batches     map[string]uint64             // by type, those that its machines were sent
 	Shown       map[string]float64            // by type, as in config.Usage
 	Corrections map[string]catalog.Correction // by type, the latest that a dispatcher has found
-	Dispatchers DispatcherLoad
+	Dispatchers map[string]DispatcherLoad
 	Origins     map[string]float64 // products offered a second, by the zone where they entered
 }
 
@@ -59,8 +59,9 @@ type reading struct {
 	types    []config.Usage
 	zones    []config.ZoneLoad
 
-	inTime, ended uint64
-	busy          float64 // seconds
+	ended uint64
+	// These are sums over the span's seconds. The dispatcher gave a capacity in measured of them.
+	busy, cores, capacity, measured float64
 }
 
 // Add takes one summary.
@@ -78,7 +79,10 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 	}
 	r.span, r.types, r.delay = r.span+s.Span, s.Types, s.Delay
 	r.busy += s.Busy * s.Span.Seconds()
-	r.inTime += s.Outcomes[wire.Predicted] - s.Late
+	r.cores += s.CPU.Cores * s.Span.Seconds()
+	if s.CPU.Capacity > 0 {
+		r.capacity, r.measured = r.capacity+s.CPU.Capacity*s.Span.Seconds(), r.measured+s.Span.Seconds()
+	}
 	for _, n := range s.Outcomes {
 		r.ended += n
 	}
@@ -99,11 +103,29 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 	m.answered += s.Outcomes[wire.Overloaded] + s.Outcomes[wire.Predicted]
 }
 
+func (r *reading) load() DispatcherLoad {
+	span := r.span.Seconds()
+	l := DispatcherLoad{Queries: float64(r.ended) / span, Busy: r.busy / span, Cores: r.cores / span, HasMachines: len(r.types) > 0}
+	if r.measured > span/2 {
+		l.Capacity = r.capacity / r.measured
+	}
+	return l
+}
+
+// MaxBusy returns the Busy of the busiest dispatcher.
+func (s *Sample) MaxBusy() (busy float64) {
+	for _, l := range s.Dispatchers {
+		busy = max(busy, l.Busy)
+	}
+	return busy
+}
+
 // Take returns the sample since the last one.
 func (m *Meter) Take() Sample {
 	s := Sample{Offered: m.offered, Speeds: map[string]float64{}, Degraded: map[string]float64{}, InUse: map[string]float64{}}
 	s.Origins, s.Shown, s.Batches, s.Corrections = map[string]float64{}, map[string]float64{}, m.batches, m.corrections
 	s.Impossible, m.impossible = m.impossible, false
+	s.Dispatchers = map[string]DispatcherLoad{}
 	s.Refusing = float64(m.refused) > refusingShare*float64(m.answered)
 	types := map[string]config.Usage{} // with sums in place of the mean speeds
 	var delays []catalog.Delay
@@ -118,9 +140,7 @@ func (m *Meter) Take() Sample {
 			for _, z := range r.zones {
 				s.Origins[z.Zone] += float64(z.Products) / r.span.Seconds()
 			}
-			d, all := &s.Dispatchers, r.span.Seconds()*float64(len(m.readings))
-			d.InTime, d.Missed = d.InTime+float64(r.inTime)/all, d.Missed+float64(r.ended-r.inTime)/all
-			d.MeanBusy, d.MaxBusy = d.MeanBusy+r.busy/all, max(d.MaxBusy, r.busy/r.span.Seconds())
+			s.Dispatchers[name] = r.load()
 		}
 		if r.delay != (catalog.Delay{}) {
 			delays = append(delays, r.delay)

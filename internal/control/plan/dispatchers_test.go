@@ -28,7 +28,7 @@ func TestThePlannersDispatchersAreRatedForItsPool(t *testing.T) {
 		pool := Pool{"box": pick(1, 7, 100, 3000, 20_000)}
 		layout, limit := Arrange(r, pool), Limit(r.Catalog, r.Workload, pool)
 		// A machine has one dispatcher, so a pool can't use more cells than it has machines.
-		if rated := r.Relay().Rating(layout, r.Catalog, r.Workload); rated+1 < limit && layout.Cells < pool.Machines() {
+		if rated := RelayFor(r, pool).Rating(layout, r.Catalog, r.Workload); rated+1 < limit && layout.Cells < pool.Machines() {
 			t.Fatalf("%+v are rated for %.0f by %v, and %v for %.0f: %+v, %+v", layout, rated, r.Protocol, pool, limit, r.Catalog, r.Workload)
 		}
 	}

@@ -56,20 +56,34 @@ func (r *Request) found(c rehearsal.Cell, qps, limit float64) finding {
 	return f
 }
 
-// rehearse returns the finding for a pool's cells.
-func (r *Request) rehearse(n counts) finding {
-	cells := r.arrange(n).Cells
+// rehearse returns the finding for a pool in so many cells. The weakest cell stands for all, unless it lacks most of the pool, as beside
+// one very fast machine. The machines that it lacks are then rehearsed apart, and the pool holds what the two parts do together.
+func (r *Request) rehearse(n counts, cells int) finding {
+	common, rare := n.inEvery(cells), slices.Clone(n)
+	for t := range rare {
+		rare[t] -= common[t]
+	}
+	ofCommon, ofRare := r.profileLimit(common), r.profileLimit(rare)
+	if ofRare <= ofCommon || r.isBaseline() {
+		return r.rehearseWeakest(n, cells)
+	}
+	f := r.rehearse(rare, slices.Max(rare))
+	f.share = (f.share*ofRare + r.rehearseWeakest(common, cells).share*ofCommon) / r.profileLimit(n)
+	return f
+}
+
+func (r *Request) rehearseWeakest(n counts, cells int) finding {
 	how := staging{Effort: 1, SparesOne: r.Catalog.Real && cells == 1}
 	if r.huge(n) {
 		how.Effort = meanMisses
 		return r.efficiency(n.cut(cells, float64(cells), shapeBits+2), how) // every machine counts
 	}
-	cell := r.shape(n, 1)
+	cell := r.shape(n, cells, 1)
 	found := r.efficiency(cell, how)
 	if found.share >= recheckShare || r.isBaseline() {
 		return found
 	}
-	if larger := r.shape(n, recheckFactor); !slices.Equal(larger, cell) {
+	if larger := r.shape(n, cells, recheckFactor); !slices.Equal(larger, cell) {
 		how.Effort = recheckFactor
 		return r.efficiency(larger, how)
 	}

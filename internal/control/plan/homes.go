@@ -12,7 +12,7 @@ import (
 // have the CPU.
 const (
 	// maxCellLoad and minCellLoad bound what a cell has of one kind, as multiples of its due part. At the most, a dispatcher
-	// that was planned to be maxBusy stays under half busy. At the least, a cell of minCellMachines still absorbs most bursts.
+	// stays within its rating. At the least, a cell of minCellMachines still absorbs most bursts.
 	maxCellLoad, minCellLoad = 1.2, 0.6
 	// A type's list of homes has at least minTurns entries, and minCellTurns for each cell. Seats move an entry
 	// at a time, so these keep a move to 5% of the type's machines, and 20% of a cell's share.
@@ -119,7 +119,7 @@ func (r *Request) dues(n counts, zones []string, local bool) []float64 {
 		inZone[zone]++
 	}
 	capacity, depth := r.capacityShares(n), r.depth(n)
-	most := max(maxCellLoad, cells*r.cellRating()/r.ideal().estimate(n))
+	most := max(maxCellLoad, cells*dispatcherRatedShare*r.relay(n).perCell(r.Catalog, r.Workload)/r.ideal().estimate(n))
 	open, left := 0.0, cells
 	for cell, zone := range zones {
 		share := capacity[zone] / inZone[zone]

@@ -6,18 +6,12 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/serve/policy"
 )
 
 const (
-	// A dispatcher's one core spends about this long on a query and on a batch, and should be at most maxBusy.
-	// At 0.5, one that the host slowed for a moment fell so far behind that its clients gave up, about once a minute.
-	queryCost, batchCost, maxBusy = 4 * time.Microsecond, 18 * time.Microsecond, 0.4
-	// Batches are taken to be long if that keeps this share of the best rate, as the policy prefers them then.
-	nearlyBest = 0.97
 	// minCellMachines is the size at which cutting a pool finer starts to cost capacity, because a small cell can't absorb bursts.
 	minCellMachines = 30
 	// A dispatcher that freezes loses its cell's load meanwhile, which no spare machine makes up for. With spreadCells, a
@@ -42,7 +36,8 @@ func Arrange(r Request, pool Pool) Layout { return r.arrange(pool.counts(r.Catal
 
 func (r *Request) arrange(n counts) Layout {
 	r, n = r.byFamily(n)
-	limit, cells, anchors := r.ideal().estimate(n), r.cellsForCPU(n), r.mostCells(n)
+	limit, relay, anchors := r.ideal().estimate(n), r.relay(n), r.mostCells(n)
+	cells := r.cellsFor(relay, limit, dispatcherPlannedShare)
 	spare, spread := 1, spreadCells // one spare, so that the others can carry the load of one that is lost
 	if r.Protocol != catalog.Native || r.unspread {
 		spread = 0 // stock callers don't steer by what a cell has to spare, so small cells refuse more of their queries
@@ -55,21 +50,14 @@ func (r *Request) arrange(n counts) Layout {
 			cells = base / int(math.Round(float64(base)/float64(cells)))
 		}
 	}
-	cells = max(cells, r.leastCells(limit))
+	cells = max(cells, r.cellsFor(relay, limit, dispatcherRatedShare), r.cellsForWholeMachines(relay, n))
 	most := max(1, min(anchors, max(cells, min(n.machines()/minCellMachines, int(r.maxCuts(n))))))
-	dispatchers := max(2, min(cells+spare, anchors), min(spread, most), r.gateways(limit))
+	dispatchers := max(2, min(cells+spare, anchors), min(spread, most), r.gateways(relay, limit))
 	if r.zoned != nil {
 		return r.arrangeInZones(n, Layout{dispatchers, most}, cells, anchors)
 	}
 	dispatchers = cmp.Or(r.Dispatchers, dispatchers)
 	return Layout{dispatchers, min(most, dispatchers)}
-}
-
-// cellsForCPU returns how many cells it takes for their dispatchers to carry a pool's limit.
-func (r *Request) cellsForCPU(n counts) int {
-	limit := r.ideal().estimate(n)
-	cores := limit*queryCost.Seconds() + r.batches(n)*batchCost.Seconds()
-	return int(math.Ceil(cores/maxBusy + limit*Relay{}.byteTime(r.Catalog, r.Workload)/dispatcherPlannedShare))
 }
 
 // mostCells returns the most cells that a pool can be cut into, so that the weakest of them can still serve every query.
@@ -88,15 +76,9 @@ func (r *Request) mostCells(n counts) int {
 	}
 	most := 1
 	for _, k := range n {
-		if k <= most {
-			continue
+		if k > most {
+			most = max(most, min(k, anchors, int(r.depth(n.inEvery(k))/leastCellDepth)))
 		}
-		// Cells that lack most of the pool must be good cells by themselves, or their efficiency would hold the others back.
-		common, leastDepth := n.inEvery(k), leastCellDepth
-		if 2*r.profileLimit(common) < r.profileLimit(n) {
-			leastDepth = minCellDepth
-		}
-		most = max(most, min(k, anchors, int(r.depth(common)/leastDepth)))
 	}
 	return most
 }
@@ -120,7 +102,7 @@ func (r *Request) arrangeInZones(n counts, l Layout, fewest, anchors int) Layout
 		l.Dispatchers = r.Dispatchers
 	} else {
 		evenly := min(l.Cells, (l.Dispatchers+zones-1)/zones*zones)
-		l.Dispatchers = max(l.Dispatchers, evenly, r.zoned.dispatchersToLoseAZone(limit))
+		l.Dispatchers = max(l.Dispatchers, evenly, r.zoned.dispatchersToLoseAZone(r.relay(n), limit))
 	}
 	l.Cells = min(l.Cells, l.Dispatchers)
 	if r.ClientZones != nil {
@@ -175,16 +157,8 @@ func (r *Request) batches(n counts) (batches float64) {
 	if r.Catalog.Whole() {
 		return r.profileLimit(n)
 	}
-	deadline := r.Workload.ShortestDeadline()
 	for i, count := range n {
-		if limit := r.limitOf(i, deadline); limit > 0 {
-			curve := r.Catalog.Types[i].CurveFor(r.Workload.MeanSize())
-			size := curve.Best(deadline)
-			if long := curve.Largest(deadline * 3 / 4); long > size && curve.Rate(long) > nearlyBest*curve.Rate(size) {
-				size = long
-			}
-			batches += float64(count) * limit / float64(size)
-		}
+		batches += float64(count) * r.limitOf(i, r.Workload.ShortestDeadline()) / float64(r.fullBatch(i))
 	}
 	return batches
 }

@@ -134,7 +134,7 @@ func TestEachZonesDispatchersCarryItsLoadWhenAnotherIsLost(t *testing.T) {
 		for _, lost := range zones {
 			for _, zone := range zones {
 				load := plan.Limit(r.Catalog, r.Workload, pool) * r.ClientZones[zone] / (1 - r.ClientZones[lost])
-				if rated := r.Relay().Rating(plan.Layout{Dispatchers: has[zone]}, r.Catalog, r.Workload); zone != lost && rated+1 < load {
+				if rated := plan.RelayFor(r, pool).Rating(plan.Layout{Dispatchers: has[zone]}, r.Catalog, r.Workload); zone != lost && rated+1 < load {
 					t.Fatalf("without %s, the dispatchers %v carry %.0f of %.0f in %s", lost, has, rated, load, zone)
 				}
 			}
@@ -147,7 +147,7 @@ func TestADemandThatFollowsTheLoadGetsDispatchersForTheWholeBudget(t *testing.T)
 	r := request(t, "dark-zone", 0.1)
 	r.DemandQPS = 1000
 	p := solve(t, r)
-	if rated, most := r.Relay().Rating(plan.Layout{Dispatchers: p.Dispatchers}, r.Catalog, r.Workload), plan.BudgetLimit(r.Catalog, r.Workload, r.Budget); rated < most {
+	if rated, most := p.Relay.Rating(plan.Layout{Dispatchers: p.Dispatchers}, r.Catalog, r.Workload), plan.BudgetLimit(r.Catalog, r.Workload, r.Budget); rated < most {
 		t.Errorf("%d dispatchers carry %.0f, and the budget buys %.0f", p.Dispatchers, rated, most)
 	}
 }

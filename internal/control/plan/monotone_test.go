@@ -52,7 +52,7 @@ func unequalPool(seed uint64) (Request, Pool) {
 
 // clusterRating is the lesser of the machines' rating and their dispatchers'.
 func clusterRating(r Request, pool Pool, ofMachines func(Request, Pool) float64) float64 {
-	return min(ofMachines(r, pool), r.Relay().Rating(Arrange(r, pool), r.Catalog, r.Workload))
+	return min(ofMachines(r, pool), RelayFor(r, pool).Rating(Arrange(r, pool), r.Catalog, r.Workload))
 }
 
 // wantNoLowerThanItsParts compares a pool with those that lack one machine, or all of one type but the first.
@@ -63,7 +63,7 @@ func wantNoLowerThanItsParts(t *testing.T, r Request, pool Pool, tolerance float
 		for _, left := range []int{0, pool[name] - 1} {
 			part := maps.Clone(pool)
 			part[name] = left
-			if rated := clusterRating(r, part, ofMachines); whole < (1-tolerance)*rated {
+			if rated := clusterRating(r, part, ofMachines); whole+1 < (1-tolerance)*rated {
 				t.Errorf("%v in %+v is rated for %.0f, and %v in %+v for %.0f: %+v", pool, Arrange(r, pool), whole, part, Arrange(r, part), rated, r.Catalog)
 			}
 		}

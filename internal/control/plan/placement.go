@@ -75,12 +75,12 @@ func (r *Request) cellZones(cells int) []string {
 
 // dispatchersToLoseAZone returns how many dispatchers it takes for each zone's to be rated for their part of a load, both once
 // another zone is lost, and once one of their own is. A zone's only dispatcher leaves its load to the other zones, as a lost zone does.
-func (r *Request) dispatchersToLoseAZone(qps float64) int {
+func (r *Request) dispatchersToLoseAZone(y Relay, qps float64) int {
 	zones := r.Catalog.Zones()
 	if len(zones) < 2 {
 		return 0
 	}
-	rated := qps / r.Relay().perDispatcher(r.Catalog, r.Workload) / dispatcherRatedShare
+	rated := qps / y.perDispatcher(r.Catalog, r.Workload) / dispatcherRatedShare
 	usual, lacks, most := sharesAmong(zones, r.ClientZones), map[string]int{}, 0
 	for zone, peak := range peakShares(zones, r.ClientZones) {
 		lacks[zone] = max(1, int(math.Ceil(peak*rated)))

@@ -164,6 +164,8 @@ type Plan struct {
 	// Traffic is what the queries and batches that cross between zones cost an hour. It is outside Price and the budget.
 	Traffic catalog.Money `json:"traffic,omitempty"`
 	Layout
+	// Relay is what is assumed of its dispatchers.
+	Relay Relay `json:"-"`
 	// RatedQPS is the pool's rating, and LimitQPS its limit.
 	RatedQPS float64 `json:"rated_qps"`
 	LimitQPS float64 `json:"limit_qps"`

@@ -36,7 +36,7 @@ func (r *Request) rating(n counts) float64 {
 	if limit == 0 || r.profileLimit(n) == 0 {
 		return 0
 	}
-	found := r.rehearse(n)
+	found := r.rehearse(n, r.arrange(n).Cells)
 	held := limit * found.share * r.sharingShare(n)
 	if r.byQueries {
 		return held
@@ -87,4 +87,3 @@ func (r *Request) speedDeviation(n counts) float64 {
 	const most = 0.3 // so that one machine with a huge spread still has a rating
 	return min(most, math.Sqrt(variance)/max(sum, 1))
 }
-

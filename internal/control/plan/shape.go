@@ -22,8 +22,7 @@ const (
 
 // shape returns the cell to rehearse for a pool: one of its cells, cut down to a size that rehearses quickly, and rounded
 // so that pools which differ a little share a rehearsal. A smaller cell is no more efficient, so cutting down is safe.
-func (r *Request) shape(n counts, effort int) counts {
-	cells := r.arrange(n).Cells
+func (r *Request) shape(n counts, cells, effort int) counts {
 	queries := r.profileLimit(n) * rehearsal.ShortestTrial(r.Workload).Seconds() / float64(effort)
 	cuts := max(float64(cells), queries/rehearsal.DefaultQueries)
 	if !r.isBaseline() {

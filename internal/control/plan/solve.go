@@ -278,7 +278,7 @@ func (r *Request) describe(c candidate) (Plan, error) {
 		Policy: r.policy(), Pool: pool, Price: r.price(c.counts), Layout: r.arrange(c.counts), Method: c.method.name,
 		RatedQPS: c.rated, LimitQPS: Limit(o.Catalog, r.Workload, pool), Short: c.rated < r.DemandQPS, Rationed: r.Launches != nil,
 	}
-	p.Traffic = Traffic(*o, p)
+	p.Traffic, p.Relay = Traffic(*o, p), RelayFor(*o, pool)
 	return p, nil
 }
 

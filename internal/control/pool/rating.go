@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"reflect"
-	"time"
 
 	"larkspur/internal/control/observe"
 	"larkspur/internal/control/plan"
@@ -23,6 +22,9 @@ type Rating struct {
 	UnreservedQPS float64 `json:"unreserved_qps,omitempty"`
 	// UsualProducts is the products a second that it would be rated for in the Settings.Usual mix, if there is one.
 	UsualProducts float64 `json:"usual_products,omitempty"`
+	// Fanout and Light are as in the machines' plan.Relay. A sum of ratings has neither.
+	Fanout float64         `json:"fanout,omitempty"`
+	Light  plan.LightCells `json:"light_cells,omitzero"`
 	// Healthy counts the machines that it is based on, the operator's own too.
 	Healthy plan.Pool `json:"healthy,omitempty"`
 	// Degraded has the mean speed of each type that has degraded machines at work. Settings.Speeds leaves those machines out,
@@ -95,6 +97,8 @@ func (s *Situation) rehearse(r *Rating) {
 		r.QPS = min(r.UnreservedQPS, s.rating(all))
 	}
 	r.QPS *= r.readyShare()
+	relay := plan.RelayFor(s.Request(), r.Healthy)
+	r.Fanout, r.Light = relay.Fanout, relay.Light
 	if usual := s.inUsualMix(); usual != nil {
 		other := *r
 		usual.rehearse(&other)
@@ -133,7 +137,7 @@ const provisionalShare = 0.97
 
 // provisional rates a pool without a rehearsal. More capacity never lowers the rating.
 func provisional(s *Situation, r, old Rating, efficiency float64) *Rating {
-	r.Provisional, r.LimitQPS = true, s.Limit(r.Healthy)
+	r.Provisional, r.LimitQPS, r.Fanout, r.Light = true, s.Limit(r.Healthy), old.Fanout, old.Light
 	r.QPS = provisionalShare * efficiency * r.LimitQPS * r.readyShare()
 	if r.LimitQPS >= old.LimitQPS {
 		r.QPS = max(r.QPS, old.QPS)
@@ -158,10 +162,7 @@ const leastPart = 0.5
 // RatedPart returns a rating, in products, as a part of the capacity of the machines that it rests on. It counts
 // capacity as a dispatcher does, at the workload's longest deadline.
 func (s *Settings) RatedPart(r Rating) float64 {
-	capacity, longest := 0.0, time.Duration(0)
-	for _, class := range s.Workload.Classes {
-		longest = max(longest, class.Deadline)
-	}
+	capacity, longest := 0.0, s.Workload.LongestDeadline()
 	for i := range s.Catalog.Types {
 		t := &s.Catalog.Types[i]
 		speed, measured := s.Speeds[t.Name]

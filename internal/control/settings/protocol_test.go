@@ -16,14 +16,13 @@ func TestThePlanHasDispatchersEnoughForTheProtocol(t *testing.T) {
 	for p := range catalog.ProtocolNames {
 		s.SetProtocol(catalog.Protocol(p))
 		s.Dispatchers = 0
-		relay := plan.Relay{Protocol: s.Protocol}
 		enough, err := s.Plan(policy.Default)
-		if left := relay.Rating(plan.Layout{Dispatchers: enough.Dispatchers - 1}, &s.Catalog, &s.Workload); err != nil || left < enough.RatedQPS || enough.RatedQPS < s.DemandQPS {
+		if left := enough.Relay.Rating(plan.Layout{Dispatchers: enough.Dispatchers - 1}, &s.Catalog, &s.Workload); err != nil || left < enough.RatedQPS || enough.RatedQPS < s.DemandQPS {
 			t.Errorf("by %v: %+v, and %v a second once a dispatcher is lost: %v", s.Protocol, enough, left, err)
 		}
 		s.Dispatchers = 2
 		few, err := s.Plan(policy.Default)
-		if want := relay.Rating(plan.Layout{Dispatchers: 2}, &s.Catalog, &s.Workload); err != nil || few.RatedQPS != want || few.MachinesQPS < s.DemandQPS {
+		if want := few.Relay.Rating(plan.Layout{Dispatchers: 2}, &s.Catalog, &s.Workload); err != nil || few.RatedQPS != want || few.MachinesQPS < s.DemandQPS {
 			t.Errorf("by %v on two dispatchers: %+v, want a rating of %v: %v", s.Protocol, few, want, err)
 		}
 	}

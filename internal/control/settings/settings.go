@@ -81,7 +81,7 @@ func (s *Cluster) Plan(policy string) (plan.Plan, error) {
 	if errors.Is(err, plan.ErrNoPool) {
 		err = fmt.Errorf("%s: %w", s.Origin, err)
 	}
-	p.LimitTo(plan.Relay{Protocol: s.Protocol}.Rating(p.Layout, &s.Catalog, &s.Workload))
+	p.LimitTo(p.Relay.Rating(p.Layout, &s.Catalog, &s.Workload))
 	return p, err
 }
 
@@ -133,9 +133,9 @@ func scaleCount(n int, f float64) int {
 	return max(1, int(math.Round(float64(n)*f)))
 }
 
-// DispatcherCores returns the cores that are planned for each dispatcher.
+// DispatcherCores returns the most cores that each dispatcher can use at once.
 func (s *Cluster) DispatcherCores() int {
-	return plan.Relay{Protocol: s.Protocol}.Cores(&s.Catalog, &s.Workload)
+	return plan.Relay{Protocol: s.Protocol}.Threads(&s.Catalog, &s.Workload)
 }
 
 // ZoneOf returns the zone in which the plan puts the dispatcher, registrar or controller with an index.

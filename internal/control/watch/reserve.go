@@ -25,7 +25,7 @@ const (
 	maxShortfall = 0.1
 	// overloadLate is half of the share of admitted queries that may be late in an overload.
 	overloadLate = 0.005
-	// shortOfCPU is how busy a dispatcher must be for that to explain late answers. It is what the planner allows one at most.
+	// shortOfCPU is how busy a dispatcher must be for that to explain late answers.
 	shortOfCPU = 0.4
 )
 
@@ -98,7 +98,7 @@ func (w *Watcher) followMisses(v *View) {
 	// to leave the cells any margin. Those queries then stand for a load at the rating. That is unless the overload itself
 	// has the hosts short of CPU, which no reserve cures.
 	admitted, late := misses.All-refused, min(late, curable-refused-misses.OtherMissed)
-	overloadsMachines := next.Overloaded && rating.MachinesQPS == 0 && sample.Dispatchers.MaxBusy < shortOfCPU
+	overloadsMachines := next.Overloaded && rating.MachinesQPS == 0 && sample.MaxBusy() < shortOfCPU
 	if overloadsMachines && late > overloadLate*admitted && admitted > 0 {
 		next.Queries, next.Missed, next.Spare = admitted, late, r.efficiency*limit/rating.QPS-1
 		next.Overloaded, next.Loaded = false, false

@@ -43,7 +43,7 @@ type Summary struct {
 	plan.Layout
 	Protocol catalog.Protocol `json:"protocol"`
 	// DispatcherCores is the cores planned for each dispatcher, and DispatchersQPS what all of them are rated for.
-	DispatcherCores int     `json:"cores_per_dispatcher"`
+	DispatcherCores float64 `json:"cores_per_dispatcher"`
 	DispatchersQPS  float64 `json:"dispatchers_rated_qps"`
 	// RegistrarBytes is the memory limit that each registrar needs for MostIDs, and RegistrarNeeds says so in words. New sets neither.
 	RegistrarNeeds string         `json:"-"`
@@ -75,14 +75,14 @@ func New(name string, r plan.Request, p plan.Plan, q Quorums) *Summary {
 		BudgetUSD: r.Budget.USD(), BudgetLimitQPS: plan.BudgetLimit(r.Catalog, r.Workload, r.Budget),
 		DemandQPS: r.DemandQPS, Short: p.Short, Layout: p.Layout, Method: p.Method, request: r, plan: p, quorums: q,
 	}
-	s.Protocol, s.DispatcherCores = r.Protocol, r.Relay().Cores(r.Catalog, r.Workload)
-	s.DispatchersQPS = r.Relay().Rating(p.Layout, r.Catalog, r.Workload)
+	cores := plan.CoresFor(r, p)
+	s.Protocol, s.DispatcherCores = r.Protocol, cores.Dispatcher
+	s.DispatchersQPS = p.Relay.Rating(p.Layout, r.Catalog, r.Workload)
 	s.TrafficUSD = p.Traffic.USD()
 	s.MeanSize = r.Workload.MeanSize()
 	s.DelayMS, s.JitterMS = r.Workload.Delay.Milliseconds()
 	s.USDPerBillion = s.perBillion(p)
-	cores := r.Relay().ClusterCores(r.Catalog, r.Workload, p.Dispatchers, q.Registrars+q.Controllers)
-	s.AllIn = catalog.NewAllIn(s.USDPerHour, cores, s.TrafficUSD, s.served(p))
+	s.AllIn = catalog.NewAllIn(s.USDPerHour, cores.Total(p.Dispatchers, q.Registrars+q.Controllers), s.TrafficUSD, s.served(p))
 	s.Zones = placement(&r, &p, q)
 	s.ZoneInsurance = priceZoneInsurance(r, p)
 	if plan.IsBaseline(p.Policy) && r.DemandQPS == 0 {
@@ -129,7 +129,7 @@ func (s *Summary) Page() *chart.Page {
 			{Value: format("%.1f", s.MeanSize), Label: "products in the mean query"},
 			{Value: format("%g ms", s.DelayMS), Label: s.delayLabel()},
 			{Value: format("%d", s.Dispatchers), Label: format("dispatchers, %d of them with machines", s.Cells)},
-			{Value: format("%d", s.Dispatchers*s.DispatcherCores), Label: format("cores for them, rated for %.0f queries a second by %v with TLS", s.DispatchersQPS, s.Protocol)},
+			{Value: format("%g", float64(s.Dispatchers)*s.DispatcherCores), Label: format("cores for them, estimated to be rated for %.0f queries a second by %v with TLS", s.DispatchersQPS, s.Protocol)},
 			{Value: dollars(s.AllIn.TotalUSD), Label: format("an hour all in, with %s for the cores of dispatchers, registrars and controllers, and %s for traffic",
 				dollars(s.AllIn.CoresUSD), dollars(s.AllIn.TrafficUSD))},
 			{Value: format("$%.0f", s.AllIn.PerBillionUSD), Label: "a billion answers, all in"},

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"larkspur/internal/control/plan"
 	"larkspur/lab/scenario"
 )
 
@@ -62,8 +63,9 @@ func TestAPlanPlacesEveryRoleAndPricesTheZoneInsurance(t *testing.T) {
 	if i := summary.ZoneInsurance; i.On || !i.Covered || i.CostUSD < 0.4*p.Price.USD() || i.CostUSD > 0.8*p.Price.USD() {
 		t.Errorf("%+v, for a pool of $%g", i, p.Price.USD())
 	}
-	cores := 3*s.DispatcherCores() + 7
-	want := ((p.Price + p.Traffic).USD() + 0.0425*float64(cores)) / (3000 * 3600) * 1e9
+	each := plan.CoresFor(s.Request("pack"), p)
+	cores := 3*each.Dispatcher + 7*each.Quorum
+	want := ((p.Price + p.Traffic).USD() + 0.0425*cores) / (3000 * 3600) * 1e9
 	if got := summary.AllIn; got.Cores != cores || got.PerBillionUSD < want-0.01 || got.PerBillionUSD > want+0.01 {
 		t.Errorf("%+v, want $%.2f a billion", got, want)
 	}

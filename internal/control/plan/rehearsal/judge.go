@@ -44,7 +44,7 @@ func (a *tally) misses() float64        { return a.missedQueries / max(a.queries
 func (a *tally) productMisses() float64 { return a.missedProducts / max(a.products, 1) }
 
 func newJudge(t *trial, qps float64) *judge {
-	end, deadline := t.queries[len(t.queries)-1].Arrived, longestDeadline(t.cell.Workload)
+	end, deadline := t.queries[len(t.queries)-1].Arrived, t.cell.Workload.LongestDeadline()
 	j := &judge{trial: t, step: shortestStep, types: make([]Usage, len(t.cell.Counts))}
 	j.from, j.to = min(end/3, max(1500*time.Millisecond, 5*deadline)), max(end-deadline, 2*end/3)
 	if t.cell.Minor {

@@ -155,15 +155,7 @@ func (c Cell) Keeps(qps float64) bool {
 
 // ShortestTrial is how long a trial should last, for queues and credit to settle.
 func ShortestTrial(w *catalog.Workload) time.Duration {
-	return max(6*time.Second, 30*longestDeadline(w))
-}
-
-func longestDeadline(w *catalog.Workload) time.Duration {
-	var longest time.Duration
-	for i := range w.Classes {
-		longest = max(longest, w.Classes[i].Deadline)
-	}
-	return longest
+	return max(6*time.Second, 30*w.LongestDeadline())
 }
 
 // spendable returns the catalog with no more credit than a warm-up can spend. With hours of credit, a trial would
@@ -174,7 +166,7 @@ func spendable(c *catalog.Catalog, w *catalog.Workload) *catalog.Catalog {
 	for i := range out.Types {
 		if t := &out.Types[i]; t.Burst != nil {
 			b := *t.Burst
-			b.Credit = min(b.Credit, max(250*time.Millisecond, 2*longestDeadline(w)))
+			b.Credit = min(b.Credit, max(250*time.Millisecond, 2*w.LongestDeadline()))
 			t.Burst = &b
 		}
 	}
