@@ -63,7 +63,7 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 			"The default folder would be lost with the container, and with it the registrar's IDs and its identity", sign)
 	}
 	owner := c.folderOwner()
-	err := c.run(ctx, node.Registrar, 0, func(loop *netloop.Loop) (running, error) {
+	err := c.run(ctx, node.Registrar, registrar.Pace, func(loop *netloop.Loop) (running, error) {
 		keys, err := registrarKeys(int(c.MaxKeys), memory.Limit(), c.Sharing)
 		if err != nil {
 			return running{}, err

@@ -63,6 +63,9 @@ func (s *stage) bootCloud(p *process, _ scenario.Disk) (err error) {
 }
 
 func (s *stage) bootRegistrar(p *process, _ scenario.Disk) error {
+	if s.costs != nil { // where work takes no time, a pace would stand for the length of every turn
+		p.SetPace(registrar.Pace)
+	}
 	_, err := registrar.New(p.Node, registrar.Options{
 		Listen: p.Self().Name, Fresh: s.founds(p), MaxKeys: cmp.Or(s.opts.MaxKeys, registrar.MaxKeys), OnVoting: func() { s.becomeReady(p) },
 	})

@@ -70,6 +70,9 @@ func (c *carry) capacity() float64 {
 	return c.work * c.queries / c.admitted / (c.busy * c.busy)
 }
 
+// isFull reports whether the CPU bounds the cell, so that more machines would be of no use to it.
+func (c *carry) isFull() bool { return c.unfed > 0 && c.busy >= boundsFully }
+
 // summarizeCPU reports on the span since the last summary.
 func (d *Dispatcher) summarizeCPU(span time.Duration) config.CPU {
 	meter, ok := d.env.(node.BusyMeter)

@@ -14,7 +14,7 @@ import (
 // share to the registrars, which answer with the usual share among all of them.
 //
 // The others must be able to carry the machines. So an ejected dispatcher comes back at once if the stalls follow its
-// machines to them, or if most of them reach their concurrency limit, which a dispatcher reports as a share of 1.
+// machines to them, or if most of them reach their concurrency limit or have no CPU for more, which a dispatcher reports as a share of 1.
 
 // hostBackoff sets how long a dispatcher stays ejected. That is long, because each move costs every machine a handshake.
 var hostBackoff = outlier.Rule{Base: 5 * time.Second, Max: 160 * time.Second}
@@ -118,7 +118,7 @@ func (d *Dispatcher) reviewHost(now time.Duration, cellsUsual float64) {
 		h.Readmit(now)
 	}
 	reported := max(h.share, cellsUsual)
-	if d.congestion.Engaged() {
+	if d.congestion.Engaged() || d.congestion.carry.isFull() {
 		reported = 1
 	}
 	d.ingress.Survey().SetStalls(reported, !h.Ejected() && !d.readiness.stopping)

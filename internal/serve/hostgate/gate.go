@@ -7,10 +7,11 @@
 // measured to do it, and corrects that rate so that turns stay near a target length. With D for the cluster's usual deadline:
 //
 //	cost   = time at work / work done × busy             over the last 100 ms
-//	rate   = (D/15 / the last turn's length)^0.2 / cost
+//	target = D/15 × (1 + the refusals' share of the work)
+//	rate   = (target / the last turn's length)^0.2 / cost
 //	debt  += work                                        for each query that is admitted, on its party's account
 //	debt  -= rate × elapsed time                         after each turn, divided among the accounts by weight
-//	limit  = D/2 / cost, or D/8 / cost once the party has had refusals for D
+//	limit  = D/3 / cost, or D/8 / cost once the party has had refusals for D
 //
 // A query is refused if the debts together are at the limit, and its own party owes its share of that.
 //
@@ -40,7 +41,7 @@ import (
 const (
 	// A refusal waits for about three turns, and must reach its caller within a quarter of the deadline.
 	turnDivisor                   = 15
-	burstDivisor, standingDivisor = 2, 8
+	burstDivisor, standingDivisor = 3, 8
 	overdueDivisor                = 6
 )
 
@@ -122,7 +123,7 @@ func (g *Gate) Review(now, worked time.Duration) (owed bool) {
 	if len(g.book.accounts) == 0 {
 		return false
 	}
-	gradient := math.Pow(float64(target)/float64(max(took, target/100)), gain)
+	gradient := math.Pow(float64(target)*(1+g.meter.refusedShare())/float64(max(took, target/100)), gain)
 	g.book.writeOff(now, max(g.turn*Work(gradient*float64(span)/float64(target)), leastTurn))
 	return len(g.book.accounts) > 0
 }
@@ -185,6 +186,7 @@ func (g *Gate) ChargeRefusal(p Party, work Work) {
 	// A flood that can't be left unread would owe without end. Its further refusals count as no work, so they raise the measured cost.
 	if a := g.book.find(p); a == nil || a.owed[refusals] < 2*g.limit(a) {
 		g.meter.inTurn += work
+		g.meter.refused += work
 		g.book.charge(p, refusals, work)
 	}
 }

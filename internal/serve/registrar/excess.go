@@ -29,6 +29,10 @@ const (
 	wholeShare = 1<<16 - 1
 )
 
+// Pace is the least time between a registrar's turns while frames come thick and fast, as when every dispatcher hurries a flood's
+// refusals. A wake-up costs it as much as a few hundred keys.
+const Pace = time.Millisecond
+
 // strain is a registrar's measure of its load.
 type strain struct {
 	// excess is the share of the reservations that reservers are asked not to send, from 0 to 1.
