@@ -105,6 +105,18 @@ func TestAnIDIsNotWonAgainThoughTheBlocksLackItsGateway(t *testing.T) {
 	for name, fault := range map[string]func(*cluster){
 		"they are full":   func(c *cluster) { fill(c); arrive(c) },
 		"they lose power": func(c *cluster) { loseBlocks(c, 1, arrive) },
+		"they lose power as the registrars stop in good order": func(c *cluster) {
+			gateway := c.joinIn("gateway", firstBoot)
+			c.leadAll()
+			loseBlocks(c, 1, func(c *cluster) {
+				c.answer(gateway, 7)
+				c.nodes[gateway].Pause()
+				for i, r := range c.registrars {
+					r.Kill()
+					c.servers[i].Ended()
+				}
+			})
+		},
 		"they stall": func(c *cluster) {
 			gateway := c.joinIn("gateway", firstBoot)
 			loseBlocks(c, 0, func(c *cluster) {

@@ -38,8 +38,9 @@ func (a *archive) restoreList() {
 	for b := range slices.Chunk(list[listHeader:], listedBytes) {
 		o, listed := a.storedOutlet(le.Uint64(b)), readOutletState(b[8:])
 		if !o.ended {
+			// The list may be synced before the last blocks, so its orderly stop doesn't end a doubt that those leave.
+			listed.inDoubt = listed.inDoubt || o.inDoubt || (isNewBoot && !wasStopped)
 			o.outletState, o.hasState = listed, true
-			o.inDoubt = o.inDoubt || (isNewBoot && !wasStopped)
 		}
 	}
 	if isNewBoot && opts.Boot != 0 && host != 0 && host == opts.RebootsAs { // so whatever shared the earlier run's kernel is gone
