@@ -6,9 +6,9 @@
 
 **Fix.** The settings keep the digests of the latest 4,096 versions to leave the list, and the leader looks there before it saves a first digest. The same list now holds what a restore hears of versions that it has yet to list, which had a list of its own.
 
-Two smaller faults were found by reading the same code:
+Two more faults were found in the same code:
 
 - An informant that turned up after a restore replaced the version's digests whole, so it undid an `accept-config` that had been saved since. The operator's words are now joined.
-- Controllers that had restarted together, and might be on old disks, saved a first digest before the registrars had answered. They now wait, as an unconfirmed restore does.
+- Controllers that had restarted together, and might be on old disks, saved a first digest before the registrars had answered. On real processes 249 answers then had an edited command's scores. They now wait, as an unconfirmed restore does.
 
 **Tests.** `TestAVersionThatHasLeftTheListComesBackWithItsConfiguration`, `TestARestoreHearsOfTheConfigurationOfAVersionThatHasLeftTheList`, `TestAWordOnAConfigurationOutlastsALateInformant`, `TestControllersThatMayBeOnOldDisksGiveNoVersionItsFirstConfiguration`.
