@@ -46,6 +46,12 @@ and the search plays 30 s. It isn't `query_time`'s doing: one machine with the s
 With no `query_time` the new code doesn't run. `peak` at scale 0.03 gave the same counts and percentiles before and after, in 2.8 to 3.1 s of CPU
 before and 2.9 to 3.0 s after, three runs each.
 
+## Tenants
+
+Shares were counted in products, so a flood of one-product queries was within its share and took the whole pool: the other tenant had 0.4% in time in
+its worst 10 s. Each query is now charged its work, and that tenant has 100%. The checker still reports such a run, for 88% of the rated *products* in an
+overload where the promise has 97%. No policy could do better, since the machines' time goes on queries.
+
 ## What is approximate
 
 - Work is counted by the type that does most of it. Where types differ in their ratio of query time to product time, admission is a little off for

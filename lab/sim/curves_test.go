@@ -119,3 +119,13 @@ func TestKnownIssueATimeForEachQueryIsFoundUnderALightLoad(t *testing.T) {
 	known.Issue(t, "each batch holds one query, so nothing shows what a second would add")
 	wantNoViolation(t, playTimes(t, "curve: [[1, 3.811], [4000, 47.8]]", sequenceTimes, sequenceSizes, "load: [{at: 0s, qps: 20}, {at: 30s, qps: 20}]"))
 }
+
+// By its products the flood is well within its share. By its queries it would take several such pools.
+func TestAFloodOfTinyQueriesPaysForEachQuerysTime(t *testing.T) {
+	t.Parallel()
+	r := playTimes(t, sequenceTimes, sequenceTimes, sequenceSizes, `tenants: [{name: a, weight: 1, traffic: 1}, {name: b, weight: 1, traffic: 0}],
+  load: [{at: 0s, rated: 0.4}, {at: 15s, rated: 0.4}], events: [{at: 2s, flood: {tenant: b, qps: 3000, deadline: 60ms, sizes: [[1, 1]], for: 12s}}]`)
+	if share := r.Tenants["a"].InTimeShare; share < 0.99 {
+		t.Errorf("the other tenant had %.1f%% in time", 100*share)
+	}
+}

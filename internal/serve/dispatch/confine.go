@@ -110,13 +110,16 @@ func (q *query) billSender(now time.Duration) {
 // weight returns the products that a query counts for. One that goes whole pays for a batch's fixed time, as the mean query does.
 func (q *query) weight() float64 {
 	for _, v := range q.d.policy.ofModel(q) {
-		if !v.model.Real || v.track != q.track || len(v.machines) == 0 {
+		if v.track != q.track || len(v.machines) == 0 {
 			continue
 		}
-		w, products := v.machines[0], float64(q.Size)
+		w, products := v.machines[0], v.work(q.Size)
+		if !v.model.Real {
+			return products
+		}
 		if t := w.machine.Type; v.takesWhole(q) {
 			mean := v.workload.MeanSize()
-			products = mean * float64(t.Curve.Time(q.Size)) / float64(t.Curve.Time(int(mean)))
+			products = mean * float64(t.Time(q.Size, 1)) / float64(t.Time(int(mean), 1))
 		}
 		slotRate := w.weight / float64(w.machine.Type.Slots) * share.RatedPart(q.d.snapshot)
 		return products + q.party.Failures.Waste(q.Arrived).Seconds()*slotRate

@@ -42,3 +42,11 @@ func (w *worker) profileOf(h *holding) *catalog.Type { return cmp.Or(h.stretched
 func (w *worker) predict(h *holding, products int) time.Duration {
 	return match.Scale(w.profileOf(h).Time(products, 1), w.machine.Slowness())
 }
+
+// work returns the machine time of a query, in products of the version's mean query. The version must have a machine.
+func (v *version) work(products int) float64 {
+	if t := v.machines[0].machine.Type; t.QueryTime > 0 {
+		return t.Work(products, v.workload.MeanSize())
+	}
+	return float64(products)
+}
