@@ -64,7 +64,7 @@ func Measure(ctx context.Context, s Server, o Options) (t catalog.Type, err erro
 	}
 	t.Slots = o.Slots
 	if t.Slots == 0 {
-		t.Slots, err = p.bestSlots(ctx, p.usual(crowded, rough.Max()))
+		t.Slots, err = p.bestSlots(ctx, p.usual(crowded, rough.Max()), rough)
 		if err != nil {
 			return t, err
 		}

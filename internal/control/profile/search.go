@@ -20,9 +20,11 @@ const (
 	// Past that size, batches double while that scores sizeGain times as many products a second, until one takes usefulBatch.
 	sizeGain, usefulBatch = 1.05, 100 * time.Millisecond
 
-	// Slots double, up to mostSlots, while that scores slotGain times as many products a second. A smaller gain isn't worth batches
-	// that take nearly twice as long. The fewest slots that give enoughShare of that rate are then chosen.
-	mostSlots, slotGain, enoughShare = 64, 1.15, 0.96
+	// Slots double, up to mostSlots, while that scores slotGain times as many products a second. The fewest slots that give enoughShare
+	// of that rate are then chosen. A second slot on one core gains a little too, by hiding the worker's time, but it nearly doubles each
+	// batch's. Only a machine that scores UsualLargest products within quickBatch can afford that, so it takes any quickGain.
+	mostSlots, slotGain, enoughShare = 64, 1.5, 0.96
+	quickBatch, quickGain            = 4 * time.Millisecond, 1.15
 	// Slots and queries are tried with batches of about trialBatch, which a busy machine has under a deadline of some tens of milliseconds.
 	trialBatch = 8 * time.Millisecond
 
@@ -139,8 +141,8 @@ func (p *profiler) crowded(ctx context.Context, products int) (Batch, error) {
 	return b, nil
 }
 
-// bestSlots returns the number of batches that the server should run side by side.
-func (p *profiler) bestSlots(ctx context.Context, b Batch) (enough int, err error) {
+// bestSlots returns the number of batches that the server should run side by side, given its curve with one.
+func (p *profiler) bestSlots(ctx context.Context, b Batch, rough catalog.Curve) (enough int, err error) {
 	p.Progress("finding the best number of slots")
 	gain := func(from, to int) (float64, error) {
 		times, err := p.typical(ctx, trial{b, from}, trial{b, to})
@@ -149,12 +151,15 @@ func (p *profiler) bestSlots(ctx context.Context, b Batch) (enough int, err erro
 		}
 		return float64(to) / float64(from) * times[0].Seconds() / times[1].Seconds(), nil
 	}
-	best, more := 1, 1.0
+	best, more, worthwhile := 1, 1.0, slotGain
+	if rough.Time(UsualLargest) <= quickBatch {
+		worthwhile = quickGain
+	}
 	for ; best < mostSlots; best *= 2 {
 		more, err = gain(best, 2*best)
 		if err != nil {
 			return 0, err
-		} else if more < slotGain {
+		} else if more < worthwhile {
 			break
 		}
 	}

@@ -19,6 +19,7 @@ import (
 type server struct {
 	instances                     int
 	perCall, perQuery, perProduct time.Duration
+	way                           time.Duration // to the server and back, during which a call holds its slot and no instance
 	noise                         float64
 	wake                          time.Duration // added to the first call of each instance in a run
 	mostProducts, mostOpen        int           // it fails calls past these, unless they are 0
@@ -52,7 +53,7 @@ func (s *server) Run(_ context.Context, b profile.Batch, slots, calls int) ([]pr
 		if s.slowdown != nil {
 			took *= s.slowdown(slotFree[0])
 		}
-		done[i] = profile.Call{Started: slotFree[0], Finished: max(slotFree[0], instanceFree[0]) + time.Duration(took)}
+		done[i] = profile.Call{Started: slotFree[0], Finished: max(slotFree[0]+s.way, instanceFree[0]) + time.Duration(took)}
 		slotFree[0], instanceFree[0] = done[i].Finished, done[i].Finished
 		slices.Sort(slotFree)
 		slices.Sort(instanceFree)
@@ -121,6 +122,15 @@ func TestSlotsThatOnlyQueueAddNothingToALimit(t *testing.T) {
 	got, _, err := s.measure(t, 1, 4)
 	if took := got.Curve.Time(1000); err != nil || (took-4*s.time(1000, 1)).Abs() > ms {
 		t.Errorf("four slots share one instance, and 1,000 products take %v: %v", took, err)
+	}
+}
+
+func TestOnlyAQuickMachineGetsASlotThatHidesTheWayToItsServer(t *testing.T) {
+	for perProduct, want := range map[time.Duration]int{10 * us: 1, us / 2: 2} {
+		got, _, err := server{instances: 1, perCall: ms / 2, perProduct: perProduct, way: 2 * ms}.measure(t, 1, 0)
+		if err != nil || got.Slots != want {
+			t.Errorf("at %v a product, it has %d slots: %v", perProduct, got.Slots, err)
+		}
 	}
 }
 
