@@ -132,7 +132,7 @@ func (p *profiler) timeRounds(ctx context.Context, all []series, slots int) erro
 			if round%2 == 1 {
 				i = len(all) - 1 - i // or the smallest would always follow the largest, and pay for its garbage
 			}
-			times, err := p.steady(ctx, all[i].Batch, slots, expected[i])
+			times, err := p.steady(ctx, all[i].Batch, slots, 1, expected[i])
 			if err != nil {
 				return err
 			}

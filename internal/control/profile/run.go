@@ -50,15 +50,17 @@ const (
 )
 
 // steady runs batches back to back in every slot, lets the server rest, and returns how long those held their slots that ran while the
-// machine was fully busy, in nanoseconds. expected is about how long each takes, or 0 if that is unknown.
-func (p *profiler) steady(ctx context.Context, b Batch, slots int, expected time.Duration) ([]float64, error) {
+// machine was fully busy, in nanoseconds. It times at least leastWaves of them in each slot. expected is about how long each takes,
+// or 0 if that is unknown.
+func (p *profiler) steady(ctx context.Context, b Batch, slots, leastWaves int, expected time.Duration) ([]float64, error) {
 	waves := 1
 	if expected > 0 {
 		waves = min(mostWaves, 1+int(warmUp/expected))
 	}
 	// Where slots outnumber a server's instances, batches wait in a fixed pattern, so each run enters that pattern at another point.
+	// Its last batches only keep the other slots busy.
 	p.runs++
-	first, timed, last := waves*slots+rand.New(rand.NewPCG(p.runs, 0)).IntN(slots), waves*slots, slots-1 // the last only keep the other slots busy
+	first, timed, last := waves*slots+rand.New(rand.NewPCG(p.runs, 0)).IntN(slots), max(waves, leastWaves)*slots, slots-1
 	if slots == 1 && p.warmsItself > 0 && expected >= p.warmsItself {
 		first = 0
 	}

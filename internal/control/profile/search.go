@@ -25,6 +25,8 @@ const (
 	// batch's. Only a machine that scores UsualLargest products within quickBatch can afford that, so it takes any quickGain.
 	mostSlots, slotGain, enoughShare = 64, 1.5, 0.96
 	quickBatch, quickGain            = 4 * time.Millisecond, 1.15
+	// Slots that outnumber the instances wait in a pattern, which patternWaves batches in each slot even out.
+	patternWaves = 3
 	// Slots and queries are tried with batches of about trialBatch, which a busy machine has under a deadline of some tens of milliseconds.
 	trialBatch = 8 * time.Millisecond
 
@@ -49,7 +51,7 @@ func (p *profiler) typical(ctx context.Context, trials ...trial) ([]time.Duratio
 	runs, times := make([][]float64, len(trials)), make([]time.Duration, len(trials))
 	for range p.tries() {
 		for i, t := range trials {
-			took, err := p.steady(ctx, t.Batch, t.slots, times[i])
+			took, err := p.steady(ctx, t.Batch, t.slots, min(t.slots, patternWaves), times[i])
 			if err != nil {
 				return nil, err
 			}
@@ -62,7 +64,7 @@ func (p *profiler) typical(ctx context.Context, trials ...trial) ([]time.Duratio
 
 // survives is for a trial that has failed, where a smaller one has passed. It returns nil if that is a limit of the server's, which still works.
 func (p *profiler) survives(ctx context.Context, failure error, passed trial, flag string) error {
-	if _, err := p.steady(ctx, passed.Batch, passed.slots, 0); err != nil {
+	if _, err := p.steady(ctx, passed.Batch, passed.slots, 1, 0); err != nil {
 		return fmt.Errorf("%w. The server has stopped working since: restart it, and set %s to keep within its limits", failure, flag)
 	}
 	p.Progress(fmt.Sprintf("the server has a limit, which the profile stays under: %v", failure))
