@@ -33,12 +33,12 @@ tenth again for 40 s. The three figures are at the end of each: **light, loaded,
 
 | machines, and what their catalog has wrong | the pace alone | with a cap | shape, with no cap | chosen: both |
 | --- | --- | --- | --- | --- |
-| 4 sequence, no `query_time` | 5.13, 0.48, 5.10 | 5.13, 0.91, 3.84 | 1.04, 0.98, 0.98 | 0.92, 0.97, 0.97 |
-| 4 sequence, `query_time` folded into the curve | 0.97, 0.85, 0.97 | 0.97, 0.85, 0.97 | 0.82, 0.89, 0.89 | 0.72, 0.88, 0.98 |
+| 4 sequence, no `query_time` | 5.13, 0.48, 5.10 | 5.13, 0.91, 3.84 | 1.04, 0.98, 0.98 | 0.91, 0.96, 0.96 |
+| 4 sequence, `query_time` folded into the curve | 0.97, 0.85, 0.97 | 0.97, 0.85, 0.97 | 0.82, 0.89, 0.89 | 0.72, 0.88, 0.97 |
 | 1 fast, small batches 2.3 times too long | 1.80, 0.98, 1.78 | 0.98, 0.98, 0.98 | 0.98, 0.98, 0.98 | 0.97, 0.97, 0.97 |
 | 1 fast, all too long, small ones most | 1.22, 0.97, 1.20 | 0.66, 0.96, 0.96 | 1.05, 0.98, 0.98 | 0.85, 0.97, 0.97 |
-| 1 fast, small ones a third | 0.58, 0.93, 0.57 | 0.58, 0.93, 0.58 | 0.92, 0.98, 0.98 | 0.92, 0.98, 0.98 |
-| 1 fast, large ones 0.6 | 1.32, 1.00, 1.32 | 1.32, 1.00, 1.33 | 1.03, 0.97, 0.97 | 1.03, 0.97, 0.97 |
+| 1 fast, small ones a third | 0.58, 0.93, 0.57 | 0.58, 0.93, 0.58 | 0.92, 0.98, 0.98 | 0.86, 0.97, 0.97 |
+| 1 fast, large ones 0.6 | 1.32, 1.00, 1.32 | 1.32, 1.00, 1.33 | 1.03, 0.97, 0.97 | 1.03, 0.98, 0.98 |
 | 1 fast, large ones twice too long | 0.68, 0.92, 0.68 | 0.49, 0.93, 0.67 | 0.92, 0.98, 1.01 | 0.84, 0.97, 0.97 |
 | 4 accelerators, small ones 2.3 times too long | 1.26, 0.85, 1.25 | 0.67, 0.85, 0.88 | 1.49, 0.90, 0.90 | 0.68, 0.91, 0.91 |
 | 4 accelerators, all 1.5 times too long | 0.72, 0.72, 0.72 | 0.43, 0.72, 0.72 | 0.90, 0.90, 0.90 | 0.57, 0.88, 0.88 |
@@ -47,7 +47,7 @@ tenth again for 40 s. The three figures are at the end of each: **light, loaded,
 The **cap** says that a type is rated above its catalog only as far as a machine has shown, and that a correction takes no credit for sizes it hasn't seen.
 Without it one row is at 1.49. Its price is a low rating for a machine that is quicker than listed, until load comes.
 
-Over 41 wrong catalogs on 1 to 30 machines, the rating was 0.88 to 0.98 when loaded and 0.88 to 0.98 afterwards. With a load of 1.3, another seed and the
+Over 41 wrong catalogs on 1 to 30 machines, the rating was 0.88 to 0.99 when loaded and the same afterwards. With a load of 1.3, another seed and the
 28 of them on up to 4 machines, it was 0.85 to 0.98. The matcher gains too: the first row had 72% in time, and has 100%.
 
 On real processes, a server that sleeps for a fast machine's curve had a profile from a very busy host, with small batches at 5 ms for a real 1.
@@ -75,6 +75,9 @@ rated for 445 at a load of 150. Now it was rated for 58 there, and for 47 to 53 
   passed for a curve 30% too short. With each batch used once, 18 runs of it made no correction.
 - **That batches would always come to undo a correction.** Machines that started 15 times slow were learned so, and then refused every 60 ms query for good, with no
   batch to show their recovery. The leader now drops measured times that leave a type idle while its queries are missed.
+- **That any lasting slowness was the profile's.** A real DCN on a busy host was twice as slow while nearly idle, as its core had to wake for each batch. That was
+  learned as its curve, and the rehearsal of so small a pool fell to 4 queries a second, where it held about 200. Slowness is now saved only from machines that are at least
+  half busy, and is otherwise left to the speed. The same run then gave 119 to 171, against 134 to 176 with the pace alone.
 
 ## Not built
 
@@ -86,5 +89,6 @@ rated for 445 at a load of 150. Now it was rated for 58 there, and for 47 to 53 
 
 ## What is left
 
-A catalog that is too hopeful about batches which the load hasn't brought is believed. One sequence machine with no `query_time` stayed at 3.65 under a light load,
-since no batch held two queries. The first second or two of a real load then misses queries. Crowding has been tested only on made-up batches.
+A catalog that is too hopeful about batches which the load hasn't brought is believed. One sequence machine with no `query_time` stayed at 3.7 under a light load,
+since no batch held two queries. The first second or two of a real load then misses queries. Crowding has been shown only on made-up batches. The runs with a load of 1.3, and those on the
+fast server and the sequence model, came before the rule for idle machines.

@@ -69,7 +69,14 @@ func (e *Estimator) Correct(now time.Duration) *catalog.Correction {
 	best := ev.best(prior)
 	e.crowd = best.crowd
 	mean, median := e.level(best)
-	wrongLevel := e.offset.lasts(now, median)
+	// A server that is mostly idle is often slow for that alone, while its core wakes and its caches fill. Such slowness is left to the
+	// type's speed, which follows it within seconds.
+	warm := e.working >= e.idle
+	if !warm {
+		slowness, _ := e.level(prior)
+		mean /= max(1, slowness)
+	}
+	wrongLevel := e.offset.lasts(now, median, warm)
 	if !wrongLevel && (best == prior || ev.effect(best, prior) < e.schedule.leastEffect(now)) {
 		return nil
 	}
@@ -148,18 +155,18 @@ type offset struct {
 }
 
 // lasts takes the level of one fit, and reports whether it has been off for long enough.
-func (o *offset) lasts(now time.Duration, level float64) bool {
+func (o *offset) lasts(now time.Duration, level float64, warm bool) bool {
 	side := 0
 	switch {
 	case level < 1/minOffset:
 		side = -1
-	case level > minOffset && !o.matched:
+	case level > minOffset && warm && !o.matched:
 		side = 1
 	}
 	if side != o.side {
 		o.side, o.since = side, now
 	}
-	o.matched = o.matched || side <= 0
+	o.matched = o.matched || level <= minOffset
 	return side != 0 && now-o.since >= routine
 }
 

@@ -70,7 +70,8 @@ type pair struct {
 type Trail struct {
 	marks       [trailLength]mark
 	first, size int
-	grew        bool // with the latest batch
+	grew        bool          // with the latest batch
+	ended       time.Duration // the latest of its batches
 }
 
 // mark is a sample on a Trail. The logarithms are kept so that each is taken once.
@@ -132,6 +133,8 @@ type Estimator struct {
 	offset    offset
 	// products and parts are running means over the batches.
 	products, parts float64
+	// So are the seconds for which a batch ran, and for which its machine was idle before it.
+	working, idle float64
 }
 
 // NewEstimator starts from a type's profile.
@@ -164,8 +167,13 @@ func (e *Estimator) Observe(t *Trail, b Batch, noise float64) {
 	for t.size > 0 && t.mark(0).at < b.Ended-maxGap {
 		t.dropOldest()
 	}
+	if t.ended > 0 {
+		e.idle += (max(0, b.Ended-b.Took-t.ended).Seconds() - e.idle) / levelBatches
+		e.working += (took - e.working) / levelBatches
+	}
+	t.ended = max(t.ended, b.Ended)
 	if t.jumped(&m, noise) {
-		*t = Trail{} // without this batch, which may have met a stall
+		t.size = 0 // without this batch, which may have met a stall
 	} else if earlier, paired := t.add(m); paired {
 		e.keep(pair{earlier, m.sample, b.Ended})
 	}

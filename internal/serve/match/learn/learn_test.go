@@ -108,6 +108,16 @@ func TestQuickSmallBatchesSayNothingOfLargeOnes(t *testing.T) {
 	}
 }
 
+// The machines idle for most of each 20 ms under the light load.
+func TestAMachineThatIsSlowOnlyWhileIdleKeepsItsProfile(t *testing.T) {
+	c := newCell(kind(2, 40, 0), kind(2, 40, 0), 1, 1)
+	c.pace = 2
+	c.play(time.Minute, 1, 3, 1)
+	if c.corrections > 0 {
+		t.Errorf("it was corrected to %v", c.profile)
+	}
+}
+
 // A slowdown changes the sizes too, at the same moment.
 func TestARightProfileStandsThroughNoiseStallsAndSlowdowns(t *testing.T) {
 	for seed := range uint64(24) {
