@@ -90,6 +90,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [registrar-identities](registrar-identities.md) | A replaced registrar votes only on a proof that the old one can't, or on the operator's word | stands |
 | [silent-gateways](silent-gateways.md) | A gateway's or proxy's last IDs are kept until there is proof that its answers can't leave | stands |
 | [one-owner-for-a-query](one-owner-for-a-query.md) | One stage owns each query's ID, deadline and outcome for every protocol, and cells know no IDs | stands |
+| [smaller-registrars-design](smaller-registrars-design.md) | Old IDs become 80-bit fingerprints, a restart copies from a bookmark, and timed IDs are refused under a floor | a design, attacked on paper and not yet built |
 
 ## Transport and stock protocols
 
