@@ -7,15 +7,12 @@ package lifetime
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/fnv"
 	"os"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/container"
 )
@@ -33,9 +30,6 @@ type Slot struct {
 
 // SlotBytes is the size of an encoded Slot.
 const SlotBytes = 32
-
-// maxLocks bounds the search for a free lock, among processes that claim under one name.
-const maxLocks = 1024
 
 // Follows reports whether the process in this slot proves that the one in the earlier slot has ended.
 func (s Slot) Follows(earlier Slot) bool {
@@ -86,21 +80,11 @@ func claim(name string) (s Slot, socket int) {
 	if err != nil {
 		return s, -1
 	}
-	socket, err = unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return s, -1
+	lock, socket := takeLock(name)
+	if socket >= 0 {
+		s.Lock = hash(fmt.Sprint(s.Boot, network, lock))
 	}
-	for i := range maxLocks {
-		lock := fmt.Sprintf("@larkspur/%x/%d", hash(name), i)
-		if err := unix.Bind(socket, &unix.SockaddrUnix{Name: lock}); err == nil { // it never listens, so nothing can connect
-			s.Lock = hash(fmt.Sprint(s.Boot, network, lock))
-			return s, socket
-		} else if !errors.Is(err, unix.EADDRINUSE) {
-			break
-		}
-	}
-	_ = unix.Close(socket)
-	return s, -1
+	return s, socket
 }
 
 // Host tells this host from others, and outlasts its reboots. A Pod keeps its own name on any node, so the chart gives it the node's.
