@@ -17,7 +17,7 @@ const (
 	// UsualLargest is a size that every curve reaches, if the model takes it within slowBatch or is still gaining by its batches.
 	UsualLargest = 1000
 	slowBatch    = 250 * time.Millisecond
-	// Past that size, batches double while that scores sizeGain times as many products a second, until one takes usefulBatch.
+	// Past that size and trialBatch, batches double while that scores sizeGain times as many products a second, until one takes usefulBatch.
 	sizeGain, usefulBatch = 1.05, 100 * time.Millisecond
 
 	// Slots double, up to mostSlots, while that scores slotGain times as many products a second. The fewest slots that give enoughShare
@@ -98,7 +98,7 @@ func (p *profiler) roughCurve(ctx context.Context) (rough catalog.Curve, err err
 		took := times[0]
 		rough = append(rough, catalog.Point{Products: n, Time: took})
 		gained := rough.Rate(n) > sizeGain*best
-		if gained || n <= UsualLargest || p.Exactly {
+		if gained || n <= UsualLargest || took <= trialBatch || p.Exactly {
 			useful, best = len(rough), max(best, rough.Rate(n))
 		}
 		isSlow := (!gained && took > slowBatch) || (n >= UsualLargest && took > usefulBatch)
