@@ -78,6 +78,9 @@ rated for 445 at a load of 150. Now it was rated for 58 there, and for 47 to 53 
 - **That any lasting slowness was the profile's.** A real DCN on a busy host was twice as slow while nearly idle, as its core had to wake for each batch. That was
   learned as its curve, and the rehearsal of so small a pool fell to 4 queries a second, where it held about 200. Slowness is now saved only from machines that are at least
   half busy, and is otherwise left to the speed. The same run then gave 119 to 171, against 134 to 176 with the pace alone.
+- **That a dispatcher's open batches are the machine's busy slots.** A server with two instances was listed with three slots, on a host so short of CPU that one batch
+  was mostly on its way. The other two ran at full speed, that passed for three, and a pool that held 31,600 a second was rated for 62,400 and then 44,700. Busy
+  slots are now counted from the times at which batches ran.
 
 ## Not built
 

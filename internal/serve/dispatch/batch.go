@@ -25,7 +25,6 @@ type batch struct {
 	sent      time.Duration
 	products  int
 	takes     time.Duration // as predicted
-	busySlots int           // of its machine as it was sent, its own included
 	predicted time.Duration // its end
 	parts     []match.Part  // none in a probe
 	// hedgeAt is when it is hedged if it is still open, or node.Never.
@@ -169,7 +168,7 @@ func (w *worker) send(now time.Duration, b *batch, frame *wire.Batch) {
 	m := w.machine
 	b.machine, b.sent, b.hedged = m, now, false
 	b.ticket = m.BookAs(w.profileOf(b.holding), now, b.products, len(frame.Parts))
-	b.takes, b.busySlots = m.LastTakes(), w.busySlots()
+	b.takes = m.LastTakes()
 	frame.ID, frame.Sent, frame.FlushDelay, frame.Notes = b.id, now, m.FlushDelay, m.Notes(now)
 	frame.Version = b.holding.key
 	frame.Send(w.conn)

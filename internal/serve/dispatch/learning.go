@@ -12,6 +12,7 @@ import (
 type learning struct {
 	estimator *learn.Estimator // which all the cell's machines of its type share
 	trail     learn.Trail
+	overlaps  learn.Overlaps
 }
 
 // startLearning follows a change of the machine's profile.
@@ -27,19 +28,17 @@ func (w *worker) startLearning(now time.Duration) {
 	w.learning.estimator.Adopt(t, now)
 }
 
-// busySlots returns how many of the machine's slots have a batch.
-func (w *worker) busySlots() int { return min(w.machine.InFlight(), w.machine.Type.Slots) }
-
-// learnFrom takes a batch that has just been scored, and is still open. Real models that share a machine differ from its type's
+// learnFrom takes a batch that has just been scored. Real models that share a machine differ from its type's
 // profile, each in its own way, and their workers measure that: see costing.go.
 func (w *worker) learnFrom(b *batch, started, finished time.Duration) {
 	m := w.machine
 	if b.machine != m || (w.config.Shared && w.config.Model.Real) || m.Loading(finished) || m.PrefersSizes() {
 		return
 	}
-	w.learning.estimator.Observe(&w.learning.trail, learn.Batch{
-		Products: b.products, Queries: len(b.parts), Busy: float64(b.busySlots+w.busySlots()) / 2, Took: finished - started, Ended: finished,
-	}, m.Noise())
+	l, ran := &w.learning, learn.Batch{Products: b.products, Queries: len(b.parts), Took: finished - started, Ended: finished}
+	if earlier, ready := l.overlaps.Add(ran, m.Type.Slots); ready {
+		l.estimator.Observe(&l.trail, earlier, m.Noise())
+	}
 }
 
 // reportLearning adds to a summary what each type has shown. A fit holds the loop up for a moment, so only one is made.

@@ -168,7 +168,7 @@ func (e *Estimator) Observe(t *Trail, b Batch, noise float64) {
 		t.dropOldest()
 	}
 	if t.ended > 0 {
-		e.idle += (max(0, b.Ended-b.Took-t.ended).Seconds() - e.idle) / levelBatches
+		e.idle += (max(0, b.started()-t.ended).Seconds() - e.idle) / levelBatches
 		e.working += (took - e.working) / levelBatches
 	}
 	t.ended = max(t.ended, b.Ended)

@@ -164,3 +164,16 @@ func TestSlotsThatCompeteAreJudgedAsIfAllWereBusy(t *testing.T) {
 		t.Errorf("with all slots busy it would be %.2f times as slow, and the profile is off %.2f times", crowding, c.errorAt(10))
 	}
 }
+
+func TestBusySlotsAreCountedByWhenBatchesRan(t *testing.T) {
+	const ms = time.Millisecond
+	for gap, want := range map[time.Duration]float64{4 * ms: 3, 6 * ms: 2, 20 * ms: 1} { // between batches of 12 ms
+		var o learn.Overlaps
+		for i := range time.Duration(20) {
+			b, ready := o.Add(learn.Batch{Took: 12 * ms, Ended: time.Second + i*gap}, 3)
+			if i > 10 && (!ready || math.Abs(b.Busy-want) > 1e-9) {
+				t.Fatalf("with a batch every %v, %v slots were busy, want %v", gap, b.Busy, want)
+			}
+		}
+	}
+}
