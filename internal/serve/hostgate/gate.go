@@ -7,8 +7,7 @@
 // measured to do it, and corrects that rate so that turns stay near a target length. With D for the cluster's usual deadline:
 //
 //	cost   = time at work / work done × busy             over the last 100 ms
-//	target = D/15 × (1 + the refusals' share of the work)
-//	rate   = (target / the last turn's length)^0.2 / cost
+//	rate   = (D/25 / the last turn's length)^0.2 / cost
 //	debt  += work                                        for each query that is admitted, on its party's account
 //	debt  -= rate × elapsed time                         after each turn, divided among the accounts by weight
 //	limit  = D/3 / cost, or D/8 / cost once the party has had refusals for D
@@ -16,7 +15,7 @@
 // A query is refused if the debts together are at the limit, and its own party owes its share of that.
 //
 // For example, with D = 60 ms and queries that take 50 µs, 20,000 a second are written off. A loop that is offered fewer builds no debt,
-// and a flooded one admits that many in turns of 4 ms. If its host turns twice as slow, the turns lengthen, the measured cost doubles,
+// and a flooded one admits that many in turns of 2.4 ms. If its host turns twice as slow, the turns lengthen, the measured cost doubles,
 // and it admits 10,000. When the flood ends, the debt is gone within D/8.
 //
 // The two limits are those of CoDel as servers use it: a burst, such as the one after a stall, is served whole, while a standing queue
@@ -39,8 +38,8 @@ import (
 
 // These divide the usual deadline.
 const (
-	// A refusal waits for about three turns, and must reach its caller within a quarter of the deadline.
-	turnDivisor                   = 15
+	// A refusal waits for about four turns, and must reach its caller within a quarter of the deadline.
+	turnDivisor                   = 25
 	burstDivisor, standingDivisor = 3, 8
 	overdueDivisor                = 6
 )
@@ -123,7 +122,7 @@ func (g *Gate) Review(now, worked time.Duration) (owed bool) {
 	if len(g.book.accounts) == 0 {
 		return false
 	}
-	gradient := math.Pow(float64(target)*(1+g.meter.refusedShare())/float64(max(took, target/100)), gain)
+	gradient := math.Pow(float64(target)/float64(max(took, target/100)), gain)
 	g.book.writeOff(now, max(g.turn*Work(gradient*float64(span)/float64(target)), leastTurn))
 	return len(g.book.accounts) > 0
 }
@@ -186,7 +185,6 @@ func (g *Gate) ChargeRefusal(p Party, work Work) {
 	// A flood that can't be left unread would owe without end. Its further refusals count as no work, so they raise the measured cost.
 	if a := g.book.find(p); a == nil || a.owed[refusals] < 2*g.limit(a) {
 		g.meter.inTurn += work
-		g.meter.refused += work
 		g.book.charge(p, refusals, work)
 	}
 }

@@ -35,8 +35,8 @@ type meter struct {
 	worked time.Duration // the loop's total, at the last review
 	inTurn Work          // since then
 	// These are sums whose terms fade in costMemory.
-	work, refused Work    // the second is part of the first
-	atWork        float64 // nanoseconds
+	work   Work
+	atWork float64 // nanoseconds
 	// busy is the share of the time at work, over busyMemory.
 	busy float64
 }
@@ -51,7 +51,6 @@ func (m *meter) review(span, worked time.Duration) (took time.Duration) {
 		span := float64(atWork + idle)
 		kept := math.Exp(-span / float64(costMemory))
 		m.work, m.atWork, m.inTurn = m.work*Work(kept)+m.inTurn, m.atWork*kept+float64(atWork), 0
-		m.refused *= Work(kept)
 		m.busy += (float64(atWork)/span - m.busy) * -math.Expm1(-span/float64(busyMemory))
 	}
 	return took
@@ -65,6 +64,3 @@ func (m *meter) fitsIn(span time.Duration) Work {
 	}
 	return unlimited
 }
-
-// refusedShare returns the refusals' part of the work.
-func (m *meter) refusedShare() float64 { return min(float64(m.refused/max(m.work, 1)), 1) }
