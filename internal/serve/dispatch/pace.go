@@ -3,7 +3,6 @@ package dispatch
 import (
 	"time"
 
-	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 )
 
@@ -36,15 +35,4 @@ func (d *Dispatcher) pacingLoad() float64 {
 		return c.hosts.Load
 	}
 	return 0
-}
-
-// spareIfRefused is call.Ready for a query that has no scores. Its reply is due at once. But a flood's refusals would cause a write to
-// every client in every turn, so on hosts that are short of CPU, a refusal waits for company until its query is an eighth of its
-// deadline old. That leaves another eighth for its way back.
-func (q *query) spareIfRefused(now time.Duration) time.Duration {
-	const holdDivisor = 8 // as in package ingress
-	if causes[q.cause].outcome != wire.Overloaded || !q.d.congestion.strained() || q.client.gateway {
-		return 0
-	}
-	return max(q.limit-holdDivisor*(now-q.Arrived), 0)
 }

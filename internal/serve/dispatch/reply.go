@@ -9,11 +9,11 @@ import (
 )
 
 // Ready returns the shorter of the time that a scored query has taken, and the time that it has left. The second counts twice,
-// unless the hosts stall and have CPU to spare. For any other outcome, see spareIfRefused.
+// unless the hosts stall and have CPU to spare. Any other outcome is due at once.
 func (c *call) Ready(now time.Duration) (spare time.Duration) {
 	c.record.Ready(now - c.Arrived)
 	if c.cause != scored {
-		return (*query)(c).spareIfRefused(now)
+		return 0
 	}
 	left := c.Deadline - now
 	if h := c.d.congestion.hosts; h.Jitter <= c.d.share(health.MaxAllowance) || h.Load >= 0.5 {

@@ -67,7 +67,8 @@ func (c *conn) Defers() bool {
 	}
 	f := c.front
 	now, flooder := f.loop.Now(), c.flooding.refused.party()
-	if now-c.flooding.readAt < f.g.state.Load().usualDeadline() && !(f.gate.MayRefuse(flooder) && f.g.gate.MayRefuse(flooder)) {
+	mayRefuse := f.gate.MayRefuse(flooder) && f.g.gate.MayRefuse(flooder)
+	if !mayRefuse && now-c.flooding.readAt < f.g.state.Load().usualDeadline() {
 		return true
 	}
 	c.flooding.readAt = now

@@ -74,7 +74,7 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 	q, now, dated := &j.Query, f.env.Now(), !j.sending.date.IsZero()
 	f.pauses.notice(now)
 	j.started = now
-	f.lag.took(j)
+	f.lag.took()
 	f.review(now)
 	j.forwarder, q.Due, q.Back = f, now-age, j.trip.wayBack(f.lag.margin(q.Deadline), q.Deadline)
 	q.Sent = now - age - max(j.arrived.Sub(j.sentAfter), 0)

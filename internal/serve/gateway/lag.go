@@ -19,22 +19,16 @@ const (
 // lag measures the mean time for which a query waits on this host: for its front to read it, for the backend's loop to take it, and
 // for its front to answer it. Only waited may be called off the backend's loop.
 type lag struct {
-	waitNS        atomic.Int64 // since the last review
-	queries, shed int
-	shedMuch      bool // over a tenth, at the last review
-	reviewed      time.Duration
-	smooth        time.Duration // a running average
+	waitNS   atomic.Int64 // since the last review
+	queries  int
+	reviewed time.Duration
+	smooth   time.Duration // a running average
 }
 
 func (l *lag) waited(d time.Duration) { l.waitNS.Add(int64(d)) }
 
 // took counts a job that has reached the loop.
-func (l *lag) took(j *Job) {
-	l.queries++
-	if j.Shed != nil {
-		l.shed++
-	}
-}
+func (l *lag) took() { l.queries++ }
 
 // review returns the lag since the last review, if one is due.
 func (l *lag) review(now, usual time.Duration) (latest time.Duration, due bool) {
@@ -46,11 +40,7 @@ func (l *lag) review(now, usual time.Duration) (latest time.Duration, due bool) 
 		latest = time.Duration(waited / int64(l.queries))
 	}
 	allowFor := min(latest, usual/marginDivisor)
-	l.shedMuch = l.shed > l.queries/10
-	if l.shedMuch { // lag then comes in bursts, and the machines have time to spare
-		allowFor = max(allowFor, usual/marginDivisor-wayBack)
-	}
-	l.reviewed, l.queries, l.shed = now, 0, 0
+	l.reviewed, l.queries = now, 0
 	l.smooth += (allowFor - l.smooth) / 8
 	return latest, true
 }

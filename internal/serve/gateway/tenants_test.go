@@ -21,34 +21,38 @@ func withTenants() (g *Gateway, web, partner *tenant) {
 	return g, g.tenants.all[1], g.tenants.all[2]
 }
 
+// A turn has time for 200 small queries, and web sends 100. Partner's flood of three times as much must get just the rest.
 func TestTheTenantOverItsShareOfCPUIsShed(t *testing.T) {
-	const turns = 2000
+	const turns, readToRefuse = 2000, 4 << 10
 	for name, flood := range map[string]struct{ queries, bytes int64 }{"many small": {300, 0}, "a few large": {10, 475_000}} {
 		g, web, partner := withTenants()
 		g.state.Store(&State{Deadline: usualDeadline})
 		c := &conn{front: &front{g: g, gate: hostgate.New()}, listener: new(listener), http1: true}
-		// A turn has time for half of what they ask for.
 		each, now := c.front.gate.TurnLength()/200, time.Duration(0)
-		offer := func(owner *tenant, queries, bytes int64) {
+		offer := func(owner *tenant, queries, bytes int64) (work hostgate.Work) {
 			for range queries {
-				if !c.sheds(owner, bytes, 0) {
+				if read := min(bytes, readToRefuse); c.sheds(owner, read, 0) {
+					work += hostgate.Refusal(read)
+				} else {
 					c.charge(owner, bytes, 0, usualDeadline)
-					now += time.Duration(hostgate.Query(bytes, 0) * hostgate.Work(each))
+					work += hostgate.Query(bytes, 0)
 				}
 			}
+			now += time.Duration(work * hostgate.Work(each))
+			return work
 		}
+		var partners hostgate.Work
 		for turn := range 2 * turns {
 			if turn == turns { // the gate has measured the loop by now
-				web.refused.Store(0)
-				partner.refused.Store(0)
+				partners = 0
 			}
-			offer(partner, flood.queries, flood.bytes)
+			partners += offer(partner, flood.queries, flood.bytes)
 			offer(web, 100, 0)
 			c.front.gate.Review(now, now)
 			g.gate.Review(now, 0)
 		}
-		if shed := float64(partner.refused.Load()) / float64(turns*flood.queries); web.refused.Load() != 0 || math.Abs(shed-2.0/3) > 0.05 {
-			t.Errorf("with %s queries, web has %d shed and partner %.2f", name, web.refused.Load(), shed)
+		if inATurn := float64(partners) / turns; web.refused.Load() != 0 || math.Abs(inATurn-100) > 3 {
+			t.Errorf("with %s queries, web has %d shed, and partner takes the time of %.1f in a turn", name, web.refused.Load(), inATurn)
 		}
 	}
 }

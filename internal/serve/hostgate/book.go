@@ -107,10 +107,13 @@ func (b *book) writeOff(now time.Duration, amount Work) {
 	}
 }
 
-// pay writes off less than all that the account owes. Its refusals get up to half, and more only if its queries leave that. So a flood's
+// refusalsShare is high because a flood that needs more is left unread, and its callers then get no answer at all.
+const refusalsShare = 0.75
+
+// pay writes off less than all that the account owes. Its refusals get up to refusalsShare, and more only if its queries leave that. So a flood's
 // refusals come out of its own share, and never take all of it. Urgent queries go before patient ones.
 func (a *account) pay(amount Work) {
-	forQueries := min(amount-min(a.owed[refusals], amount/2), a.owed[urgent]+a.owed[patient])
+	forQueries := min(amount-min(a.owed[refusals], amount*refusalsShare), a.owed[urgent]+a.owed[patient])
 	forUrgent := min(forQueries, a.owed[urgent])
 	a.owed[refusals] = max(a.owed[refusals]-(amount-forQueries), 0)
 	a.owed[urgent] -= forUrgent

@@ -22,7 +22,7 @@
 // is kept short. The factor busy, which is the share of the last 20 ms that the loop was at work, allows for batching: a loop that is
 // half idle pays for many small turns, and its queries would cost about half as much if it were full.
 //
-// Refusals take CPU too. They go on the same account, and may take up to half of what is written off it. Past that,
+// Refusals take CPU too. They go on the same account, and may take up to three quarters of what is written off it. Past that,
 // Gate.MayRefuse says that a party's flood is not even worth reading.
 //
 // journal/the-hosts-gate.md has the measurements, and the designs that lost.

@@ -195,7 +195,7 @@ func TestOnlyAFloodThatIsTooLargeToRefuseIsLeftUnread(t *testing.T) {
 		flood, other := newSender(1, 0.5, load*l.limit()), newSender(2, 0.5, 100)
 		l.run(time.Second, flood, other)
 		l.run(time.Second, flood, other)
-		if (flood.unread > 0) != want || float64(flood.admitted) < 0.45*l.limit() || other.unread+other.refused > 0 {
+		if (flood.unread > 0) != want || float64(flood.admitted) < 0.22*l.limit() || other.unread+other.refused > 0 {
 			t.Errorf("at %v times the limit: the flood had %+v, and the other %+v", load, *flood, *other)
 		}
 	}
