@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"gonum.org/v1/gonum/stat"
@@ -37,7 +38,7 @@ const (
 	cachedShare = 0.6
 )
 
-// tries is the number of runs whose median decides a step of a search.
+// tries is the number of runs whose quickest decides a step of a search.
 func (p *profiler) tries() int { return min(5, p.Repeats) }
 
 // trial is a run's batch and slots.
@@ -46,8 +47,9 @@ type trial struct {
 	slots int
 }
 
-// typical returns the median time of a batch in each trial. The trials take turns, so that a slow spell of the host falls on all alike.
-func (p *profiler) typical(ctx context.Context, trials ...trial) ([]time.Duration, error) {
+// quickest returns a batch's mean time in each trial's quickest run. A busy host only ever adds time, and adds most where the server
+// waits to be woken, so a mean or a median would favour more slots. The trials take turns, so that a slow spell falls on all alike.
+func (p *profiler) quickest(ctx context.Context, trials ...trial) ([]time.Duration, error) {
 	runs, times := make([][]float64, len(trials)), make([]time.Duration, len(trials))
 	for range p.tries() {
 		for i, t := range trials {
@@ -56,7 +58,7 @@ func (p *profiler) typical(ctx context.Context, trials ...trial) ([]time.Duratio
 				return nil, err
 			}
 			runs[i] = append(runs[i], stat.Mean(took, nil))
-			times[i] = time.Duration(median(runs[i]))
+			times[i] = time.Duration(slices.Min(runs[i]))
 		}
 	}
 	return times, nil
@@ -89,7 +91,7 @@ func (p *profiler) roughCurve(ctx context.Context) (rough catalog.Curve, err err
 	p.Progress("finding the largest useful batch")
 	useful, best := 0, 0.0 // how many of the sizes so far are of use, and their best rate
 	for _, n := range ladder(p.Largest) {
-		times, err := p.typical(ctx, trial{fewestQueries(n), 1})
+		times, err := p.quickest(ctx, trial{fewestQueries(n), 1})
 		if err != nil && (len(rough) == 0 || p.Exactly) {
 			return nil, err
 		} else if err != nil {
@@ -117,7 +119,7 @@ func (p *profiler) smallest(ctx context.Context, largest int) (int, error) {
 	fresh := fewestQueries(min(p.NewFrom, largest))
 	repeated := fresh
 	repeated.Repeated = true
-	times, err := p.typical(ctx, trial{fresh, 1}, trial{repeated, 1})
+	times, err := p.quickest(ctx, trial{fresh, 1}, trial{repeated, 1})
 	if err != nil || times[1].Seconds() > cachedShare*times[0].Seconds() {
 		return 1, err
 	}
@@ -131,7 +133,7 @@ func (p *profiler) crowded(ctx context.Context, products int) (Batch, error) {
 	few, most := trial{b, 1}, min(products, max(mostQueries, products/smallQuery))
 	for !p.Whole && b.Queries < most {
 		more := Batch{Products: products, Queries: min(most, 4*b.Queries)}
-		times, err := p.typical(ctx, few, trial{more, 1})
+		times, err := p.quickest(ctx, few, trial{more, 1})
 		if err != nil {
 			return b, p.survives(ctx, err, few, "--largest")
 		}
@@ -147,7 +149,7 @@ func (p *profiler) crowded(ctx context.Context, products int) (Batch, error) {
 func (p *profiler) bestSlots(ctx context.Context, b Batch, rough catalog.Curve) (enough int, err error) {
 	p.Progress("finding the best number of slots")
 	gain := func(from, to int) (float64, error) {
-		times, err := p.typical(ctx, trial{b, from}, trial{b, to})
+		times, err := p.quickest(ctx, trial{b, from}, trial{b, to})
 		if err != nil {
 			return 0, p.survives(ctx, fmt.Errorf("with %d slots, %w", max(from, to), err), trial{b, 1}, "--slots")
 		}
