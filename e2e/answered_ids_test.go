@@ -50,7 +50,7 @@ func TestTheIDsOfAProxyThatRunsOrHasLeftComeFree(t *testing.T) {
 	}
 	expectDuplicates("at first")
 
-	c.signal(syscall.SIGSTOP) // or up would end the cluster with its registrars
+	c.pause() // or up would end the cluster with its registrars
 	defer c.signal(syscall.SIGCONT)
 	commands, pids := c.family(), c.processes("registrar")
 	for _, pid := range pids {

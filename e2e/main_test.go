@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -121,6 +122,18 @@ func (u user) start(args ...string) *command {
 }
 
 func (c *command) signal(s syscall.Signal) { _ = c.cmd.Process.Signal(s) } // it may have ended
+
+// pause returns once every thread has stopped. On a busy host, they run on for a while after the signal has been sent.
+func (c *command) pause() {
+	c.signal(syscall.SIGSTOP)
+	c.await("the process to stop", func() bool {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", c.cmd.Process.Pid))
+		return !slices.ContainsFunc(threads, func(path string) bool {
+			status, _ := os.ReadFile(path)
+			return !strings.Contains(string(status), "State:\tT")
+		})
+	})
+}
 
 func (u user) await(what string, ok func() bool) {
 	u.Helper()

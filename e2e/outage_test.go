@@ -69,7 +69,10 @@ func (c cluster) inferURL() string {
 }
 
 func (c cluster) infer(body string) int {
-	code, _ := statusAndText(http.Post(c.inferURL(), "", strings.NewReader(body))) //nolint:bodyclose // statusAndText closes it
+	code, text := statusAndText(http.Post(c.inferURL(), "", strings.NewReader(body))) //nolint:bodyclose // statusAndText closes it
+	if code == 0 {
+		c.Log("a query got no status:", text)
+	}
 	return code
 }
 
