@@ -80,7 +80,9 @@ rated for 445 at a load of 150. Now it was rated for 58 there, and for 47 to 53 
   half busy, and is otherwise left to the speed. The same run then gave 119 to 171, against 134 to 176 with the pace alone.
 - **That a dispatcher's open batches are the machine's busy slots.** A server with two instances was listed with three slots, on a host so short of CPU that one batch
   was mostly on its way. The other two ran at full speed, that passed for three, and a pool that held 31,600 a second was rated for 62,400 and then 44,700. Busy
-  slots are now counted from the times at which batches ran.
+  slots are now counted from the times at which batches ran. A like run was then rated for 25,500 while it held 24,000, but for 33,600 after an overload that
+  starved the host, by a correction. So the cap now bounds corrections that are made under a light load. Bounding all of them gave 26,400
+  there, but left one simulated machine that was quicker than listed at 0.71. The final rule has not been run on real processes.
 
 ## Not built
 
@@ -93,5 +95,5 @@ rated for 445 at a load of 150. Now it was rated for 58 there, and for 47 to 53 
 ## What is left
 
 A catalog that is too hopeful about batches which the load hasn't brought is believed. One sequence machine with no `query_time` stayed at 3.7 under a light load,
-since no batch held two queries. The first second or two of a real load then misses queries. Crowding has been shown only on made-up batches. The runs with a load of 1.3, and those on the
-fast server and the sequence model, came before the rule for idle machines.
+since no batch held two queries. The first second or two of a real load then misses queries. Crowding has been shown only on made-up batches. The figures under "Results" came before the last
+changes under "Wrong guesses", after which the 28 on up to 4 machines were at 0.84 to 1.00, loaded and afterwards.

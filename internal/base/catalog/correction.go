@@ -19,6 +19,8 @@ type Correction struct {
 	QueryTime time.Duration `json:"query_time,omitempty"`
 	// Seen is the largest batch that it rests on. Past that its curve is a guess.
 	Seen int `json:"seen"`
+	// Light says that it was made under a load whose batches were far smaller than that.
+	Light bool `json:"light,omitempty"`
 }
 
 // Fingerprint is a hash of the type's slots and times.

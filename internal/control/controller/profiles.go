@@ -10,12 +10,16 @@ import (
 // that are of a profile which stands, and holds each to what its machines have shown.
 func (l *leader) followProfiles(d *store.Draft, sample observe.Sample) {
 	for _, name := range sets.Sorted(sample.Corrections) {
-		if !d.Correct(name, sample.Corrections[name]) {
+		c, listed := sample.Corrections[name], d.Settings().Catalog.Find(name)
+		if listed == nil {
+			continue
+		}
+		inUse := d.Settings().Corrected(listed)
+		if !c.Corrects(&inUse) || !d.Correct(name, observe.WithinShown(c, listed, &inUse, d.Settings().WorkloadOn(name), sample.Shown[name])) {
 			continue
 		}
 		delete(sample.Speeds, name)
 		l.gauges.speeds.Forget(name)
-		listed := d.Settings().Catalog.Find(name)
 		d.Note("%s", observe.DescribeCorrection(listed, new(d.Settings().Corrected(listed))))
 	}
 	l.reopenTypes(d, sample)

@@ -11,20 +11,36 @@ import (
 //
 // A speed is measured on the batches that the load brings, and a light load brings small ones. That they are quick says nothing of
 // full ones. So a type is rated for more than both its profile and the catalog say only as far as a machine has shown, in products a
-// second. A full batch takes about half of the deadline.
+// second.
 func MostSpeed(listed, inUse *catalog.Type, w *catalog.Workload, shown float64) float64 {
+	return max(1, max(shown, fullRate(listed, w))/fullRate(inUse, w))
+}
+
+// fullRate returns the products a second of a machine that runs full batches, which take about half of the deadline.
+func fullRate(t *catalog.Type, w *catalog.Workload) float64 {
 	var longest time.Duration
 	for _, class := range w.Classes {
 		longest = max(longest, class.Deadline)
 	}
 	size := w.MeanSize()
-	rate := func(t *catalog.Type) float64 {
-		if t.Whole {
-			return float64(t.Slots) * size / t.Time(int(size), 1).Seconds()
-		}
-		return t.Limit(max(longest/2, t.Quickest()), size) / t.SustainedShare()
+	if t.Whole {
+		return float64(t.Slots) * size / t.Time(int(size), 1).Seconds()
 	}
-	return max(1, max(shown, rate(listed))/rate(inUse))
+	return t.Limit(max(longest/2, t.CurveFor(size).Quickest().Time), size) / t.SustainedShare()
+}
+
+// WithinShown returns a correction that, if it was made under a light load, gains no more on the profile in use than MostSpeed allows.
+// It ties small batches to large ones through measurements that may be minutes old, so on a noisy host it can promise what no machine has done.
+func WithinShown(c catalog.Correction, listed, inUse *catalog.Type, w *catalog.Workload, shown float64) catalog.Correction {
+	const slack = 1.05 // batches are seldom quite full, so what they have shown is a little under the limit
+	c = c.Cautious(listed, inUse)
+	excess := fullRate(new(inUse.Corrected(&c)), w) / fullRate(inUse, w) / MostSpeed(listed, inUse, w, slack*shown)
+	if !c.Light || excess <= 1 {
+		return c
+	}
+	c.QueryTime = time.Duration(excess * float64(c.QueryTime))
+	c.Curve = c.Curve.Costing(excess, 1)
+	return c
 }
 
 // DescribeCorrection tells an operator how a type's machines differ from the catalog.

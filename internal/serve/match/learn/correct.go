@@ -16,6 +16,8 @@ const (
 	minEffect, largeEffect, keptCorrections = 0.08, 0.25, 2
 	// So is a profile that is off by minOffset times at every size. See offset.
 	minOffset = 1.2
+	// A load is light if its mean batch is under lightShare of the largest that has been seen.
+	lightShare = 0.2
 
 	// A fit takes under a millisecond. One is due soonAfter the last if there are pairs of a new kind, and otherwise after routine.
 	soonAfter, routine = time.Second, 8 * time.Second
@@ -80,7 +82,12 @@ func (e *Estimator) Correct(now time.Duration) *catalog.Correction {
 	if !wrongLevel && (best == prior || ev.effect(best, prior) < e.schedule.leastEffect(now)) {
 		return nil
 	}
-	return best.correction(mean, ev.largestSeen(best, e.partSize()))
+	c, latest := best.correction(mean, ev.largestSeen(best, e.partSize())), 0.0
+	for _, s := range e.latest {
+		latest += float64(s.products) / levelBatches
+	}
+	c.Light = latest < lightShare*float64(c.Seen)
+	return c
 }
 
 // best returns the model that the pairs call for, which is the prior itself unless they show it wrong.
