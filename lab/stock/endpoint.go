@@ -41,6 +41,7 @@ func (e *endpoint) dial(ctx context.Context) (net.Conn, error) {
 	// would use up their ports, and every dial would then search them all.
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		_ = tcp.SetLinger(0) // it fails only if the socket is closed
+		socket = newRawConn(tcp)
 	}
 	return e.wrap(socket), nil
 }
