@@ -22,7 +22,6 @@ import (
 	"larkspur/lab/proc"
 	"larkspur/lab/reference"
 	result "larkspur/lab/report"
-	"larkspur/lab/scenario"
 )
 
 const (
@@ -46,7 +45,7 @@ type Options struct {
 	Hosts  int
 	// Credentials is a folder. Without one, the cluster gets new credentials.
 	Credentials string
-	Pack        int
+	Pack        int  // the most machines in a worker process; 0 leaves that to choosePacks
 	Scatter     bool // see host.Fleet
 	Generators  int  // 0 chooses by the load
 	// Outside names a file that lists, by the end of the run, the faults that someone else caused.
@@ -55,6 +54,8 @@ type Options struct {
 	WitnessIdle time.Duration
 	// Up is called when an idle play's first pool serves. The cluster then runs until the context ends.
 	Up func(admin.Target) error
+
+	packCores float64 // as in host.Carry
 }
 
 // Run is a finished play.
@@ -76,6 +77,7 @@ func Play(ctx context.Context, opts Options) (*Run, error) {
 	if err := opts.check(); err != nil {
 		return nil, err
 	}
+	opts.choosePacks(runtime.GOMAXPROCS(0))
 	if err := opts.checkThreads(proc.ThreadLimits(os.DirFS("/"))); err != nil {
 		return nil, err
 	}
@@ -197,15 +199,6 @@ func (o *Options) check() error {
 	}
 	_, err := readOutside(o.Outside, time.Now())
 	return err
-}
-
-func needsOwnProcess(e scenario.Event) bool {
-	paused := e.Pause != nil && e.Pause.Role == node.Worker
-	parted := e.Partition != nil && e.Partition.Role == node.Worker
-	restarted := e.Restart != nil && e.Restart.Role == node.Worker
-	namesWorkers := paused || parted || restarted
-	silencesZone := e.LoseZone != nil && e.LoseZone.Silent
-	return namesWorkers || e.Noise != nil || silencesZone
 }
 
 // counts is the number of processes in each role but the workers'.

@@ -98,7 +98,7 @@ func (c *cluster) lay() error {
 	c.carrying, c.laid = map[*host.Remote]bool{}, c.env.Now()
 	for i, cores := range l.workerCores {
 		if cores > 0 {
-			c.carries[c.crew.Remotes[i]] = &host.Carry{Cores: cores, Pack: c.opts.Pack}
+			c.carries[c.crew.Remotes[i]] = &host.Carry{Cores: cores, Pack: c.opts.Pack, PackCores: c.opts.packCores}
 		}
 	}
 	left := 0

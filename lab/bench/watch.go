@@ -49,7 +49,9 @@ func (c *cluster) checkJoined() {
 
 // describeLayout notes how the cluster differs from one host with a process for each machine.
 func (c *cluster) describeLayout() {
-	if c.opts.Pack > 1 {
+	if c.opts.packCores > 0 {
+		c.notes = append(c.notes, "packed: machines share worker processes, to spare this host; --pack 1 gives each its own")
+	} else if c.opts.Pack > 1 {
 		c.notes = append(c.notes, fmt.Sprintf("packed: up to %d machines in each worker process", c.opts.Pack))
 	}
 	if c.opts.Listen == "" {

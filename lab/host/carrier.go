@@ -2,7 +2,6 @@ package host
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"path/filepath"
 	"runtime"
@@ -41,12 +40,6 @@ type carried struct {
 	spec *machine.Spec
 	end  time.Duration // of its notice, or Never
 	pack *pack         // nil unless it is running in one
-}
-
-// pack is a process that runs many machines.
-type pack struct {
-	*child
-	machines map[string]bool
 }
 
 func newCarrier(a *Agent, carry Carry) *carrier {
@@ -158,9 +151,9 @@ func (c *carrier) boot(name string, announce bool) bool {
 	early := c.early[name]
 	delete(c.early, name)
 	switch {
-	case c.Pack > 1 && !m.spec.Type.HasServer(): // a pack only simulates
-		m.pack = c.roomyPack()
-		m.pack.machines[name] = true
+	case c.mayPack(m.spec):
+		m.pack = c.roomyPack(m.spec)
+		m.pack.machines[name] = m.spec
 		m.pack.send(machine.Order{Machine: name, Boot: m.spec})
 	case early != nil && !early.asked:
 		early.onExit = nil
@@ -197,39 +190,4 @@ func (c *carrier) warn(m *carried) {
 		line, _ := json.Marshal(machine.Order{Machine: m.spec.Name, Warn: new(max(m.end-c.agent.env.Now(), 0))})
 		c.act(Act{Node: m.spec.Name, Line: line})
 	}
-}
-
-// act is Agent.act for a machine, which may be in a pack. There it takes orders, and can be killed, but nothing else.
-func (c *carrier) act(act Act) {
-	switch m := c.machines[act.Node]; {
-	case m.pack == nil:
-		c.agent.act(act)
-	case act.Signal == Kill:
-		m.pack.send(machine.Order{Machine: act.Node, Kill: true})
-		c.unpack(act.Node, "")
-	case act.Line != nil:
-		m.pack.Send(act.Line)
-	}
-}
-
-func (c *carrier) unpack(name, crash string) {
-	delete(c.machines[name].pack.machines, name)
-	c.machines[name].pack = nil
-	c.agent.tell(Event{Node: node.Peer{Role: node.Worker, Name: name}, Exited: true, Crash: crash})
-}
-
-func (c *carrier) roomyPack() *pack {
-	if i := slices.IndexFunc(c.packs, func(p *pack) bool { return len(p.machines) < c.Pack }); i >= 0 {
-		return c.packs[i]
-	}
-	c.lastPack++
-	p := &pack{c.spawn(node.Peer{Role: node.Worker, Name: fmt.Sprintf("pack.%d", c.lastPack)}, "--pack", false), map[string]bool{}}
-	p.onExit = func(crash string) {
-		c.packs = slices.DeleteFunc(c.packs, func(q *pack) bool { return q == p })
-		for name := range p.machines {
-			c.unpack(name, crash)
-		}
-	}
-	c.packs = append(c.packs, p)
-	return p
 }

@@ -36,6 +36,8 @@ type Carry struct {
 	Cores float64 `json:"cores"` // that workers may use
 	// Pack is the most machines in one process. With 0 or 1, each has its own.
 	Pack int `json:"pack,omitempty"`
+	// PackCores, if set, also ends a pack before its machines, all working flat out, would need more cores than this.
+	PackCores float64 `json:"pack_cores,omitempty"`
 }
 
 // Start starts a role. A worker can only be started again, as the cloud last started it.
