@@ -108,7 +108,7 @@ func Play(ctx context.Context, opts Options) (*Run, error) {
 	defer loop.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &cluster{ctx: ctx, env: loop, opts: &opts, members: map[string]*member{}}
+	c := &cluster{ctx: ctx, env: loop, opts: &opts, members: map[string]*member{}, accounts: map[time.Duration]*leaderAccount{}}
 	c.crew, err = host.NewCrew(loop, host.CrewOptions{
 		Listen: cmp.Or(opts.Listen, "127.0.0.1:0"), Hosts: opts.Hosts, Build: opts.Agent.Build, Joined: c.joined, Event: c.event,
 	})
@@ -170,6 +170,7 @@ func (c *cluster) conclude(o *play.Outcome) *Run {
 		}
 	}
 	c.noteStockLimits()
+	c.noteDispatchersCauses(o.Zero)
 	usage := c.meter.summary(o.Zero)
 	return &Run{o, usage, c.meter.writes(o), c.notes}
 }

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/admin"
 	"larkspur/lab/host"
+	"larkspur/lab/misses"
 	"larkspur/lab/noise"
 	"larkspur/lab/play"
 	result "larkspur/lab/report"
@@ -42,6 +43,7 @@ type cluster struct {
 	crossed  uint64 // bytes between zones
 
 	witnesses witnesses
+	accounts  map[time.Duration]*leaderAccount // of each run by stock callers, by its time 0
 }
 
 // member is one node, through all its processes.
@@ -51,9 +53,10 @@ type member struct {
 	machineType string
 	zone        string
 	alive       bool
-	successor   bool          // it replaced another, so no copy of its disk was taken
-	fallen      bool          // it ended unasked
-	born        time.Duration // when a worker first started
+	successor   bool            // it replaced another, so no copy of its disk was taken
+	fallen      bool            // it ended unasked
+	born        time.Duration   // when a worker first started
+	scraped     *misses.Reading // the latest of a controller's metrics
 
 	onListen, onReady, onExit func()
 	waiting                   []func(*answer, error) // for the answers to its orders

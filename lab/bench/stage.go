@@ -185,6 +185,9 @@ func (c *cluster) Ledger(done func([]cloud.Entry, time.Duration, error)) {
 // Offer implements play.Stage.
 func (c *cluster) Offer(o play.Offer, done func([]play.Part, error)) {
 	c.meter.follow(o)
+	if c.stock() {
+		done = c.followHops(o, done)
+	}
 	parts := make([]play.Part, len(c.roles[node.Client]))
 	all := newGathering(len(parts), func(err error) { done(parts, err) })
 	for i, m := range c.roles[node.Client] {

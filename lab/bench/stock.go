@@ -41,7 +41,6 @@ func (c *cluster) noteStockLimits() {
 	if !c.stock() {
 		return
 	}
-	c.notes = append(c.notes, "stock clients are sent no timings, so each miss has the usual cause for its outcome")
 	if slices.ContainsFunc(c.opts.Play.Scenario.Events, func(e scenario.Event) bool { return e.Noise != nil && e.Noise.Delay > 0 }) {
 		c.notes = append(c.notes, "the noise's delay was not played between stock clients and gateways")
 	}

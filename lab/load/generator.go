@@ -53,6 +53,7 @@ type Generator struct {
 	seats     []seat
 	routers   []sender
 	subsets   bool // there are more dispatchers than a small client uses
+	stock     bool // its routers are stock callers
 	timer     node.Timer
 	rand      *rand.Rand
 
@@ -74,7 +75,7 @@ func New(env node.Env, o Options) *Generator {
 func newGenerator(env node.Env, o Options, connect func(route.Options) sender) *Generator {
 	g := &Generator{
 		env: env, realEvery: uint64(max(1, o.RealEvery)), seats: seatsFor(o.Scenario, o.Share, max(1, o.Shares)),
-		salt: env.Rand().Uint64(), rand: rand.New(rand.NewPCG(o.Scenario.Seed, uint64(o.Share))), misses: misses.NewCounter(),
+		salt: env.Rand().Uint64(), rand: rand.New(rand.NewPCG(o.Scenario.Seed, uint64(o.Share))), misses: misses.NewCounter(false),
 		subsets: len(o.Dispatchers) > config.MinSubset,
 	}
 	g.reference = o.Reference
@@ -100,7 +101,8 @@ func (g *Generator) Ready() bool {
 // Every row goes to sink before done is called. After that another run may be played, with the same clients.
 func (g *Generator) Play(run *record.Run, zero time.Duration, sink record.Sink, done func()) {
 	g.run = newPlaying(run, g.seats, zero, sink, done)
-	g.misses, g.scoredBy = g.run.misses, map[string]uint64{}
+	g.misses, g.scoredBy = misses.NewCounter(g.stock), map[string]uint64{}
+	g.run.misses = g.misses
 	g.timer.Set(g.env.Now())
 }
 

@@ -69,7 +69,7 @@ type resends struct {
 func newPlaying(run *record.Run, seats []seat, zero time.Duration, sink record.Sink, done func()) *playing {
 	p := &playing{
 		zero: zero, end: run.End(), sink: sink, done: done, schedule: newSchedules(run, seats), shoppers: newZipf(run.Scenario.Shoppers),
-		open: ring{slots: make([]open, 64)}, twins: map[uint64]*twin{}, misses: misses.NewCounter(),
+		open: ring{slots: make([]open, 64)}, twins: map[uint64]*twin{},
 		versions: versionsOf(run.Scenario), callers: run.Callers(),
 	}
 	for _, e := range run.Scenario.Events {

@@ -55,6 +55,7 @@ func NewStock(env node.Env, o Options, so stock.Options) (*Generator, error) {
 		}
 	}
 	g = newGenerator(env, o, func(ro route.Options) sender { return callers[ro.Token] })
+	g.stock = true
 	return g, nil
 }
 

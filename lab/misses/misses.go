@@ -1,6 +1,7 @@
 // Package misses counts, at a load generator, why each missed query was missed, and times the hops of a sample.
 //
 // The client decides what is a miss, so the counts add up to a report's. The dispatcher's wire.Timing gives the cause.
+// Stock callers get no timings, so their misses go by outcome, and a bench takes their hops from the leader: see ReadMetrics.
 package misses
 
 import (
@@ -72,6 +73,7 @@ const timingTimeout = 10 * time.Second
 
 // Counter pairs one generator's rows with the dispatchers' timings.
 type Counter struct {
+	untimed bool // no timing will ever come
 	seconds Seconds
 	next    wire.Timing // the latest to come, which is usually that of the next reply
 	// expired has the rows that were refused as deadline-exceeded before their timings came, by ID.
@@ -79,8 +81,10 @@ type Counter struct {
 	swept   time.Duration
 }
 
-// NewCounter returns an empty counter.
-func NewCounter() *Counter { return &Counter{expired: map[uint64]record.Query{}} }
+// NewCounter returns an empty counter. Untimed says that the queries go by stock callers, to which dispatchers send no timings.
+func NewCounter(untimed bool) *Counter {
+	return &Counter{untimed: untimed, expired: map[uint64]record.Query{}}
+}
 
 // Timing takes a dispatcher's account of a query.
 func (c *Counter) Timing(t *wire.Timing) {
@@ -96,7 +100,7 @@ func (c *Counter) Timing(t *wire.Timing) {
 
 // Ended takes the first row of a query.
 func (c *Counter) Ended(q *record.Query) {
-	switch fromDispatcher := q.Flags&record.Local == 0 && q.Outcome != record.Unanswered; {
+	switch fromDispatcher := q.Flags&record.Local == 0 && q.Outcome != record.Unanswered && !c.untimed; {
 	case fromDispatcher && c.next.Key == q.ID:
 		c.count(q, &c.next)
 	case fromDispatcher && q.Outcome == wire.DeadlineExceeded:
@@ -141,7 +145,7 @@ func (c *Counter) count(q *record.Query, t *wire.Timing) {
 	if q.InTime() {
 		return
 	}
-	cause := causeOf(q, t)
+	cause := c.causeOf(q, t)
 	counts.Dispatchers.Count(q.Dispatcher, cause, 1)
 	if t != nil && len(t.Machine) > 0 && cause == t.Miss.String() {
 		counts.Machines.Count(string(t.Machine), cause, 1)
@@ -157,7 +161,7 @@ func wayBack(q *record.Query, t *wire.Timing) time.Duration {
 	return max(0, left)
 }
 
-func causeOf(q *record.Query, t *wire.Timing) string {
+func (c *Counter) causeOf(q *record.Query, t *wire.Timing) string {
 	switch {
 	case q.Outcome == record.Unanswered || q.Took > 2*q.Deadline:
 		return Unanswered
@@ -169,6 +173,8 @@ func causeOf(q *record.Query, t *wire.Timing) string {
 		return ClientEnded
 	case q.Outcome == wire.Duplicate || q.Outcome == wire.Invalid:
 		return Rejected
+	case c.untimed:
+		return byOutcome[q.Outcome]
 	case t == nil || t.Miss == wire.NoMiss:
 		return untold[q.Outcome].String()
 	case t.Miss == wire.MissToDispatcher && 2*q.Sent > t.Hops[wire.HopToDispatcher]:
@@ -184,4 +190,10 @@ var untold = [wire.Outcomes]wire.Miss{
 	wire.DeadlineExceeded: wire.MissMachineLost, // the dispatcher was still waiting for the machine
 	wire.Unavailable:      wire.MissDispatcherFull,
 	wire.ModelError:       wire.MissModelFailed,
+}
+
+// byOutcome names a stock caller's misses. It says how they ended, and doesn't guess why.
+var byOutcome = [wire.Outcomes]string{
+	wire.Predicted: "late", wire.Overloaded: "refused", wire.DeadlineExceeded: "expired", wire.Unavailable: "unavailable",
+	wire.ModelError: wire.MissModelFailed.String(),
 }
