@@ -86,12 +86,8 @@ func Play(ctx context.Context, opts Options) (*Run, error) {
 		return nil, err
 	}
 	defer func() { _ = os.RemoveAll(scratch) }()
-	opts.Dir = cmp.Or(opts.Dir, scratch)
-	if opts.Credentials == "" {
-		opts.Credentials = filepath.Join(scratch, "credentials")
-		if err := auth.Generate(opts.Credentials); err != nil {
-			return nil, err
-		}
+	if err := opts.fillFolders(scratch); err != nil {
+		return nil, err
 	}
 	if len(opts.Play.Scenario.Tenants) > 0 && !opts.Play.Idle {
 		// The load generators hold the client token too, and derive the same tokens from it.
@@ -115,7 +111,7 @@ func Play(ctx context.Context, opts Options) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.meter = meter{env: loop, crew: c.crew, runs: map[time.Duration]*readings{}, last: map[*host.Remote]*host.Reply{}}
+	c.meter = newMeter(loop, c.crew)
 	if opts.Listen == "" {
 		stop, err := opts.startAgent(c.crew.Addr, func(err error) { loop.Post(func() { c.player.Fail(err) }) })
 		if err != nil {
@@ -124,6 +120,24 @@ func Play(ctx context.Context, opts Options) (*Run, error) {
 		defer stop()
 	}
 	return c.run(loop, cancel)
+}
+
+// fillFolders puts the run's folder and new credentials in a scratch folder, unless they were given.
+func (o *Options) fillFolders(scratch string) error {
+	o.Dir = cmp.Or(o.Dir, scratch)
+	if o.Credentials != "" {
+		return nil
+	}
+	o.Credentials = filepath.Join(scratch, "credentials")
+	return auth.Generate(o.Credentials)
+}
+
+// dismiss tells the hosts that the run is over, and then stops the loop.
+func dismiss(loop *netloop.Loop, crew *host.Crew) {
+	for _, r := range crew.Remotes {
+		r.Ask(host.Request{End: true}, nil)
+	}
+	loop.NewTimer(loop.Stop).Set(loop.Now() + endPatience)
 }
 
 // run runs the loop until the play is over or interrupted, and the hosts have been told so.
@@ -150,10 +164,7 @@ func (c *cluster) run(loop *netloop.Loop, end func()) (run *Run, err error) {
 	defer context.AfterFunc(c.ctx, func() {
 		loop.Post(func() {
 			c.player.Fail(errors.New("interrupted"))
-			for _, r := range c.crew.Remotes {
-				r.Ask(host.Request{End: true}, nil)
-			}
-			loop.NewTimer(loop.Stop).Set(loop.Now() + endPatience)
+			dismiss(loop, c.crew)
 		})
 	})()
 	loopErr := loop.Run(context.WithoutCancel(c.ctx))

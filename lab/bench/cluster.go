@@ -89,11 +89,7 @@ func (c *cluster) joined(r *host.Remote) {
 func (c *cluster) lay() error {
 	s := c.opts.Play.Scenario
 	c.shared = host.Cluster{Scenario: s, Policy: c.opts.Play.Policy, Generators: c.opts.generators(), ByID: c.opts.Play.ByID, Scatter: c.opts.Scatter}
-	var profiles []host.Profile
-	for _, r := range c.crew.Remotes {
-		profiles = append(profiles, r.Profile)
-	}
-	l, err := place(profiles, c.opts.counts(), c.zoneOf)
+	l, err := place(profilesOf(c.crew), c.opts.counts(), c.zoneOf)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,10 @@ type meter struct {
 	last map[*host.Remote]*host.Reply
 }
 
+func newMeter(env node.Env, crew *host.Crew) meter {
+	return meter{env: env, crew: crew, runs: map[time.Duration]*readings{}, last: map[*host.Remote]*host.Reply{}}
+}
+
 // readings describe one run.
 type readings struct {
 	hosts   map[*host.Remote]*charges

@@ -23,6 +23,13 @@ type layout struct {
 	workerCores []float64           // of each host
 }
 
+func profilesOf(crew *host.Crew) (profiles []host.Profile) {
+	for _, r := range crew.Remotes {
+		profiles = append(profiles, r.Profile)
+	}
+	return profiles
+}
+
 // place spreads each role's processes over the hosts that take it in their zones, and leaves the cores that remain to workers.
 func place(hosts []host.Profile, counts map[node.Role]int, zoneOf func(role node.Role, index int) string) (layout, error) {
 	l := layout{hosts: map[node.Role][]int{}, workerCores: make([]float64, len(hosts))}

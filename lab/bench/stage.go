@@ -43,9 +43,12 @@ func (c *cluster) signal(n node.Peer, s host.Signal) {
 	c.members[n.Name].host.Ask(host.Request{Act: &host.Act{Node: n.Name, Signal: s}}, nil)
 }
 
-func (c *cluster) write(name string, v any) {
+func (c *cluster) write(name string, v any) { c.members[name].write(v) }
+
+// write sends a line to the member's control pipe.
+func (m *member) write(v any) {
 	line, _ := json.Marshal(v) // orders hold nothing that JSON can't
-	c.members[name].host.Ask(host.Request{Act: &host.Act{Node: name, Line: line}}, nil)
+	m.host.Ask(host.Request{Act: &host.Act{Node: m.Node.Name, Line: line}}, nil)
 }
 
 // Kill implements play.Stage.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/host"
 	"larkspur/lab/inject"
 )
 
@@ -61,15 +62,17 @@ func (c *cluster) countCrossings(m *member, bytes map[string]uint64) {
 // Crossed implements play.Stage.
 func (c *cluster) Crossed() uint64 { return c.crossed }
 
+func (c *cluster) zoneOf(role node.Role, index int) string { return zoneOf(&c.shared, role, index) }
+
 // zoneOf returns the zone of a role's process with an index. The cloud is in none.
-func (c *cluster) zoneOf(role node.Role, index int) string {
+func zoneOf(c *host.Cluster, role node.Role, index int) string {
 	switch role { //nolint:exhaustive // the other roles are placed alike
 	case node.Cloud:
 		return ""
 	case node.Client:
-		return c.opts.Play.Scenario.GeneratorZones(c.shared.Generators)[index]
+		return c.Scenario.GeneratorZones(c.Generators)[index]
 	}
-	return c.opts.Play.Scenario.ZoneOf(role, index)
+	return c.Scenario.ZoneOf(role, index)
 }
 
 func (c *cluster) zoneOfType(name string) string {

@@ -64,6 +64,8 @@ type Cluster struct {
 	Generators  int                `json:"generators"`
 	Scatter     bool               `json:"scatter,omitempty"`
 	ByID        bool               `json:"by_id,omitempty"`
+	// Plain, if set, makes it a plain stack in place of a larkspur cluster.
+	Plain *Plain `json:"plain,omitempty"`
 }
 
 // Act signals a node's process, or writes a line to its control pipe.

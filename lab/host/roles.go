@@ -17,7 +17,7 @@ import (
 var Ports = map[node.Role]int{node.Cloud: 1, node.Registrar: 1, node.Controller: 2, node.Dispatcher: 3, node.Client: 0}
 
 func (a *Agent) start(s *Start) error {
-	if s.Node.Role == node.Worker {
+	if s.Node.Role == node.Worker && !s.isPlain() {
 		if a.carrier == nil || !a.carrier.boot(s.Node.Name, true) {
 			return fmt.Errorf("the cloud has no machine %s here", s.Node.Name)
 		}
@@ -32,7 +32,7 @@ func (a *Agent) start(s *Start) error {
 		return err
 	}
 	spec := proc.Spec{Args: args, Log: h.log(), Line: a.relay(s.Node), Prepare: func() error { return h.prepare(s.Disk, s.Cluster.Scenario) }}
-	if s.Node.Role == node.Dispatcher && s.Cluster.Scenario.DispatcherCores() > 1 {
+	if s.Node.Role == node.Dispatcher && !s.isPlain() && s.Cluster.Scenario.DispatcherCores() > 1 {
 		// A gateway, or wide rows, would spread over every core of the host, and the cost counts only those that are planned.
 		spec.Env = []string{"GOMAXPROCS=" + strconv.Itoa(min(s.Cluster.Scenario.DispatcherCores(), runtime.GOMAXPROCS(0)))}
 	}
@@ -57,6 +57,9 @@ func (a *Agent) relay(n node.Peer) func(line []byte) {
 // arguments builds a role's command line. Every value goes after an equals sign, so none can pass for a flag.
 func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	ports, known := Ports[s.Node.Role]
+	if s.isPlain() {
+		ports, known = PlainPorts[s.Node.Role]
+	}
 	runs := known && a.opts.Runs(s.Node.Role)
 	if !runs || len(s.Addrs) != ports || s.Cluster == nil {
 		return nil, fmt.Errorf("this agent can't start %s as a %s on %d addresses", s.Node.Name, s.Node.Role, len(s.Addrs))
@@ -71,6 +74,9 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	}
 	c, index := s.Cluster, "--index="+strconv.Itoa(s.Index)
 	controllers, scenario := "--controllers="+strings.Join(c.Controllers, ","), "--scenario-json="+h.scenario()
+	if s.isPlain() && s.Node.Role != node.Client {
+		return c.Plain.arguments(s.Node.Role, listen[0], h), nil
+	}
 	const simulate = "--simulate" // the scenario's catalog is marked real where none may be
 	switch s.Node.Role {
 	case node.Cloud:

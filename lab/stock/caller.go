@@ -13,6 +13,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,7 @@ import (
 // Options configure a Caller.
 type Options struct {
 	Protocol catalog.Protocol // any but catalog.Native
-	// Gateways has each dispatcher's address for the protocol, by the dispatcher's name.
+	// Gateways has each dispatcher's address for the protocol, by the dispatcher's name. See also PlainScheme.
 	Gateways map[string]string
 	// Index says which of Callers callers with like loads this is, from 0. With Callers 0 it is the only one.
 	Index, Callers int
@@ -75,6 +76,7 @@ type Caller struct {
 	endpoints []*endpoint // by name
 	tls       *tls.Config // nil on loopback
 	bearer    string      // the Authorization header, or ""
+	plain     bool        // see PlainScheme
 	transport transport
 }
 
@@ -85,7 +87,9 @@ func New(env node.Env, o Options) (*Caller, error) {
 	}
 	c := &Caller{env: env, opts: o, post: env.Post, now: time.Now, workers: make(workers)}
 	for _, name := range slices.Sorted(maps.Keys(o.Gateways)) {
-		addr, err := net.ResolveTCPAddr("tcp", o.Gateways[name])
+		hostPort, plain := strings.CutPrefix(o.Gateways[name], PlainScheme)
+		c.plain = c.plain || plain
+		addr, err := net.ResolveTCPAddr("tcp", hostPort)
 		if err != nil {
 			return nil, err
 		}

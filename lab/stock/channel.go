@@ -42,11 +42,11 @@ func newChannel(c *Caller) (*channel, error) {
 	if c.bearer != "" {
 		ch.ctx = metadata.AppendToOutgoingContext(ch.ctx, "authorization", c.bearer)
 	}
-	resolver, err := newXDSResolver(c)
+	target, resolver, err := c.resolver()
 	if err != nil {
 		return nil, err
 	}
-	ch.conn, err = grpc.NewClient("xds:///"+c.target(), grpc.WithResolvers(resolver), grpc.WithTransportCredentials(c.security()), grpc.WithDisableRetry(),
+	ch.conn, err = grpc.NewClient(target, grpc.WithResolvers(resolver), grpc.WithTransportCredentials(c.security()), grpc.WithDisableRetry(),
 		grpc.WithContextDialer(ch.dial), grpc.WithConnectParams(connectParams()),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes))
 	if err != nil {

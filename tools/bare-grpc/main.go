@@ -7,50 +7,23 @@ import (
 	"context"
 	"flag"
 	"log"
-	"runtime/debug"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-
-	pb "larkspur/internal/serve/oip/inference"
 
 	"larkspur/internal/base/burst"
+	"larkspur/tools/internal/bare"
 )
 
-const (
-	windowBytes     = 16 << 20
-	bufferBytes     = 256 << 10
-	maxMessageBytes = 1 << 30
-	// Its heap is tiny, so it collects only when that has grown to garbageBytes.
-	garbageBytes  = 256 << 20
-	streamWorkers = 64
-)
+const usualCalls = 64
 
 func main() {
-	var m model
+	var m bare.Model
 	addr := flag.String("listen", "127.0.0.1:8001", "where to listen")
 	pem := flag.String("pem", "", "serve TLS, with the certificate and key in this file")
-	flag.IntVar(&m.features, "features", 0, "the features of each product, as its metadata declares them")
-	flag.DurationVar(&m.delay, "delay", 0, "how long each call takes at least")
+	flag.IntVar(&m.Features, "features", 0, "the features of each product, as its metadata declares them")
+	flag.DurationVar(&m.Delay, "delay", 0, "how long each call takes at least")
 	flag.Parse()
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(garbageBytes)
-	options := []grpc.ServerOption{
-		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes), grpc.ReadBufferSize(bufferBytes),
-		grpc.MaxRecvMsgSize(maxMessageBytes), grpc.NumStreamWorkers(streamWorkers),
-	}
-	if *pem != "" {
-		security, err := credentials.NewServerTLSFromFile(*pem, *pem)
-		if err != nil {
-			log.Fatal(err)
-		}
-		options = append(options, grpc.Creds(security))
-	}
 	l, err := burst.ListenConfig().Listen(context.Background(), "tcp", *addr)
 	if err != nil {
 		log.Fatal(err)
 	}
-	server := grpc.NewServer(options...)
-	pb.RegisterGRPCInferenceServiceServer(server, &m)
-	log.Fatal(server.Serve(l))
+	log.Fatal(m.Serve(l, *pem, usualCalls))
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"larkspur/tools/internal/haproxy"
 )
 
 const (
@@ -36,36 +38,11 @@ type contender struct {
 	ignoresFeatures bool
 }
 
-// haproxyConfig has the buffers, windows and frames that take a quarter of the default's CPU with wide rows.
-const haproxyConfig = `global
-  nbthread %d
-  maxconn 1000
-  tune.bufsize 262144
-  tune.h2.initial-window-size 1048576
-  tune.h2.max-frame-size 262000
-  ssl-default-bind-ciphersuites TLS_AES_128_GCM_SHA256
-  ssl-default-server-ciphersuites TLS_AES_128_GCM_SHA256
-listen relay
-  mode http
-  timeout client 60s
-  timeout server 60s
-  timeout connect 10s
-  http-reuse always
-  bind %s %s
-  server only %s %s
-`
-
-// keepHeap stops glibc from giving HAProxy's large buffers back to the kernel. Faulting them in again took over half of its CPU.
-const keepHeap = "GLIBC_TUNABLES=glibc.malloc.trim_threshold=1073741824:glibc.malloc.mmap_threshold=33554432"
-
 // startPeers returns the peers that were asked for, and all of their processes.
 func (r *rig) startPeers() (peers []contender, all group, err error) {
 	self, err := os.Executable()
-	front, back := "proto h2", "proto h2"
-	if r.TLS {
-		front, back = "ssl crt "+r.pem+" alpn h2", "ssl verify none alpn h2"
-	}
-	config := fmt.Appendf(nil, haproxyConfig, r.Cores, r.addr(haproxyPort), front, r.addr(serverPort), back)
+	relay := haproxy.Config{Threads: r.Cores, MaxConns: 1000, Bind: r.addr(haproxyPort), PEM: r.pem, Servers: []string{r.addr(serverPort)}}
+	config := relay.Text()
 	if err := cmp.Or(err, os.WriteFile(r.path("haproxy.cfg"), config, 0o600)); err != nil {
 		return nil, nil, err
 	}
@@ -75,7 +52,7 @@ func (r *rig) startPeers() (peers []contender, all group, err error) {
 		switch name {
 		case "haproxy":
 			peer.addr = r.addr(haproxyPort)
-			peer.measured = r.start(name, r.measuredCores, "env", keepHeap, "haproxy", "-db", "-f", r.path("haproxy.cfg"))
+			peer.measured = r.start(name, r.measuredCores, "env", haproxy.KeepHeap, "haproxy", "-db", "-f", r.path("haproxy.cfg"))
 		case "relay":
 			peer.addr = r.addr(relayPort)
 			peer.measured = r.start(name, r.measuredCores, self, relayCommand, peer.addr, r.addr(serverPort), r.pem)

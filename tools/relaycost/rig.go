@@ -22,6 +22,7 @@ import (
 	"larkspur/internal/base/burst"
 	"larkspur/internal/base/node"
 	"larkspur/lab/proc"
+	"larkspur/tools/internal/bare"
 )
 
 const (
@@ -74,9 +75,7 @@ func (r *rig) useTLS() error {
 		return err
 	}
 	r.host, r.clientTLS, r.token, r.pem = r.TLSHost, credentials.ClientTLS(node.Dispatcher), credentials.Token(), r.path("server.pem")
-	certificate, certificateErr := os.ReadFile(r.path("certs/dispatcher.crt"))
-	key, keyErr := os.ReadFile(r.path("certs/dispatcher.key"))
-	return cmp.Or(certificateErr, keyErr, os.WriteFile(r.pem, slices.Concat(certificate, key), 0o600))
+	return bare.WritePEM(r.pem, r.path("certs"))
 }
 
 func list(cores []int) string {

@@ -1,7 +1,8 @@
-package main
+package bare
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"time"
@@ -9,47 +10,52 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/twotower"
 )
 
 const idBytes = 8
 
-// model takes raw tensors only, with one shopper for the call or one for each row.
-type model struct {
+// Model takes raw tensors only, with one shopper for the call or one for each row. It runs any number of calls at once.
+type Model struct {
 	pb.UnimplementedGRPCInferenceServiceServer
-	features int
-	delay    time.Duration
+	Features int           // of each product, as its metadata declares them
+	Delay    time.Duration // that each call takes at least
+	// Versions, if set, has the version that scores each model name. Answers then say so in their parameters, as a gateway's do.
+	// Any other name gets the default model's scores.
+	Versions map[string]wire.Model
 }
 
-func (*model) ServerReady(context.Context, *pb.ServerReadyRequest) (*pb.ServerReadyResponse, error) {
+func (*Model) ServerReady(context.Context, *pb.ServerReadyRequest) (*pb.ServerReadyResponse, error) {
 	return &pb.ServerReadyResponse{Ready: true}, nil
 }
 
-func (*model) ServerMetadata(context.Context, *pb.ServerMetadataRequest) (*pb.ServerMetadataResponse, error) {
+func (*Model) ServerMetadata(context.Context, *pb.ServerMetadataRequest) (*pb.ServerMetadataResponse, error) {
 	return &pb.ServerMetadataResponse{Name: "bare-grpc"}, nil
 }
 
-func (*model) ModelReady(context.Context, *pb.ModelReadyRequest) (*pb.ModelReadyResponse, error) {
+func (*Model) ModelReady(context.Context, *pb.ModelReadyRequest) (*pb.ModelReadyResponse, error) {
 	return &pb.ModelReadyResponse{Ready: true}, nil
 }
 
-func (m *model) ModelMetadata(_ context.Context, r *pb.ModelMetadataRequest) (*pb.ModelMetadataResponse, error) {
+func (m *Model) ModelMetadata(_ context.Context, r *pb.ModelMetadataRequest) (*pb.ModelMetadataResponse, error) {
 	type spec = pb.ModelMetadataResponse_TensorMetadata
 	inputs := []*spec{{Name: "shopper", Datatype: "UINT64", Shape: []int64{-1}}, {Name: "products", Datatype: "UINT64", Shape: []int64{-1}}}
-	if m.features > 0 {
-		inputs = append(inputs, &spec{Name: "features", Datatype: "FP32", Shape: []int64{-1, int64(m.features)}})
+	if m.Features > 0 {
+		inputs = append(inputs, &spec{Name: "features", Datatype: "FP32", Shape: []int64{-1, int64(m.Features)}})
 	}
 	return &pb.ModelMetadataResponse{Name: r.GetName(), Inputs: inputs, Outputs: []*spec{{Name: "scores", Datatype: "FP32", Shape: []int64{-1}}}}, nil
 }
 
-func (m *model) ModelInfer(_ context.Context, r *pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
-	ready := time.Now().Add(m.delay)
+func (m *Model) ModelInfer(_ context.Context, r *pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
+	ready := time.Now().Add(m.Delay)
 	shoppers, products, features := input(r, "shopper"), input(r, "products"), input(r, "features")
 	count := len(products) / idBytes
 	if count == 0 || len(shoppers) != idBytes && len(shoppers) != idBytes*count {
 		return nil, status.Error(codes.InvalidArgument, "it needs raw UINT64 products, and one shopper or one for each of them")
 	}
+	version := cmp.Or(m.Versions[r.GetModelName()], twotower.Model)
 	scores, width := make([]byte, 0, 4*count), len(features)/count
 	for from := 0; from < count; {
 		rows := count
@@ -60,14 +66,21 @@ func (m *model) ModelInfer(_ context.Context, r *pb.ModelInferRequest) (*pb.Mode
 			Shopper: binary.LittleEndian.Uint64(shoppers[idBytes*from:]), RequestBytes: input(r, "request_bytes"), Count: rows,
 			Products: twotower.Packed(products[idBytes*from:][:idBytes*rows], rows), Features: twotower.Packed(features[width*from:][:width*rows], rows),
 		}
-		scores = in.AppendScores(twotower.Model, scores)
+		scores = in.AppendScores(version, scores)
 		from += rows
 	}
 	time.Sleep(time.Until(ready))
-	return &pb.ModelInferResponse{
-		ModelName: r.GetModelName(), ModelVersion: twotower.Model.Version, Id: r.GetId(), RawOutputContents: [][]byte{scores},
+	answer := &pb.ModelInferResponse{
+		ModelName: r.GetModelName(), ModelVersion: version.Version, Id: r.GetId(), RawOutputContents: [][]byte{scores},
 		Outputs: []*pb.ModelInferResponse_InferOutputTensor{{Name: "scores", Datatype: "FP32", Shape: []int64{int64(count)}}},
-	}, nil
+	}
+	if m.Versions != nil {
+		answer.Parameters = map[string]*pb.InferParameter{
+			"scored_by":       {ParameterChoice: &pb.InferParameter_StringParam{StringParam: version.String()}},
+			"scored_products": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: int64(count)}},
+		}
+	}
+	return answer, nil
 }
 
 func input(r *pb.ModelInferRequest, name string) []byte {
