@@ -27,10 +27,10 @@ The figures are from these real runs of one dispatcher on one core, which are ro
 | `peak --scale 0.1` | 6, 6 | 12, 6 | 508, 506 |
 | `peak --scale 0.01 --protocol grpc` | 2, 2 | 18, 3.5 | 584, 527 |
 | `peak --scale 0.5 --protocol grpc` | 6, 6 | 42, 21 | 504, 502 |
-| `market --scale 0.1` | 8, 8 | 56, 28 | 482, 471 |
-| `market` | 50, 63 | 308, 244 | 469, 466 |
+| `market --scale 0.1` | 8, 6 | 56, 26.5 | 482, 468 |
+| `market` | 50, 51 | 308, 237.5 | 469, 466 |
 
-The fall in the all-in cost is a smaller request, and no saving of CPU. In `sim`, with each dispatcher held to its planned cores, rounded up, these kept every promise for 11 or 12 s: `peak` by gRPC at scale 0.01 and three times its rating, the same at 0.1 and twice, and `market` at 0.1 with TLS.
+The fall in the all-in cost is a smaller request, and no saving of CPU. In `sim`, with each dispatcher held to its planned cores, rounded up, these kept every promise for 11 or 12 s: `peak` by gRPC at scale 0.01 and three times its rating, the same at 0.1 and twice, and `market` at 0.1 with TLS, on 8 dispatchers of 3 cores.
 Real processes weren't held to them.
 
 ## Which figure to believe
@@ -65,6 +65,21 @@ One machine of 37,000 queries a second beside 600 slow ones showed three wrong g
 1. *That a weak cell holds the others back.* It passes on what it has no room for, so the ratings add.
 2. *That a full dispatcher parks its dearest machines in time.* In the simulator it collapsed first. The estimate still assumes so where the dispatchers can't feed every machine, or else adding a slow machine would lower their rating. The planner avoids that case where it can.
 3. *That uneven cells divide the dispatchers' rating* by the busiest one's share. The property test found at once that adding a machine then lowers it. Each cell counts for the lesser of its CPU and its machines.
+
+## Fewer, fuller cells
+
+Counting `market`'s short batches took its plan at scale 0.2 from 11 dispatchers to 14, and each is a cell. The plan had provided for a lost zone *at the most that the budget buys*, with a spare in each zone.
+It now does so at the first pool's load. Being 60% busy at the budget's most already leaves about a zone's worth. That gives 6 dispatchers at scale 0.1, and 12 at 0.2.
+
+| `sim market --scale 0.1 --duration 12s` | the dispatchers' cores | µs a query |
+| --- | --- | --- |
+| 8 dispatchers | 4.98 | 166 |
+| 6, as now planned | 4.24 | 141 |
+| 3 | 2.76 | 92 |
+
+With 6, the loss of a zone kept every promise for 80 s in `sim`, by gRPC.
+
+**Not built:** three cells, with the other dispatchers idle until the load needs them. It would save a third again. But callers by xDS give a standby a full share, and the cells would have to be cut again during a surge or a lost zone, when shared machines can least afford to move.
 
 ## What is left
 

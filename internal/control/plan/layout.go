@@ -102,7 +102,10 @@ func (r *Request) arrangeInZones(n counts, l Layout, fewest, anchors int) Layout
 		l.Dispatchers = r.Dispatchers
 	} else {
 		evenly := min(l.Cells, (l.Dispatchers+zones-1)/zones*zones)
-		l.Dispatchers = max(l.Dispatchers, evenly, r.zoned.dispatchersToLoseAZone(r.relay(n), limit))
+		l.Dispatchers = max(l.Dispatchers, evenly)
+		if !r.unspread {
+			l.Dispatchers = max(l.Dispatchers, r.zoned.dispatchersToLoseAZone(r.relay(n), limit))
+		}
 	}
 	l.Cells = min(l.Cells, l.Dispatchers)
 	if r.ClientZones != nil {

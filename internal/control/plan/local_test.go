@@ -177,3 +177,15 @@ func TestMachinesPreferEveryDispatcherOfTheirOwnZone(t *testing.T) {
 		}
 	})
 }
+
+// Each further dispatcher is a cell, and thin cells take more CPU for the same queries.
+func TestALostZoneIsProvidedForOnlyAtTheFirstPoolsLoad(t *testing.T) {
+	t.Parallel()
+	r := request(t, "market", 0.1)
+	r.Pool = plan.Pool{"small/a": 120, "small/b": 120, "small/c": 120, "mid/a": 30, "mid/b": 25, "mid/c": 12}
+	first := plan.Arrange(r, r.Pool).Dispatchers
+	r.Pool = nil
+	if p := solve(t, r); p.Dispatchers < first || p.Dispatchers > 6 {
+		t.Errorf("the plan has %d dispatchers, and its first pool needs %d", p.Dispatchers, first)
+	}
+}

@@ -121,7 +121,7 @@ type Request struct {
 
 	byQueries bool // rate as ByQueries does
 	cells     int  // of the pool that is being rated, or 0
-	unspread  bool // arrange only the dispatchers that the load needs, without spreadCells
+	unspread  bool // arrange only the dispatchers that the load needs, without spreadCells or more for a lost zone
 	// These are for a catalog with zones. See zones.go.
 	grouping  *grouping // set if the types are groups
 	caps      counts    // the most machines of each group, or nil
