@@ -65,6 +65,8 @@ No rating holds there. In the second row the lower rating cost a tenth of the go
 - A small undeclared class that would take the rating under 80% is left out of the rating. That protects the other callers' promise, and raises no figure for the mix that is rated.
 - The reserve stops at 25%.
 
+All 30 tests of the known issues on ratings were played again afterwards, with the dispatchers rated by measurement too, and all still fail. So the floor was the sole cause of none.
+
 ## Cost
 
 `peak` still plans for $499.5 a billion, and `market --scale 0.1` for $459.7, on the same pools. A pool near 80% now takes at most two more rehearsals, where it took up to two and four trials.

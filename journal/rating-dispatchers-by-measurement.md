@@ -77,9 +77,18 @@ It now does so at the first pool's load. Being 60% busy at the budget's most alr
 | 6, as now planned | 4.24 | 141 |
 | 3 | 2.76 | 92 |
 
-With 6, the loss of a zone kept every promise for 80 s in `sim`, by gRPC.
+With 6, `sim` kept every promise by gRPC through the loss of a zone, for 80 s, and through the surge, for 90 s. Each is one run, and real processes weren't tried.
 
 **Not built:** three cells, with the other dispatchers idle until the load needs them. It would save a third again. But callers by xDS give a standby a full share, and the cells would have to be cut again during a surge or a lost zone, when shared machines can least afford to move.
+
+## Constants
+
+| `go run ./tools/countconsts` | before | after |
+| --- | --- | --- |
+| `internal/control/plan` | 125 constants, 5,924 lines | 129, 6,131 |
+| `internal/control/observe` | 58, 1,108 | 54, 1,238 |
+
+The planner gained the cores and the connections. `observe`'s figures include other work of the same days.
 
 ## What is left
 
