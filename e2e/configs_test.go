@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -64,12 +67,21 @@ func TestAnEditedStartCommandAnswersInNoVersionsNameUntilItIsAccepted(t *testing
 	}
 }
 
+// holdsADigest reports whether a keepsake in a registrar's folder has any version's configuration.
+func holdsADigest(folder string) bool {
+	paths, _ := filepath.Glob(filepath.Join(folder, "*.keepsake"))
+	return slices.ContainsFunc(paths, func(path string) bool {
+		data, _ := os.ReadFile(path)
+		return bytes.Contains(data, []byte(`"configs":`))
+	})
+}
+
 // Every node that has used the version's digest restarts, and the server with the changed file then reports first.
 func TestARestoreFromBeforeAVersionsFirstLoadKeepsItsConfiguration(t *testing.T) {
 	u := newUser(t)
 	s, _ := newSharedShop(u, "max_count: 4")
 	settings := u.write("first.yaml", strings.TrimSuffix(rentedShop, "}")+", models: [{name: m0}]}")
-	peer, registrar := freeAddr(t), u.start("registrar", "--listen=127.0.0.1:0").addr("addr")
+	peer, registrar := freeAddr(t), u.start("registrar", "--listen=127.0.0.1:0", "--dir", u.path("ids")).addr("addr")
 	var controller *command
 	startCluster := func(flags ...string) {
 		controller = u.start(append([]string{"controller", "--controllers", peer, "--index=0", "--dir", u.path("log"), "--settings", settings, "--registrars", registrar}, flags...)...)
@@ -88,6 +100,7 @@ func TestARestoreFromBeforeAVersionsFirstLoadKeepsItsConfiguration(t *testing.T)
 	s.operate("backup", u.path("backup")).succeed()
 	first := startWorker()
 	s.await("the version's answer", func() bool { return s.nextAnswer() == "1" })
+	s.await("the registrar to hold the digest, which it gets apart from the dispatcher", func() bool { return holdsADigest(u.path("ids")) })
 
 	for _, c := range []*command{first, s.dispatcher, controller} {
 		c.signal(syscall.SIGKILL)
