@@ -11,10 +11,6 @@ import (
 // says that such a version is as loaded as its others, unless it differs by more than chanceSigmas standard deviations.
 const chanceSigmas = 3
 
-// Routers keep a zone's queries there until its demand is its weight. But a version that shares machines yields once it is over
-// its rating in a cell, though other zones may stand idle. So its demand is told as if the weight were keptOverRating more than that.
-const keptOverRating = 0.04
-
 // versionLoad is a version's demand over its weight.
 type versionLoad struct {
 	track        *track
@@ -31,12 +27,12 @@ func (d *Dispatcher) discountChance() {
 		}
 	}
 	usual := medianLoad(sharing)
+	d.tenants.sharedLoad = usual
 	for _, v := range sharing {
 		t, expected := v.track, usual*v.weight
-		variance := expected * t.versions[0].rating.Variance / (2 * t.offered.averagedOver.Seconds())
+		variance := expected * t.variance / (2 * t.offered.averagedOver.Seconds())
 		chance := chanceSigmas * math.Sqrt(variance)
 		t.toldDemand = min(max(expected, t.offered.demand-chance), t.offered.demand+chance)
-		t.toldDemand /= min(1, d.ratedPartOf(t.versions[0])+keptOverRating)
 	}
 }
 

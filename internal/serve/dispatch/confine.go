@@ -121,7 +121,7 @@ func (q *query) weight() float64 {
 			mean := v.workload.MeanSize()
 			products = mean * float64(t.Time(q.Size, 1)) / float64(t.Time(int(mean), 1))
 		}
-		slotRate := w.weight / float64(w.machine.Type.Slots) * share.RatedPart(q.d.snapshot)
+		slotRate := w.weight / float64(w.machine.Type.Slots)
 		return products + q.party.Failures.Waste(q.Arrived).Seconds()*slotRate
 	}
 	return float64(q.Size)

@@ -11,7 +11,6 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/blame"
-	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/outlier"
 )
 
@@ -31,7 +30,6 @@ type holding struct {
 	serving  bool     // the version's policy has the machine
 	profiled float64  // what it adds to the version's capacity
 	weight   float64  // and to its weight
-	owed     float64  // and to what it is owed
 	costing
 
 	debut        *blame.Debut // nil unless the machine's versions share a server
@@ -84,8 +82,6 @@ func (w *worker) servingAs(v *version) *holding {
 	}
 	return nil
 }
-
-func (w *worker) servesTrack(t *track) bool { return slices.ContainsFunc(t.versions, w.serves) }
 
 // pool returns the key of the machine's layout.
 func (w *worker) pool() string { return config.PoolOf(w.config.Model, w.config.Shared) }
@@ -207,17 +203,16 @@ func (w *worker) serveAs(h *holding, on bool) (changed bool) {
 		d.readiness.regrouped = d.readiness.regrouped || len(d.unplaced) > 0
 	} else {
 		d.policy.remove(w, h)
-		h.weigh(0, 0)
+		h.weigh(0)
 	}
 	return true
 }
 
-// weigh brings the version up to date with the machine's weight, and with what that would be if it loaded nothing.
-func (h *holding) weigh(machine, unslowed float64) {
-	weight, owed := machine*h.share*h.speed, unslowed*h.share*h.speed
+// weigh brings the version up to date with the machine's weight.
+func (h *holding) weigh(machine float64) {
+	weight := machine * h.share * h.speed
 	h.version.weight += weight - h.weight
-	h.version.owed += owed - h.owed
-	h.weight, h.owed = weight, owed
+	h.weight = weight
 }
 
 // summarizeHoldings lists the reports that the controllers haven't had, or if full, all of them.
@@ -229,15 +224,4 @@ func (d *Dispatcher) summarizeHoldings(full bool) (list []config.Holdings) {
 		}
 	}
 	return list
-}
-
-// spareFor returns the products a second that a track's parties may share beyond its rated ones. Shared machines give a version
-// whatever time their others leave.
-func (*versions) spareFor(t *track, rated float64) (spare float64) {
-	for _, v := range t.versions {
-		if sharer, shares := v.Policy.(match.Sharer); shares {
-			spare += max(0, v.capacity-rated) * sharer.Spare()
-		}
-	}
-	return spare
 }

@@ -154,7 +154,7 @@ func (q *query) passToRoom(now time.Duration, rows *wire.Rows, why cause, fallba
 	}
 	excess := route.Excess{Version: target, Wanted: q.wanted, Crossed: q.client.foreign, HasShortAnswer: fallback == shortAnswer}
 	if target != 0 && q.track.sharesMachines() {
-		excess.Weight, excess.GoesFirst = d.weightOf(q.track), why == backlog && !q.OverRating
+		excess.Weight, excess.GoesFirst = d.weightOf(q.track), why == backlog && q.Standing != match.Borrowing
 	}
 	to := d.relay.router.CellWithRoom(excess)
 	if to == "" && why == overShare && d.relay.abroad.mayTry(q.party) {

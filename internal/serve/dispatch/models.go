@@ -13,7 +13,6 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/tally"
-	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/route"
 )
 
@@ -346,20 +345,6 @@ func (l *listing) summarize(s *config.Summary) {
 			s.Versions, t.usage = append(s.Versions, t.usage), config.VersionUsage{ModelID: t.usage.ModelID}
 		}
 	}
-}
-
-// pressure is the highest match.Adaptive.Pressure among a track's policies, or with nil, among all.
-func (vs *versions) pressure(t *track) (pressure float64) {
-	list := vs.list
-	if t != nil {
-		list = t.versions
-	}
-	for _, v := range list {
-		if p, ok := v.Policy.(match.Adaptive); ok {
-			pressure = max(pressure, p.Pressure())
-		}
-	}
-	return pressure
 }
 
 // machinesOf counts the machines that serve a track.

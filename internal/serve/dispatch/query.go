@@ -61,14 +61,13 @@ type query struct {
 	// tell a slow model from a slow trip, so the miss is counted when the query is freed.
 	owesMiss bool
 	// hedged says that some of its products have been sent twice, so that scores may come twice too.
-	hedged    bool
-	guest     bool // another zone or cell has spilled it here
-	apart     bool // its tenant was confined when it was last to be sent. See confine.go.
-	overdrawn bool // its party's share had room for only some of it
-	surplus   bool // its tenant was far over its share
-	retried   bool // after a failed batch
-	unplaced  bool // it waits for a machine. See place.go.
-	passedOn  bool // it was sent on to another cell, which counts it in its summary
+	hedged   bool
+	guest    bool // another zone or cell has spilled it here
+	apart    bool // its tenant was confined when it was last to be sent. See confine.go.
+	surplus  bool // its tenant was over its share
+	retried  bool // after a failed batch
+	unplaced bool // it waits for a machine. See place.go.
+	passedOn bool // it was sent on to another cell, which counts it in its summary
 
 	scanned bool         // some of its outputs have been looked at
 	flaws   tensor.Flaws // of those
@@ -125,7 +124,7 @@ func (d *Dispatcher) open(now time.Duration, c *client, party *share.Party, in *
 	}
 	q.client, q.limit, q.Way, q.back = c, in.Deadline, c.link.Hop(), in.Back
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-margin, in.Rows.Count, false
-	q.Cut, q.Least, q.Tenant, q.overdrawn, q.surplus = 0, in.Least, party.Sender(), false, false
+	q.Cut, q.Least, q.Tenant, q.surplus = 0, in.Least, party.Sender(), false
 	q.cause, q.retried, q.unscored = undecided, false, q.Size
 	q.passedOn = in.Unpacked // so that it counts in no summary, whose sizes it would falsify
 	q.wanted, q.assignment = in.ModelVersion, a

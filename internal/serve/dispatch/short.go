@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"time"
 
 	"larkspur/internal/serve/match"
@@ -11,49 +10,25 @@ import (
 // is all that the cell scores of it. It keeps every row, so that another cell or version can still get the whole list, and it
 // counts as offered in full.
 
-// askedMemory is how long after a query that takes a short answer the load is still compared with the rating. Other cells are
-// spared that work, unless they have shared machines.
-const askedMemory = 10 * time.Second
-
-// fittingSize returns how many of the query's products there is room for, in the cell and in its party's share.
-func (q *query) fittingSize(now time.Duration) int {
-	vs, asks := q.d.policy, q.MayBeCut()
-	if asks {
-		vs.askedUntil = now + askedMemory
-	}
-	compares := now < vs.askedUntil || vs.shared != nil
-	if !compares || q.inLane() {
+// fittingSize returns how many of the query's products there is room for, if its account has room for that portion of them.
+func (q *query) fittingSize(now time.Duration, portion float64) int {
+	if !q.MayBeCut() || q.inLane() {
 		return q.Size
 	}
-	v := vs.choose(now, q, nil)
+	v := q.d.policy.choose(now, q, nil)
 	if v == nil {
 		return q.Size
 	}
-	q.d.setRate(v)
-	var rating match.Rating
-	rating.Portion, rating.Exceeded = v.rating.Offer(now, float64(q.Size), now-q.Arrived)
-	rating.Excess = v.rating.Excess()
-	q.OverRating = v.shared && rating.Exceeded
-	q.Excess, q.Owed = float32(rating.Excess), float32(rating.Portion)
 	policy, shortens := v.Policy.(match.Shortener)
-	if !asks || !shortens || v.takesWhole(q) {
+	if !shortens || v.takesWhole(q) {
 		return q.Size
 	}
-	// Tenants' shares already hold them to the rating, each by itself. But crowded shared machines may refuse any that isn't favored.
-	if q.d.tenants.declared() && (!v.shared || q.Standing == match.Favored) {
-		rating.Exceeded = false
-	}
-	allowed := q.SizeAt(q.portion())
-	q.overdrawn = allowed < q.Size
-	return min(allowed, policy.Fit(now, &q.Query, rating))
+	return policy.Fit(now, &q.Query, q.SizeAt(portion))
 }
 
 // admitByTrimming offers a query that the policy has refused again, if its tenant's waiting queries can make room for it.
 func (q *query) admitByTrimming(now time.Duration) bool {
 	vs := q.d.policy
-	if now >= vs.askedUntil {
-		return false
-	}
 	v := vs.choose(now, q, nil)
 	if v == nil {
 		return false
@@ -77,38 +52,6 @@ func (q *query) body() []byte {
 		return q.answer.Scores()
 	}
 	return q.answer.Scores()[:q.Size*q.ownRows.Format().ScoreBytes(q.answer.Model().Scores)]
-}
-
-// setRate sets the load above which a version counts as over its rating in this cell. When some shared machines load, the leader moves
-// work from them to the others, so a version that is only on those has less weight for the same rating. It may use all of that weight
-// that the machines can carry. It would otherwise yield and be cut short, though the pool had room for everyone.
-func (d *Dispatcher) setRate(v *version) {
-	capacity, part := v.owed, d.ratedPartOf(v)
-	if v.shared && v.weight*d.snapshot.CarriedPart > capacity*part {
-		capacity, part = v.weight, d.snapshot.CarriedPart
-	}
-	v.rating.SetRate(capacity, part)
-}
-
-// ratedPartOf returns the version's rating as a part of its machines' capacity, or 0 if it has none.
-func (d *Dispatcher) ratedPartOf(v *version) float64 {
-	if v.shared && v.track != nil {
-		return cmp.Or(v.track.RatedPart, 1)
-	}
-	if d.listing.split && v.track != nil {
-		return v.track.RatedPart
-	}
-	return d.snapshot.RatedPart
-}
-
-// portion returns how much of the list its party's share has room for, from 0 to 1. It follows withinShare.
-func (q *query) portion() float64 {
-	account := q.d.tenants.charging
-	if account == nil {
-		return 1
-	}
-	part, _ := q.divided()
-	return part.pool.Portion(account)
 }
 
 // cutTo leaves that many products to be scored, from the start of the list.

@@ -2,12 +2,10 @@ package dispatch
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
 	"larkspur/internal/base/auth"
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
@@ -15,10 +13,7 @@ import (
 	"larkspur/internal/serve/share"
 )
 
-// newCellFor is how long a cell that has just got its machines lends no burst to a tenant that is over its share.
-const newCellFor = time.Second
-
-// tenants decides whose query each one is, and whether that party has room for it. The rule is package share's.
+// tenants decides whose query each one is, and holds the accounts of a cell that isn't split. See division.go.
 type tenants struct {
 	list     config.Tenants
 	accounts []*share.Party // in the order of list
@@ -30,42 +25,13 @@ type tenants struct {
 	unknown share.Party
 
 	whole division
-	// charging is the account for which a pool admitted the latest query, and so must be charged if the policy takes it.
-	charging *share.Account
+	// adaptive says that the policy is not a baseline.
+	adaptive bool
+	// sharedLoad is the median demand over weight of the versions on shared machines.
+	sharedLoad float64
 	// calm says that some tenant with a weight is sending what the pool is planned for. If none is, the whole load has
 	// changed, and the plan must see it.
 	calm bool
-}
-
-// division is the machine time that parties share: a whole cell's, or while it is split among model versions, one version's.
-// So a flood of one model takes nothing from the senders of another.
-type division struct {
-	pool    share.Pool
-	prices  share.Prices
-	largest int // query in the workload
-	// sharing says that machine time is being shared: always among tenants, and among senders while queries are being refused.
-	sharing bool
-	// These are for one version: the running average of the share of its queries that were refused, and the parties' accounts.
-	refusing float64
-	accounts map[*share.Party]*share.Account
-}
-
-// divided returns the track whose machine time the query shares, or nil for the whole cell's.
-func (q *query) divided() (*division, *track) {
-	if q.d.listing.split && q.track != nil {
-		return &q.track.division, q.track
-	}
-	return &q.d.tenants.whole, nil
-}
-
-func (t *division) account(p *share.Party) *share.Account {
-	a := t.accounts[p]
-	if a == nil {
-		a = new(share.Account)
-		t.accounts[p] = a
-	}
-	a.Weight, a.Share = p.Weight, p.Share
-	return a
 }
 
 // noteRefused counts a query that was refused for want of machine time.
@@ -193,72 +159,6 @@ func (d *Dispatcher) hasMemory(p *share.Party) bool {
 		share.Fits(p.Bytes, int64(d.queries.buffers.Bytes()), memory.Bound[int64](maxOpenBytes), part)
 }
 
-// withinShare reports whether the query may go to the policy.
-func (q *query) withinShare(now time.Duration) bool {
-	d, t := q.d, &q.d.tenants
-	part, track := q.divided()
-	t.charging, q.Standing = nil, match.Ordinary
-	if !part.sharing {
-		return true
-	}
-	if part.pool.Due(now) {
-		part.pool.Rate = d.readiness.capacity * share.RatedPart(d.snapshot)
-		part.pool.Senders = !t.declared()
-		part.pool.New = t.declared() && now < d.readiness.openedAt+newCellFor
-		if track != nil {
-			part.pool.New = t.declared() && now < track.openedAt+newCellFor
-			part.pool.Rate = d.policy.capacityOf(track) * share.RatedPart(&config.Snapshot{Tenants: t.list, RatedPart: track.RatedPart})
-			part.pool.Rate += d.policy.spareFor(track, part.pool.Rate)
-		}
-		part.pool.Drain(now, d.policy.pressure(track))
-	}
-	account := &q.party.Account
-	if track != nil {
-		if d.policy.machinesOf(track) == 0 {
-			return true // another version stands in for it, or none can
-		}
-		account = part.account(q.party)
-	}
-	if part.pool.Admits(account, q.work(), now-q.Arrived) {
-		t.charging, q.surplus = account, t.declared() && account.FarOver()
-		switch {
-		case !t.declared():
-		case part.pool.Borrows(account):
-			q.Standing = match.Borrowing
-		case part.pool.Favors(account):
-			q.Standing = match.Favored
-		}
-		return true
-	}
-	// Senders are held back only in a flood. Otherwise these refusals would themselves keep the cell refusing.
-	if !t.declared() && !part.pool.Flooded() {
-		return true
-	}
-	// A tenant's excess says nothing about this cell, so it must not move the cell's weight or hold back its protections.
-	if t.declared() {
-		d.recent.products -= q.Size
-	} else {
-		q.noteRefused()
-	}
-	return false
-}
-
-// work is the machine time that the query takes.
-func (q *query) work() float64 {
-	part, _ := q.divided()
-	return q.weight() * part.prices.Of(q.limit)
-}
-
-// charge counts a query that the policy has taken.
-func (q *query) charge() {
-	if account := q.d.tenants.charging; account != nil {
-		part, _ := q.divided()
-		work := q.work()
-		part.pool.Charge(account, work)
-		q.party.Usage.Work += work
-	}
-}
-
 // countOffered counts a query that has ended, for its tenant and for the plan.
 func (q *query) countOffered(now time.Duration, missed bool) {
 	d, p := q.d, q.party
@@ -269,7 +169,7 @@ func (q *query) countOffered(now time.Duration, missed bool) {
 	// A measured workload has only the mean size of each octave, so the largest query may be twice its largest size.
 	part, _ := q.divided()
 	unlike := q.Listed() > 2*part.largest || part.prices.Urgent(q.limit)
-	p.Judge(unlike || q.cause == overShare || q.overdrawn || q.surplus)
+	p.Judge(unlike || q.cause == overShare || q.surplus)
 	switch {
 	case p.Weight == 0:
 		d.tally.Lent.Queries++
@@ -300,35 +200,16 @@ func (d *Dispatcher) reviewTenants(now time.Duration) {
 			delete(t.bySender, sender)
 		}
 	}
-	t.whole.sharing = t.declared() || adaptive && d.readiness.refused > refusingShare
-	t.whole.review(d, &d.snapshot.Workload, nil)
+	t.adaptive = adaptive
+	unsplit := d.policy.list
+	if d.listing.split {
+		unsplit = nil
+	}
+	t.whole.review(d, now, &d.snapshot.Workload, unsplit)
 	for _, track := range d.listing.tracks {
 		track.refusing += fastGain * (float64(track.refused)/float64(max(track.queries, 1)) - track.refusing)
-		contended := adaptive && track.refusing > refusingShare
-		track.sharing = d.listing.split && (t.declared() || contended)
 		track.queries, track.refused = 0, 0
-		track.review(d, track.model.Workload, track)
-		if track.accounts == nil {
-			track.accounts = map[*share.Party]*share.Account{}
-		}
-		maps.DeleteFunc(track.accounts, func(p *share.Party, _ *share.Account) bool { return !p.Active(now) && p.Open == 0 })
-	}
-}
-
-// review takes the workload, and the machines of a track, or with nil, of the whole cell.
-func (t *division) review(d *Dispatcher, workload *catalog.Workload, of *track) {
-	if !t.sharing {
-		return
-	}
-	t.pool.Deadline, t.pool.Variance, t.largest = workload.ShortestDeadline(), share.Variance(workload), 0
-	for _, c := range workload.Classes {
-		t.largest = max(t.largest, c.Sizes[len(c.Sizes)-1].Products)
-	}
-	t.prices.Reset(t.pool.Deadline, workload.MeanSize())
-	for _, w := range d.workers {
-		if w.serving && (of == nil || w.servesTrack(of)) {
-			t.prices.Add(w.machine.Type, d.network.Usual().Transit())
-		}
+		track.review(d, now, track.model.Workload, track.versions)
 	}
 }
 

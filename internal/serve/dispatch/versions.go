@@ -14,7 +14,6 @@ import (
 	"larkspur/internal/serve/match/flow"
 	"larkspur/internal/serve/match/learn"
 	"larkspur/internal/serve/match/whole"
-	"larkspur/internal/serve/share"
 )
 
 // version is the part of a cell that runs one version of the model. It has a policy of its own, which knows no other
@@ -32,11 +31,9 @@ type version struct {
 	workload  *catalog.Workload // that its policy expects
 	deadlines deadlines         // in that
 	weight    float64           // what its machines add to the cell's capacity
-	owed      float64           // the same without what loading costs them, which lowers no rating
 	machines  []*worker         // those that serve
 	slots     int               // that those have
 	capacity  float64           // products a second, by their profiles
-	rating    share.Rating      // see short.go
 	debut     *blame.Debut
 	specimen  blame.Specimen
 	calls     *calls // nil unless it is real
@@ -69,8 +66,7 @@ type versions struct {
 	peersJSON, clientsJSON circular
 	lane                   lane
 	gate                   gate
-	arriving               wire.Rows     // of the query that is being admitted, until it keeps them. They are only lent.
-	askedUntil             time.Duration // see askedMemory
+	arriving               wire.Rows // of the query that is being admitted, until it keeps them. They are only lent.
 
 	estimators map[string]*learn.Estimator // by machine type: see learning.go
 }
@@ -106,7 +102,6 @@ func (vs *versions) add(w *worker, h *holding) {
 
 func (vs *versions) newVersion(m wire.Model, shared bool) *version {
 	v := &version{model: m, shared: shared, track: vs.d.listing.trackOf(m)}
-	v.rating.Sticks = shared
 	if m.Real {
 		v.calls = newCalls(&m)
 	}
@@ -170,7 +165,6 @@ func (vs *versions) relabel() {
 			p.Expect(workload)
 		}
 		v.workload, v.deadlines = workload, deadlinesOf(workload)
-		v.rating.Deadline, v.rating.Variance = workload.ShortestDeadline(), share.Variance(workload)
 	}
 }
 
@@ -314,7 +308,6 @@ func (v *version) take(q *query) {
 	q.version, v.queued = v, true
 	q.d.policy.wake(v)
 	v.booked += float64(q.Size) / v.capacity
-	v.rating.Charge(float64(q.Size))
 }
 
 // choose returns the version that should score a query, or nil if none may. Versions get load in proportion to their

@@ -311,7 +311,7 @@ func (w *worker) weigh() {
 	w.weight = weight
 	for _, h := range w.held {
 		if h.serving {
-			h.weigh(weight, weight*(w.strength()/w.machine.Strength()))
+			h.weigh(weight)
 		}
 	}
 }

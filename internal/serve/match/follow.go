@@ -8,7 +8,7 @@ import "time"
 // It is for a part that must stay on the machine which runs the rest of its query. See journal/small-pools-of-real-models.md.
 func (m *Machine) MayQueue(now time.Duration, p Part, takes, shortestDeadline time.Duration) bool {
 	q := p.Query
-	yields := q.OverRating || q.Standing == Borrowing || q.Deadline > now+shortestDeadline
+	yields := q.Standing == Borrowing || q.Deadline > now+shortestDeadline
 	inTime := m.FreeAt(now)+takes+m.Link.Hop <= q.Deadline
 	if yields || !inTime {
 		return false

@@ -21,12 +21,10 @@ type Query struct {
 	Least int
 	// Tenant tells the queries of one tenant from those of the others.
 	Tenant uint32
-	// Excess and Owed are Rating.Excess and Rating.Portion as it arrived. They are set only where machines are shared.
-	Excess, Owed float32
 	// Standing says who should bear the refusals of an overload.
 	Standing Standing
-	// OverRating says that its version is being sent more than it is rated for. It is set only where machines are shared.
-	OverRating bool
+	// Shortens says that its tenant's lists are being cut. The cuts keep the queue short, so a policy's own limits for an overload give way.
+	Shortens bool
 	// Ended is set once the query has been answered some other way. A policy drops what it still holds of it.
 	Ended bool
 	// Owner belongs to whoever runs the policy, which finds its own record of the query by it.
@@ -62,7 +60,7 @@ func (q *Query) SizeAt(portion float64) int {
 type Standing uint8
 
 // In an overload a policy keeps its queue short. A Favored query may wait as if there were none, and a Borrowing one
-// only as if there were.
+// is taken only with room to spare.
 const (
 	Ordinary Standing = iota
 	Favored
@@ -119,25 +117,22 @@ type Adaptive interface {
 type Sharer interface {
 	// AddAs is Add, where the version's batches follow that profile. Machines with like profiles must be given one pointer.
 	AddAs(profile *catalog.Type, m *Machine)
-	// Spare says how much of its machines' time the version may count on beyond its rating, from 0 to 1.
-	Spare() float64
 }
 
 // Shortener is a Policy that gives short answers. The baselines don't.
 type Shortener interface {
-	// Fit returns the Size, from Least up, that a query should have when it is next given to Admit. It cuts only while some
-	// of the tenant's queries have no room in full.
-	Fit(now time.Duration, q *Query, rating Rating) int
+	// Fit returns the Size, from Least up to most, that a query should have when it is next given to Admit. It is less than
+	// most only if there is no room for that.
+	Fit(now time.Duration, q *Query, most int) int
 	// MakeRoom follows a refusal by Admit. If trimming the tenant's waiting queries would let this one in, it does that, and
 	// returns true.
 	MakeRoom(now time.Duration, q *Query) bool
 }
 
-// Rating says how the load stands to the cell's rating as a query arrives.
-type Rating struct {
-	Exceeded bool
-	Portion  float64 // of the query's list, from 0 to 1, that keeps the cell at a rating which is Exceeded
-	Excess   float64 // the part of the latest load, from 0 to 1, that lies above the rating
+// Gauge is a Policy that tells the fair queue how much work waits for its machines.
+type Gauge interface {
+	// Load is that work, over the amount that an overload should leave waiting.
+	Load(now time.Duration) float64
 }
 
 // Hosts is what a cell has measured of the hosts that it runs on. A policy trades margin for CPU by it. Margin is the time

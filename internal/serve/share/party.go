@@ -17,7 +17,8 @@ const (
 
 // Party is all that a dispatcher keeps of a tenant or a sender.
 type Party struct {
-	Account
+	// Share is the part of the machine time that its Weight entitles it to, from 0 to 1.
+	Weight, Share      float64
 	Tenant             *config.Tenant // nil for a sender
 	Open, Bytes, Conns int64          // its open queries, their rows, and its connections
 	Usage              config.TenantUsage
@@ -28,7 +29,7 @@ type Party struct {
 }
 
 // NewSender returns the party of one sender, in a cluster without tenants. All senders have the same weight.
-func NewSender() *Party { return &Party{Account: Account{Weight: 1}} }
+func NewSender() *Party { return &Party{Weight: 1} }
 
 // Sender is the party's wire.Query.Sender.
 func (p *Party) Sender() uint32 {

@@ -1,5 +1,8 @@
 package share
 
+// spareWeight stands for weight 0. It is so far under any real weight that it gets only what those leave.
+const spareWeight = 1e-12
+
 // lentPart is how much of a limit on memory or connections goes to whoever asks first. What has been lent can't be taken
 // back at once, so the rest is kept for accounts that hold less than their share.
 const lentPart = 0.75

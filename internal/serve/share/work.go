@@ -6,28 +6,15 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/internal/base/config"
 )
 
 // Work is machine time, counted in products: one unit is what a product takes at the workload's own deadlines.
 const (
-	// overRating is how far above its rating a cell lends. Load at exactly the rating, or at exactly a tenant's share of
-	// it, then drains faster than it comes. The rating leaves more than this spare.
-	overRating = 1.01
 	// Prices are kept for priceSteps deadlines in each octave. None is over maxPrice.
 	priceSteps, maxPrice = 16, 16
 )
 
-// RatedPart returns the part of a cell's capacity to share out. Tenants get the rating, so that one within its share has
-// the margin that it would have at rated load. Senders have no such promise, and get all that the machines can do.
-func RatedPart(s *config.Snapshot) float64 {
-	if len(s.Tenants) == 0 || s.RatedPart == 0 {
-		return 1
-	}
-	return overRating * s.RatedPart
-}
-
-// Variance returns the Supply.Variance for a workload.
+// Variance returns the fair.Supply.Variance for a workload.
 func Variance(w *catalog.Workload) float64 {
 	squares := 0.0
 	for _, c := range w.Classes {

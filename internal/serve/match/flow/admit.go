@@ -19,25 +19,15 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	e := newEntry(match.Part{Query: q, Count: q.Size}, now)
 	p.mix.note(&e)
 	p.sampling.queries++
-	p.noteArrival(now, q)
+	p.rivalry.borrows = q.Standing == match.Borrowing && p.hasRivals()
 	index, ahead := p.queue.place(q.Deadline)
 	p.plan.noteGap(p, q.Arrived)
-	fits := p.fitted == fitted{q, now, q.Size, p.queue.products} || p.hasRoom(now, &e, index, ahead, p.leeway(now, q))
-	if !fits && p.squeezeFor(now, q) {
-		fits = p.hasRoom(now, &e, index, ahead, p.leeway(now, q))
-	}
+	fits := p.fitted == fitted{q, now, q.Size, p.queue.products} || p.hasRoom(now, &e, index, ahead)
 	admitted := fits || (index == 0 && p.express(now, &e) != nil)
 	if p.isExpress(now, &e) && e.allowed-p.transit() >= p.quickest {
 		p.expressUntil = now + expressMemory
 	}
-	if q.Standing == match.Borrowing {
-		p.lendsUntil = now + lendingMemory
-	}
-	p.noteFavored(q, !admitted || q.Cut > 0)
 	p.plan.noteQuery(q, p.work(q.Listed()), admitted)
-	if !admitted && q.OverRating && p.hasRivals() {
-		p.stake.refusingUntil = now + squeezeMemory
-	}
 	if admitted {
 		if q.MayBeCut() {
 			e.trimmable = true
@@ -52,43 +42,41 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	return admitted
 }
 
-// hasRoom reports whether an entry may join the queue at that index, if the limits of an overload are higher by leeway products.
-func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int, leeway float64) bool {
+// hasRoom reports whether an entry may join the queue at that index.
+func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int) bool {
 	e.work = p.work(e.Count)
 	usable := e.deadline - now - p.transit()
-	wait, patience, borrows := p.maxWait(usable), p.pressure.patience, e.Query.Standing == match.Borrowing
-	if e.Query.Standing == match.Favored {
+	wait, patience := p.maxWait(usable), p.pressure.patience
+	if e.Query.Standing == match.Favored || e.Query.Shortens {
 		wait, patience = match.Scale(usable, p.waitShare), 1
-	} else if leeway > 0 {
-		wait = min(match.Scale(usable, p.waitShare), wait+match.Scale(time.Second, leeway/max(1, p.capacity)))
 	}
 	switch room := p.capacity * wait.Seconds(); {
 	case len(p.groups) == 0:
 		return ahead == 0 // machines may yet come
 	case usable < p.quickest:
-		return !borrows // the deadline is at fault and not the load, so it will end as past its deadline
-	case p.hasRivals() && !p.rivalsLeaveRoom(now, e, ahead, leeway):
+		return e.Query.Standing != match.Borrowing // the deadline is at fault and not the load, so it will end as past its deadline
+	case p.hasRivals() && !p.rivalsLeaveRoom(now, e, ahead):
 		return false
 	case p.whole:
 		return float64(ahead-p.idleProducts(now)) <= room
-	case leeway == 0 && p.sheds(patience) && p.wasHeldUp(now, e, usable):
+	case p.sheds(patience) && p.wasHeldUp(now, e, usable):
 		// In an overload, a query that a stall has held up would take the place of a fresh one. A wary cell prefers that,
 		// since only a fresh one can still be refused at once.
 		return false
-	case patience < 1 && len(p.mix.tiers) > 0 && float64(p.queue.products-p.idleProducts(now)) > p.room(p.mix.usual-p.transit())+leeway:
+	case patience < 1 && len(p.mix.tiers) > 0 && float64(p.queue.products-p.idleProducts(now)) > p.room(p.mix.usual-p.transit()):
 		return false // in an overload all classes have one limit, or each could shut the others out
-	case borrows && p.slots > fewSlots && !p.lends(now, e, leeway):
+	case e.Query.Standing == match.Borrowing && !e.Query.Shortens && !p.hasRivals() && p.slots > fewSlots && !p.lends(now):
 		return false
 	case p.slots <= fewSlots || float64(e.work) > room:
-		return p.plan.holds(p, now, e, index, ahead, wait, leeway) || p.worthTrying(e, usable)
+		return p.plan.holds(p, now, e, index, ahead, wait) || p.worthTrying(e, usable)
 	case float64(usable-p.quickest)*float64(p.slots) <= fewSlots/2*float64(p.held()):
 		// Long batches hold most of the slots, so few will free in time for this query.
-		return p.plan.holds(p, now, e, index, ahead, usable, leeway)
+		return p.plan.holds(p, now, e, index, ahead, usable)
 	default:
 		// Among many slots one is always about to free, so they drain the queue at an even rate.
 		even := !p.large(e) && now >= p.unevenUntil
 		return (float64(ahead) <= room || float64(ahead-p.idleProducts(now)) <= room) &&
-			(even || p.plan.holds(p, now, e, index, ahead, usable, leeway) || p.worthTrying(e, usable))
+			(even || p.plan.holds(p, now, e, index, ahead, usable) || p.worthTrying(e, usable))
 	}
 }
 

@@ -37,13 +37,12 @@ type Policy struct {
 	pressure pressure
 	mix      mix
 	hosts    match.Hosts
-	stake    stake
+	rivalry  rivalry
 	sampling sampling
 	whole    bool // each query is a batch of its own: see undivided.go
 
-	squeezedUntil map[uint32]time.Duration // by tenant: see short.go
-	fitted        fitted
-	mayGive       map[uint32]bool // the tenants that may have an entry with products to spare
+	fitted  fitted
+	mayGive map[uint32]bool // the tenants that may have an entry with products to spare
 
 	// review keeps these current.
 	reviewAt  time.Duration
@@ -56,8 +55,6 @@ type Policy struct {
 	tie       float64 // the share of its best rate that a batch may give up to be larger
 	waitShare float64 // the share of its time that a query may wait before an overload shortens that
 
-	spare        float64       // see minSpare
-	lendsUntil   time.Duration // see lendingMemory
 	expressUntil time.Duration // see expressMemory
 	unevenUntil  time.Duration // see unevenQueries
 
@@ -73,8 +70,8 @@ func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy { return newPolic
 func newPolicy(w *catalog.Workload, known tables) *Policy {
 	return &Policy{
 		tables: known, pressure: newPressure(), mix: newMix(w), plan: plan{lull: math.Inf(1)},
-		stake: stake{refusingUntil: -node.Never, blocksUntil: -node.Never}, squeezedUntil: map[uint32]time.Duration{}, mayGive: map[uint32]bool{},
-		idle: -1, spare: minSpare, lendsUntil: -node.Never, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
+		rivalry: rivalry{blocksUntil: -node.Never}, mayGive: map[uint32]bool{},
+		idle: -1, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
 	}
 }
 
@@ -160,11 +157,7 @@ func (p *Policy) lastChance() time.Duration { return 2*p.link.Hop + p.quickest/2
 
 // dropHopeless gives up on the queries at the front of the queue that have ended, or have less time left than that.
 func (p *Policy) dropHopeless(now time.Duration, out match.Sink) {
-	limit := now + p.lastChance()
-	for i := 0; i < len(p.queue.entries) && p.queue.entries[i].deadline < limit; i++ {
-		p.noteFavored(p.queue.entries[i].Query, true)
-	}
-	p.queue.dropBefore(limit, out)
+	p.queue.dropBefore(now+p.lastChance(), out)
 	if p.whole {
 		p.dropHopelessWhole(now, out)
 	}
@@ -260,7 +253,7 @@ func (p *Policy) review(now time.Duration) {
 	}
 	p.waitShare /= max(1, p.capacity)
 	p.reviewWork()
-	p.reviewStake()
+	p.reviewRivalry()
 	if p.slots > fewSlots {
 		p.waitShare = min(p.waitShare, maxWaitShare)
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	// In an overload the cell owes at most owedShare of a deadline, so that it has room for chance when the overload ends.
 	owedShare = 0.33
+	// It may owe cutRoom more for a tenant whose lists are being cut, since the cuts must come before any refusal.
+	cutRoom = 0.4
 	// A lull gives back room for lullWorth times its products, so the limit lifts within a few queries.
 	lullWorth = 7
 	// A lull counts for at most maxLull bursts, and minHorizon of work. Chance seldom uses that up, and an overload soon does.
@@ -92,14 +94,14 @@ func (pl *plan) listSlots(p *Policy, now time.Duration) (running float64) {
 
 // holds reports whether a new entry, at that index of the queue, would start within a wait and finish in time, and so
 // would those behind it.
-func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, wait time.Duration, leeway float64) bool {
+func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, wait time.Duration) bool {
 	running := pl.listSlots(p, now)
 	if p.hasRivals() {
-		pl.allowForRivals(e.deadline, p.stake.yields)
-	} else if p.slots <= fewSlots && pl.overOwed(p, now, e, running) > leeway {
+		pl.allowForRivals(e.deadline)
+	} else if p.slots <= fewSlots && pl.overOwed(p, now, e, running) > 0 {
 		return false
 	}
-	if cutsAmongRivals := p.hasRivals() && leeway > 0; !cutsAmongRivals { // the cuts leave room already, and must come first
+	if !e.Query.Shortens { // the cuts leave room already, and must come first
 		padded := p.padded(*e)
 		e = &padded
 	}
@@ -114,7 +116,7 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 		queued = queued[:index+maxPlayed]
 	}
 	pl.entries = append(append(append(pl.entries[:0], queued[:index]...), *e), queued[index:]...)
-	p.guard(e, pl.entries[index+1:])
+	guard(e, pl.entries[index+1:])
 	backlog, startBy := p.queue.products+e.work, now+p.transit()+wait
 	if pl.hasAmpleTime(p, pl.entries[index:], backlog, startBy) {
 		return true
@@ -181,12 +183,12 @@ func (pl *plan) hasAmpleTime(p *Policy, entries []entry, backlog int, by time.Du
 }
 
 // allowForRivals has each slot open later, by the work of its machine's other versions.
-func (pl *plan) allowForRivals(deadline time.Duration, yielding bool) {
+func (pl *plan) allowForRivals(deadline time.Duration) {
 	var work time.Duration
 	for i := range pl.slots {
 		s := &pl.slots[i]
 		if i == 0 || s.member != pl.slots[i-1].member {
-			work = match.Scale(s.rivalWork(deadline, yielding), rivalGain)
+			work = match.Scale(s.rivalWork(deadline), rivalGain)
 		}
 		s.opens += work
 	}
@@ -195,11 +197,14 @@ func (pl *plan) allowForRivals(deadline time.Duration, yielding bool) {
 // overOwed returns by how many products a small cell owes too much to take an entry, and keep its queue short in an overload.
 func (pl *plan) overOwed(p *Policy, now time.Duration, e *entry, running float64) float64 {
 	work := p.capacity * (p.mix.usual - p.transit()).Seconds()
+	if e.Query.Shortens {
+		running -= cutRoom * work
+	}
 	switch e.Query.Standing {
 	case match.Favored:
 		return 0
 	case match.Borrowing:
-		return running + float64(p.queue.products) - (borrowedShare*work + p.aside(e))
+		return running + float64(p.queue.products) - borrowedShare*work
 	default:
 		_, waiting := p.queue.place(max(e.deadline, p.mix.patientAfter(now)))
 		// Where one burst is much of a deadline's work, an overload has lulls of its own, and they must count for less.
@@ -208,7 +213,7 @@ func (pl *plan) overOwed(p *Policy, now time.Duration, e *entry, running float64
 			// Such lulls would let the long deadlines wait until they were the most urgent, and cut every batch short.
 			room = min(room, max(owedShare*work, pl.lull))
 		}
-		return running + float64(waiting) - (owedShare*work + p.aside(e) + room)
+		return running + float64(waiting) - (owedShare*work + room)
 	}
 }
 

@@ -133,7 +133,7 @@ func (p *Policy) updatePressure(now time.Duration) {
 		}
 		s.patience = max(minPatience, min(1, s.patience*math.Exp(change)))
 		if p.slots <= fewSlots || p.hasRivals() {
-			s.patience = 1 // see plan.go and stake.go
+			s.patience = 1 // see plan.go and rivals.go
 		}
 		// No backlog is longer than the longest wait, though it looks so while most machines are out of service.
 		longest := match.Scale(p.mix.usual, p.waitShare) - quickDrain
@@ -157,7 +157,7 @@ func (p *Policy) throughput() float64 { return p.pressure.use * p.capacity }
 // margin is the time that a batch should leave its queries, where the hosts stall. Hosts that are short of CPU get little:
 // their stalls are of the cell's own making, and shorter batches would add to them.
 func (p *Policy) margin(usable time.Duration) time.Duration {
-	usual := max(match.Scale(usable, p.leastMargin()), min(match.Scale(p.hosts.Jitter, jitterGain), match.Scale(usable, maxMargin+(loadedMargin-maxMargin)*p.hostLoad)))
+	usual := max(match.Scale(usable, minMargin), min(match.Scale(p.hosts.Jitter, jitterGain), match.Scale(usable, maxMargin+(loadedMargin-maxMargin)*p.hostLoad)))
 	return usual + match.Scale(match.Scale(usable, waryMargin)-usual, p.hosts.Wariness*(1-p.hostLoad))
 }
 
@@ -195,5 +195,5 @@ func (p *Policy) room(usable time.Duration) float64 { return p.capacity * p.maxW
 
 // Pressure implements match.Adaptive.
 func (p *Policy) Pressure() float64 {
-	return min(1, float64(p.queue.products)/max(1, p.ownRoom(p.mix.usual-p.transit())))
+	return min(1, float64(p.queue.products)/max(1, p.room(p.mix.usual-p.transit())))
 }

@@ -72,20 +72,11 @@ func (g guest) Match(now time.Duration, out match.Sink) time.Duration {
 	return node.Never
 }
 
-// Spare falls from all to none as the machines go from idleBusy to fullBusy, or as the version's queue fills. That lags, so a
-// version with no lead also has some until the crowding is fullCrowd. Its tenants' debts then end with an overload.
-func (g guest) Spare() float64 {
-	const idleBusy, fullBusy, fullCrowd = 0.4, 0.95, 0.15
-	lately := (fullBusy - g.pressure.busy) / (fullBusy - idleBusy)
-	justNow := (1 - g.stake.lead) * (1 - g.crowding(node.Never, true)/fullCrowd)
-	return min(1-g.Pressure(), max(0, lately, justNow))
-}
-
 // wake gives a version a turn in the next Match.
 func (s *Shared) wake(p *Policy) {
-	p.stake.matchAt = -node.Never
-	if !p.stake.listed {
-		p.stake.listed = true
+	p.rivalry.matchAt = -node.Never
+	if !p.rivalry.listed {
+		p.rivalry.listed = true
 		s.waiting = append(s.waiting, p)
 	}
 }
@@ -93,13 +84,13 @@ func (s *Shared) wake(p *Policy) {
 // Match is as in match.Policy, for all the versions.
 func (s *Shared) Match(now time.Duration, out match.Sink) time.Duration {
 	for _, p := range s.inTurn(now) {
-		p.stake.matchAt = p.Match(now, out)
+		p.rivalry.matchAt = p.Match(now, out)
 	}
 	next, waiting := node.Never, s.waiting[:0]
 	for _, p := range s.waiting {
-		p.stake.listed = len(p.queue.entries) > 0
-		if p.stake.listed {
-			next, waiting = min(next, p.stake.matchAt), append(waiting, p)
+		p.rivalry.listed = len(p.queue.entries) > 0
+		if p.rivalry.listed {
+			next, waiting = min(next, p.rivalry.matchAt), append(waiting, p)
 		}
 	}
 	s.waiting = waiting
@@ -110,11 +101,11 @@ func (s *Shared) Match(now time.Duration, out match.Sink) time.Duration {
 func (s *Shared) inTurn(now time.Duration) []*Policy {
 	s.due = s.due[:0]
 	for _, p := range s.waiting {
-		if p.stake.matchAt <= now && len(p.queue.entries) > 0 {
-			p.stake.rank = p.due()
+		if p.rivalry.matchAt <= now && len(p.queue.entries) > 0 {
+			p.rivalry.rank = p.due()
 			s.due = append(s.due, p)
 		}
 	}
-	slices.SortStableFunc(s.due, func(a, b *Policy) int { return cmp.Compare(a.stake.rank, b.stake.rank) })
+	slices.SortStableFunc(s.due, func(a, b *Policy) int { return cmp.Compare(a.rivalry.rank, b.rivalry.rank) })
 	return s.due
 }

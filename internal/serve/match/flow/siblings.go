@@ -46,15 +46,15 @@ func (m *member) part() {
 func (m *member) countRivals(change int) {
 	for other := firstMember(m.Machine); other != nil; other = other.sibling {
 		if other != m {
-			m.policy.stake.rivals += change
-			other.policy.stake.rivals += change
+			m.policy.rivalry.rivals += change
+			other.policy.rivalry.rivals += change
 			other.policy.reviewAt = -node.Never
 		}
 	}
 	limitHold(m.Machine)
 }
 
-func (p *Policy) hasRivals() bool { return p.stake.rivals > 0 }
+func (p *Policy) hasRivals() bool { return p.rivalry.rivals > 0 }
 
 // limitHold sets how long a batch may hold one of a machine's slots.
 func limitHold(machine *match.Machine) {
@@ -73,7 +73,7 @@ func (s *slot) leaveRivalsTime() {
 	for other := firstMember(s.Machine); other != nil; other = other.sibling {
 		rival := other.policy
 		waits := other != s.member && len(rival.queue.entries) > 0
-		if waits && rival.slots <= narrowSlots && rival.stake.delay == 0 {
+		if waits && rival.slots <= narrowSlots && !rival.rivalry.borrows {
 			needs += other.group.Curve.Time(max(1, min(rival.queue.products, other.group.full.size)))
 			s.longest = min(s.longest, max(match.Scale(s.hold, leastHold), s.left(rival.queue.entries[0].deadline)-needs))
 		}
@@ -83,7 +83,7 @@ func (s *slot) leaveRivalsTime() {
 // reschedule follows a change in the machine's timeline.
 func (m *member) reschedule(now time.Duration) {
 	m.schedule(now)
-	s := &m.policy.stake
+	s := &m.policy.rivalry
 	s.matchAt = min(s.matchAt, m.ready)
 }
 
@@ -95,21 +95,16 @@ func (m *member) noteBatch(now time.Duration, products int) {
 	}
 	p := m.policy
 	p.pressure.sent += products
-	if p.hasRivals() {
-		p.noteSent(now, products)
-		if m.blocks(products) {
-			p.stake.blocksUntil = m.FreeAt(now) + m.takes(products)
-		}
+	if m.blocks(products) {
+		p.rivalry.blocksUntil = m.FreeAt(now) + m.takes(products)
 	}
 }
 
 // rivalWork returns how long the machine's slots will be held by their share of the rivals' work that is due by a deadline.
-// That of rivals which yield counts only for a version that is yielding too.
-func (m *member) rivalWork(deadline time.Duration, yielding bool) (work time.Duration) {
+func (m *member) rivalWork(deadline time.Duration) (work time.Duration) {
 	for other := firstMember(m.Machine); other != nil; other = other.sibling {
 		rival := other.policy
-		goesLast := rival.stake.yields && !yielding
-		if other != m && !goesLast && rival.queue.products > 0 {
+		if other != m && rival.queue.products > 0 {
 			_, ahead := rival.queue.place(deadline)
 			work += rival.timeFor(ahead)
 		}
@@ -119,7 +114,7 @@ func (m *member) rivalWork(deadline time.Duration, yielding bool) (work time.Dur
 
 // crowding returns the work that waits for a version's machines, its rivals' included, as a share of its tightest deadline. It is 0
 // for a version with no rivals. A few machines of each type stand for the rest.
-func (p *Policy) crowding(deadline time.Duration, overRating bool) float64 {
+func (p *Policy) crowding(deadline time.Duration) float64 {
 	const sampled = 4
 	if !p.hasRivals() {
 		return 0
@@ -128,7 +123,7 @@ func (p *Policy) crowding(deadline time.Duration, overRating bool) float64 {
 	for _, g := range p.groups {
 		sum, count := time.Duration(0), 0
 		for m := range g.all {
-			sum += m.rivalWork(deadline, overRating)
+			sum += m.rivalWork(deadline)
 			count++
 			if count == sampled {
 				break

@@ -33,7 +33,7 @@ func (p *Policy) MakeRoom(now time.Duration, q *match.Query) bool {
 	e := newEntry(match.Part{Query: q, Count: q.Size}, now)
 	fits := func() bool {
 		index, ahead := p.queue.place(q.Deadline)
-		return p.hasRoom(now, &e, index, ahead, p.leeway(now, q))
+		return p.hasRoom(now, &e, index, ahead)
 	}
 	gifts := p.collectGifts(q.Tenant, fits)
 	if len(gifts) == 0 {

@@ -48,14 +48,14 @@ func (p pair) Observe(h match.Hosts)                        { p.divided.Observe(
 func (p pair) Admit(now time.Duration, q *match.Query) bool { return p.queueOf(q).Admit(now, q) }
 func (p pair) Retry(now time.Duration, part match.Part)     { p.queueOf(part.Query).Retry(now, part) }
 func (p pair) Pressure() float64                            { return max(p.divided.Pressure(), p.whole.Pressure()) }
-func (p pair) Spare() float64                               { return min(p.divided.Spare(), p.whole.Spare()) }
+func (p pair) Load(now time.Duration) float64               { return max(p.divided.Load(now), p.whole.Load(now)) }
 func (p pair) Hedges() bool                                 { return p.divided.Hedges() && p.whole.Hedges() }
 
-func (p pair) Fit(now time.Duration, q *match.Query, rating match.Rating) int {
+func (p pair) Fit(now time.Duration, q *match.Query, most int) int {
 	if p.isWhole(q) {
 		return q.Size
 	}
-	return p.divided.Fit(now, q, rating)
+	return p.divided.Fit(now, q, most)
 }
 
 func (p pair) MakeRoom(now time.Duration, q *match.Query) bool {

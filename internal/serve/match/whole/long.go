@@ -9,8 +9,8 @@ import (
 )
 
 // A batch can't be interrupted. So a query that has Slack, and would hold its slot for longer than the others can wait, is
-// long: it may take only the slots that the others don't need. They need their mean load over about needSpan, one standard
-// deviation more, and up to one slot besides, since a small pool's queries are a large part of its load.
+// long: it may take only the slots that the others don't need. They need their mean load over about needSpan, two standard
+// deviations more, and one slot besides, since a small pool's queries are a large part of its load.
 const needSpan = 2 * time.Second
 
 // longs is what the long queries hold, and what the others need.
@@ -50,7 +50,7 @@ func (l *longs) loadAt(now time.Duration) float64 {
 // longSlots returns how many slots long queries may hold. They may always hold one.
 func (p *policy) longSlots(now time.Duration) int {
 	load := p.longs.loadAt(now)
-	return max(1, p.slots()-int(math.Round(load+math.Sqrt(load)+min(1, 2*math.Sqrt(load)))))
+	return max(1, p.slots()-1-int(math.Round(load+2*math.Sqrt(load))))
 }
 
 // mayStartLong reports whether one more long query may have a slot.

@@ -288,13 +288,23 @@ func (a adaptive) fullness() float64 { return min(1, float64(len(a.queue.parts()
 
 func (a adaptive) Pressure() float64 { return max(a.fullness(), a.Adaptive.Pressure()) }
 
+// Load implements match.Gauge.
+func (a adaptive) Load(now time.Duration) float64 {
+	const fullQueue = 0.4 // of the queries that may wait
+	load := a.fullness() / fullQueue
+	if divide, ok := a.Adaptive.(match.Gauge); ok {
+		load = max(load, divide.Load(now))
+	}
+	return load
+}
+
 // Hedges is false in an overload, where a hedge would only take the place of another query.
 func (a adaptive) Hedges() bool { return a.fullness() < 0.5 && a.Adaptive.Hedges() }
 
 // Fit implements match.Shortener.
-func (a adaptive) Fit(now time.Duration, q *match.Query, rating match.Rating) int {
+func (a adaptive) Fit(now time.Duration, q *match.Query, most int) int {
 	if divide, ok := a.Adaptive.(match.Shortener); ok && !a.isWhole(q) {
-		return divide.Fit(now, q, rating)
+		return divide.Fit(now, q, most)
 	}
 	return q.Size
 }

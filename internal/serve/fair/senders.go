@@ -1,0 +1,33 @@
+package fair
+
+import "time"
+
+// Where no tenants are declared, all senders are the members of one tenant, so their lists are cut alike. None of them has a share
+// to keep, and the policy ends an overload by itself. So the Queue only moves the refusals of a flood onto the heaviest senders.
+const (
+	// The cell is flooded while the work that it was offered beyond its capacity, over about the last floodMemory, is more than
+	// floodBursts. That surplus is kept to floodQueries queries and floodGap of the capacity more, so a flood is soon seen to end.
+	floodMemory, floodBursts, floodQueries, floodGap = 100 * time.Millisecond, 0.7, 2, 5 * tick
+	// A sender may then be refused once the score of all together is sendersFrom, and its own debt is an equal part of refuseAt.
+	sendersFrom = 1.5
+	// The other senders are favored while one has over dominantPart of the debt.
+	dominantPart = 0.6
+	// A sender's query is judged as if it already owed sizeGain times the query's work. One refusal then frees the time of several
+	// answers.
+	sizeGain = 3
+)
+
+// judgeSender amends the Verdict on a tenant that is over its share, for one of its senders.
+func (q *Queue) judgeSender(v *Verdict, t *Tenant, sender *Account, query Query, gain float64) {
+	if t.heaviest == nil || sender.debt >= t.heaviest.debt {
+		t.heaviest = sender
+	}
+	v.Favored = query.Proportional && sender != t.heaviest && t.heaviest.debt > dominantPart*t.debt
+
+	burst, debt := q.burst(t), sender.debt
+	if query.Proportional {
+		debt += sizeGain * query.Work
+	}
+	someoneLoses := v.Refused || !v.Shortens && t.debt*gain >= sendersFrom*burst
+	v.Refused = someoneLoses && q.surplus > floodBursts*burst && debt*t.parts(sender)*gain >= refuseAt*burst
+}
