@@ -7,19 +7,22 @@ import (
 	"larkspur/internal/serve/policy"
 	"larkspur/lab/check"
 	"larkspur/lab/known"
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
 	"larkspur/lab/scenario"
 	"larkspur/lab/sim"
 )
 
-func TestKnownIssueASharedModelIsWholeAsSoonAsItsFloodEnds(t *testing.T) {
-	known.Issue(t, "it takes half a second to tell that its load is within its rating again")
+func TestASharedModelIsWholeAsSoonAsItsFloodEnds(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	keepsClause(t, readScaled(t, "testdata/shop/mild-flood.yaml", 1), check.ModelShare)
 }
 
-func TestKnownIssueASmallSharedCellShortensBeforeItRefuses(t *testing.T) {
-	known.Issue(t, "one burst takes a few slots from idle to crowded")
+func TestASmallSharedCellShortensBeforeItRefuses(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	keepsClause(t, readScaled(t, "testdata/shop/mild-flood.yaml", 1), check.ShortenFirst)
 }
 
