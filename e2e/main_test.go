@@ -116,9 +116,18 @@ func (u user) start(args ...string) *command {
 		c.expectNothingLeft()
 		if u.Failed() {
 			u.Logf("larkspur %s\n%s", strings.Join(args, " "), &c.stderr)
+			u.logCrashes()
 		}
 	})
 	return c
+}
+
+// logCrashes shows the panics in the nodes' logs, which are about to be deleted.
+func (u user) logCrashes() {
+	out, _ := exec.Command("grep", "-rIE", "-A30", "^(panic|fatal error):", u.home).Output() // it fails if there are none
+	if len(out) > 0 {
+		u.Logf("%s", out)
+	}
 }
 
 func (c *command) signal(s syscall.Signal) { _ = c.cmd.Process.Signal(s) } // it may have ended
