@@ -21,14 +21,14 @@ All figures are single simulated runs, against `7b7934f4`. They were taken while
 | run | before | after |
 | --- | --- | --- |
 | 30 random floods by a tenant, on 2 to 80 machines, and six other overloads: products scored in time | 70.9% | 79.6% |
-| `overload --scale 0.02`: queries in time; products | 77.1%; 75.5% | 78.1%; 75.5% |
-| one sender floods with lists of 5,000: the others' worst 10 s | 98.3% | 99.8% |
+| `overload --scale 0.02`: queries in time; products | 77.1%; 75.5% | 78.0%; 75.5% |
+| one sender floods with lists of 5,000: the others' worst 10 s | 98.3% | 99.5% |
 | a surge to 1.2 times the rating with short answers, on a pool of $20 an hour: answered in full | 73.7% | 91.8% |
 | 20 shared models at 1.45 times their rating, least 0.6: answered | 97.8%, breaking two clauses | 99.5%, breaking none |
 | 8 shared models at 1.2 times, least 0.6: answered; in full | 98.7%; 79.8% | 99.7%; 75.2%. Both break `2.shorten-first` |
 | `mild-flood`: in time | 94.0%, breaking two clauses | 96.9%, breaking none |
 | a flood of one of twelve shared models: in time | 97.8% | 98.3%, but **a quiet model had 98.6% of its products**, where all had 99% |
-| four clients overload a small pool 1.6 times: queries in time; products | 85.8%; 83.0% | **83.6%**; 83.1% |
+| four clients overload a small pool 1.6 times: queries in time; products | 85.8%; 83.0% | **83.8%**; 83.1% |
 
 ## What each rule gains
 

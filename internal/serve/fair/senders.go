@@ -6,8 +6,8 @@ import "time"
 // to keep, and the policy ends an overload by itself. So the Queue only moves the refusals of a flood onto the heaviest senders.
 const (
 	// The cell is flooded while the work that it was offered beyond its capacity, over about the last floodMemory, is more than
-	// floodBursts. That surplus is kept to floodQueries queries and floodGap of the capacity more, so a flood is soon seen to end.
-	floodMemory, floodBursts, floodQueries, floodGap = 100 * time.Millisecond, 0.7, 2, 5 * tick
+	// floodBursts. That surplus is kept to floodQueries and floodGap of the capacity more, so a flood is soon seen to end.
+	floodMemory, floodBursts, floodQueries, floodGap = 100 * time.Millisecond, 1, 1, 5 * tick
 	// A sender may then be refused once the score of all together is sendersFrom, and its own debt is an equal part of refuseAt.
 	sendersFrom = 1.5
 	// The other senders are favored while one has over dominantPart of the debt.
