@@ -49,10 +49,10 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [hiccups](hiccups.md) | A slowdown changes a rating or a knee only once it has lasted | stands |
 | [erratic-models](erratic-models.md) | The model of a machine allows for throttled and erratic servers | stands |
 | [whole-queries](whole-queries.md) | Queries that can't be split have a queue of their own | stands |
-| [tenants](tenants.md) | Tenants share whatever is short by their weights | stands |
+| [tenants](tenants.md) | Tenants share whatever is short by their weights | partly replaced by [one-fair-queue](one-fair-queue.md) |
 | [sharing-machines](sharing-machines.md) | A free slot takes the most urgent version that its machine holds, and a flooded one yields | stands |
-| [one-matcher](one-matcher.md) | Each version on shared machines has the usual policy, and cuts its lists by how crowded they are | stands |
-| [short-answers](short-answers.md) | Lists are cut by the work that waits, and trimmed again before any refusal | stands |
+| [one-matcher](one-matcher.md) | Each version on shared machines has the usual policy, and cuts its lists by how crowded they are | partly replaced by [one-fair-queue](one-fair-queue.md) |
+| [short-answers](short-answers.md) | Lists are cut by the work that waits, and trimmed again before any refusal | partly replaced by [one-fair-queue](one-fair-queue.md) |
 | [baselines](baselines.md) | The policies that larkspur is compared with are tuned | stands |
 | [a cost for each query](a-cost-for-each-query.md) | A batch's time has a part for each query, and the matcher counts work and splits only where it pays | stands |
 | [learning a machine's curve](learning-a-machines-curve.md) | Pairs of batches correct a type's curve, which the leader saves and rates by | stands |
@@ -72,6 +72,10 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [deaf-clients](deaf-clients.md) | A client that never reads is no longer read | stands |
 | [input-limits](input-limits.md) | Every input is counted before it is decoded | stands |
 | [yielding-by-lead](yielding-by-lead.md) | An overloaded shared model yields by what it has had, measured in its shortest deadline | stands |
+| [one-fair-queue](one-fair-queue.md) | One fair queue divides a cell's measured capacity, and admission never reads the rating | stands |
+| [ablations](ablations.md) | Which of a cell's mechanisms earn their place | stands |
+| [the-hosts-gate](the-hosts-gate.md) | Each loop admits queries by its measured cost. It replaces the rule of [overload](overload.md) | stands |
+| [flat-goodput](flat-goodput.md) | What is left past a dispatcher's CPU, and the bound that refusals set | stands |
 
 ## Query IDs
 
@@ -107,10 +111,10 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [datagrams](datagrams.md) | Batches could travel by UDP | removed: see [transport](transport.md) |
 | [gateway](gateway.md) | Any dispatcher takes stock queries for the whole pool | stands, but for its servers ([stock-path](stock-path.md)) |
 | [stock-path](stock-path.md) | The gateway serves HTTP and gRPC on event loops of its own | stands, but for their threads ([front-threads](front-threads.md)) |
-| [wide-requests](wide-requests.md) | A stock request's bytes land once, and a flood's are never sent | stands, and [overload](overload.md) has today's rule for shedding |
+| [wide-requests](wide-requests.md) | A stock request's bytes land once, and a flood's are never sent | stands, and [the-hosts-gate](the-hosts-gate.md) has today's rule for shedding |
 | [stock-floods](stock-floods.md) | A gateway refuses a flood before it decodes it | stands, but for its rules ([overload](overload.md)) |
 | [spending](spending.md) | All that a peer makes a gateway spend has an owner and a bound | stands |
-| [overload](overload.md) | A gateway admits what each of its turns writes off | stands |
+| [overload](overload.md) | A gateway admits what each of its turns writes off | replaced by [the-hosts-gate](the-hosts-gate.md) |
 | [front-threads](front-threads.md) | Fronts get only the threads that they need | stands |
 | [load-steps](load-steps.md) | Gateways and very fast machines are ready for a sudden load, and small gRPC queries take less CPU | stands |
 | [xds](xds.md) | Dispatchers steer stock gRPC callers, and hold their ejection off while gateways refuse | stands |
@@ -149,6 +153,9 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [confirmed-rejections](confirmed-rejections.md) | When a model's rejection makes a query `invalid`, and a control that no cache can have | stands |
 | [simulation-on-request](simulation-on-request.md) | Scores are simulated only on request, and a real cluster stays real | stands |
 | [non-finite-outputs](non-finite-outputs.md) | A canary that gives NaN or infinity fails, and going back needs no canary | stands |
+| [profiles-without-tuning](profiles-without-tuning.md) | How `profile` finds the batch, the slots and a query's cost, and what it may send | stands |
+| [a-real-accelerator](a-real-accelerator.md) | The GPU example, the tries for a GPU, and ratings against measured limits | stands |
+| [settings-of-one-model](settings-of-one-model.md) | A model's `per_row` and `per_query` are saved with each version | stands |
 
 ## Planning and rating
 
