@@ -70,6 +70,9 @@ func (c *carry) capacity() float64 {
 	return c.work * c.queries / c.admitted / (c.busy * c.busy)
 }
 
+// refusedShare returns about what share of the queries the gate refuses.
+func (c *carry) refusedShare() float64 { return 1 - min(c.queries/max(c.offered, 1), 1) }
+
 // isFull reports whether the CPU bounds the cell, so that more machines would be of no use to it.
 func (c *carry) isFull() bool { return c.unfed > 0 && c.busy >= boundsFully }
 

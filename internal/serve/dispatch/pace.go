@@ -31,7 +31,7 @@ func turnGap(qps float64, deadline time.Duration, hostLoad float64) time.Duratio
 // pacingLoad is the hosts' load, as far as it should lengthen the turn gap. A refusal is due at once, and waits for two turns: one to
 // be read, and one for its ID. So a cell that is refusing keeps the shorter gap, unless trips queue for want of CPU.
 func (d *Dispatcher) pacingLoad() float64 {
-	if c := &d.congestion; d.readiness.excess <= refusingShare || c.queued || c.Engaged() {
+	if c := &d.congestion; max(d.readiness.excess, c.carry.refusedShare()) <= refusingShare || c.queued || c.Engaged() {
 		return c.hosts.Load
 	}
 	return 0

@@ -93,7 +93,8 @@ func (q *query) account(missed bool) {
 		}
 	}
 	// A refusal with no timing is known to be for the backlog, and a short answer says what it is, so an overload adds no frames.
-	evident := out.Miss == wire.MissBacklog || out.Miss == wire.MissShort
+	// Nor does a full loop's refusal, which one more frame would make half as dear again. The client counts it for the backlog too.
+	evident := out.Miss == wire.MissBacklog || out.Miss == wire.MissShort || q.cause == noRoom
 	takesTimings := d.opts.SendTimings && !c.gateway && !c.link.IsClosed()
 	if takesTimings && (timed || !evident) {
 		if machine != nil {
