@@ -33,7 +33,7 @@ from `roles` in the result.
 | `peak --protocol grpc --scale 0.4`, before | 67, 65, 64 | 29, 28, 27 | 39, 37, 36 | 99.6, 99.9, 100.0 |
 | after | 67, 65, 62 | 29, 27, 27 | 38, 37, 35 | 99.9, 100.0, 100.0 |
 
-- **In `market` at 0.1, the bench's own share fell from 353 to 273 µs a query:** 42 by raw system calls, and 34 by packs. The other roles moved by under 3% in the medians.
+- **In `market` at 0.1, the bench's own share fell from 353 to 273 µs a query:** 42 by raw system calls, 34 by packs, and 4 that is noise. The dispatchers' median moved by 3%, which is within their range.
 - **`market` at 0.2 still doesn't hold.** The host is full either way, so each role takes what it can get, and its µs a query say little. All three runs before, and one after, were invalid.
 - **`peak` by gRPC gained nothing that can be measured.** It keeps a process for each machine, and its generators' time is grpc-go's own.
 - **The bench still takes over half of the host:** 273 of 490 µs in `market`, and 92 of 133 in `peak` by gRPC.

@@ -48,7 +48,7 @@ func (c *measureCommand) Run(ctx context.Context) error {
 
 func (c *measureCommand) play(ctx context.Context, r run) (*report.Result, error) {
 	args := fmt.Sprintf("%s --protocol %v --duration %v", r.args, r.protocol, c.Duration)
-	t := trial.Trial{Binary: c.Bin, Args: strings.Fields(args), DispatcherCores: r.pinned, Pack: r.pack, TLS: r.tls}
+	t := trial.Trial{Binary: c.Bin, Args: strings.Fields(args), DispatcherCores: r.pinned, Pack: max(r.pack, 1), TLS: r.tls} // 0 may pack
 	if c.SimCores > 0 {
 		return t.Sim(ctx, c.SimCores)
 	}
