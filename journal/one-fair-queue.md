@@ -30,6 +30,9 @@ All figures are single simulated runs, against `7b7934f4`. They were taken while
 | a flood of one of twelve shared models: in time | 97.8% | 98.3%, but **a quiet model had 98.6% of its products**, where all had 99% |
 | four clients overload a small pool 1.6 times: queries in time; products | 85.8%; 83.0% | **83.8%**; 83.1% |
 
+Of the first 80 random schedules from seed 9000001 that have one fault at a time, 14 broke promise 2 before, and 10 of those broke `2.shorten-first`. Only 5 of those 10 were played again, and 2 now break nothing.
+Two broke a clause that they hadn't: one had 94.7% of its products in a window, and in the other a model had 96.3%. The build had other changes too, so the cause isn't known. The 66 that passed weren't played again, so there is no new rate.
+
 ## What each rule gains
 
 | rule | without it |
