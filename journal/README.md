@@ -20,6 +20,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [ordinary-hosts](ordinary-hosts.md) | The handling of delay, tried on shared hosts | history |
 | [past-runs](past-runs.md) | The measurements of earlier releases | history |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.4.0 cost in CPU and money | history |
+| [a-lighter-bench](a-lighter-bench.md) | What the bench's own generators and workers cost, and each cure's gain by itself | stands |
 
 ## Cells and routing
 
