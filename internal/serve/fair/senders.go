@@ -12,9 +12,9 @@ const (
 	sendersFrom = 1.5
 	// The other senders are favored while one has over dominantPart of the debt.
 	dominantPart = 0.6
-	// A sender's query is judged as if it already owed sizeGain times the query's work. One refusal then frees the time of several
-	// answers.
-	sizeGain = 3
+	// A sender's query is judged as if its work were owed already. What it has beyond hugeFrom times the Variance counts hugeGain
+	// times more, since refusing one rare, huge query frees the time of many answers. Queries of usual sizes are refused nearly alike.
+	hugeFrom, hugeGain = 1.5, 8
 )
 
 // judgeSender amends the Verdict on a tenant that is over its share, for one of its senders.
@@ -26,7 +26,7 @@ func (q *Queue) judgeSender(v *Verdict, t *Tenant, sender *Account, query Query,
 
 	burst, debt := q.burst(t), sender.debt
 	if query.Proportional {
-		debt += sizeGain * query.Work
+		debt += query.Work + hugeGain*max(0, query.Work-hugeFrom*q.supply.Variance)
 	}
 	someoneLoses := v.Refused || !v.Shortens && t.debt*gain >= sendersFrom*burst
 	v.Refused = someoneLoses && q.surplus > floodBursts*burst && debt*t.parts(sender)*gain >= refuseAt*burst
