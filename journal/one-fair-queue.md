@@ -21,8 +21,8 @@ All figures are single simulated runs, against `7b7934f4`. They were taken while
 | run | before | after |
 | --- | --- | --- |
 | 30 random floods by a tenant, on 2 to 80 machines, and six other overloads: products scored in time | 70.9% | 79.6% |
-| `overload --scale 0.02`: queries in time; products | 77.1%; 75.5% | 78.0%; 75.5% |
-| one sender floods with lists of 5,000: the others' worst 10 s | 98.3% | 99.5% |
+| `overload --scale 0.02`: queries in time; products | 77.1%; 75.5% | 77.2%; 75.5% |
+| one sender floods with lists of 5,000: the others' worst 10 s | 98.3% | 99.1% |
 | a surge to 1.2 times the rating with short answers, on a pool of $20 an hour: answered in full | 73.7% | 91.8% |
 | 20 shared models at 1.45 times their rating, least 0.6: answered | 97.8%, breaking two clauses | 99.5%, breaking none |
 | 8 shared models at 1.2 times, least 0.6: answered; in full | 98.7%; 79.8% | 99.7%; 75.2%. Both break `2.shorten-first` |
@@ -31,7 +31,7 @@ All figures are single simulated runs, against `7b7934f4`. They were taken while
 | four clients overload a small pool 1.6 times: queries in time; products | 85.8%; 83.0% | **83.8%**; 83.1% |
 
 Of the first 80 random schedules from seed 9000001 that have one fault at a time, 14 broke promise 2 before, and 10 of those broke `2.shorten-first`. Only 5 of those 10 were played again, and 2 now break nothing.
-Two broke a clause that they hadn't: one had 94.7% of its products in a window, and in the other a model had 96.3%. The build had other changes too, so the cause isn't known. The 66 that passed weren't played again, so there is no new rate.
+Three broke a clause that they hadn't: one had 94.7% of its products in a window, in another a model had 96.3%, and the third was rated just under 80%. The build had other changes too, so the cause isn't known. The 66 that passed weren't played again, so there is no new rate.
 
 ## What each rule gains
 
@@ -47,7 +47,7 @@ Two broke a clause that they hadn't: one had 94.7% of its products in a window, 
 | Cuts begin at a score of 1.8, and not 1 | The same products were scored, but 24% of the answers were whole, against 55% |
 | Lists go to their least for 250 ms after a refusal | `2.shorten-first` had 98.0 and 98.6% in two runs, against 98.7% and over 99% |
 | Senders are refused only during a flood | Four slots missed 70 queries after 25 overloads, where 25 are allowed |
-| Senders' large queries go first | `overload` had 75.4 to 76.2% of its queries in time, with the same products |
+| Senders' rare, huge queries go first | `overload` had 75.4 to 76.2% of its queries in time, with the same products |
 | Light senders are favored | They had 74 to 96% beside a flood |
 | Senders aren't judged while the hosts are the limit | Weak hosts answered 50 to 59%, where 60% is required |
 | An urgent query of the leader always borrows | A flood with deadlines of 8 ms missed 1.4 to 7% of what was admitted |
@@ -61,6 +61,8 @@ Two broke a clause that they hadn't: one had 94.7% of its products in a window, 
 - **Refusing senders only for 100 ms after the policy had refused.** The two took turns, and `overload` broke `2.shedding`.
 - **A tighter limit of crowding once the cuts are exhausted.** `2.shorten-first` fell to 95%.
 - **Charging a tenant 30 times the work that it misses.** It isn't needed beside the rule for urgent queries, and a miss shouldn't tighten admission.
+- **Counting every query of a sender three times.** `overload` had 78.0% of its queries in time, but where sizes are 10 and 40, the larger bore nearly all refusals.
+- **Refusing a sender on its debt alone.** A real server that was far faster than its profile had a lone sender refused while it stood idle. A real queue must form first.
 - **The first detector of floods forgot them at every tick,** so a third of a flood was admitted blindly. Tuning hid that for six settings, and the package's own test of senders found it.
 
 ## Counts

@@ -14,7 +14,7 @@ const (
 	dominantPart = 0.6
 	// A sender's query is judged as if its work were owed already. What it has beyond hugeFrom times the Variance counts hugeGain
 	// times more, since refusing one rare, huge query frees the time of many answers. Queries of usual sizes are refused nearly alike.
-	hugeFrom, hugeGain = 1.5, 8
+	hugeFrom, hugeGain = 1.5, 12
 )
 
 // judgeSender amends the Verdict on a tenant that is over its share, for one of its senders.
@@ -28,6 +28,7 @@ func (q *Queue) judgeSender(v *Verdict, t *Tenant, sender *Account, query Query,
 	if query.Proportional {
 		debt += query.Work + hugeGain*max(0, query.Work-hugeFrom*q.supply.Variance)
 	}
-	someoneLoses := v.Refused || !v.Shortens && t.debt*gain >= sendersFrom*burst
+	// No sender has a share to keep, so none is refused before a real queue has formed, whatever the debts say.
+	someoneLoses := q.supply.Load > 1 && (v.Refused || !v.Shortens && t.debt*gain >= sendersFrom*burst)
 	v.Refused = someoneLoses && q.surplus > floodBursts*burst && debt*t.parts(sender)*gain >= refuseAt*burst
 }
