@@ -21,8 +21,8 @@ All figures are single simulated runs, against `7b7934f4`. They were taken while
 | run | before | after |
 | --- | --- | --- |
 | 30 random floods by a tenant, on 2 to 80 machines, and six other overloads: products scored in time | 70.9% | 79.6% |
-| `overload --scale 0.02`: queries in time; products | 77.1%; 75.5% | 77.2%; 75.5% |
-| one sender floods with lists of 5,000: the others' worst 10 s | 98.3% | 99.1% |
+| `overload --scale 0.02`: queries in time; products | 77.1%; 75.5% | 77.4%; 75.5% |
+| one sender floods with lists of 5,000: the others' worst 10 s | 98.3% | 98.5% |
 | a surge to 1.2 times the rating with short answers, on a pool of $20 an hour: answered in full | 73.7% | 91.8% |
 | 20 shared models at 1.45 times their rating, least 0.6: answered | 97.8%, breaking two clauses | 99.5%, breaking none |
 | 8 shared models at 1.2 times, least 0.6: answered; in full | 98.7%; 79.8% | 99.7%; 75.2%. Both break `2.shorten-first` |
@@ -49,7 +49,7 @@ Three broke a clause that they hadn't: one had 94.7% of its products in a window
 | Senders are refused only during a flood | Four slots missed 70 queries after 25 overloads, where 25 are allowed |
 | Senders' rare, huge queries go first | `overload` had 75.4 to 76.2% of its queries in time, with the same products |
 | Light senders are favored | They had 74 to 96% beside a flood |
-| Senders aren't judged while the hosts are the limit | Weak hosts answered 50 to 59%, where 60% is required |
+| Senders aren't refused while machines are parked | Weak hosts answered 50 to 59%, where 60% is required |
 | An urgent query of the leader always borrows | A flood with deadlines of 8 ms missed 1.4 to 7% of what was admitted |
 
 ## What failed, or was guessed wrong

@@ -90,9 +90,10 @@ func (q *query) claim(now time.Duration) claim {
 	whole := slices.ContainsFunc(d.policy.ofModel(q), func(v *version) bool { return v.takesWhole(q) })
 	asked := fair.Query{Work: c.offered, Proportional: !whole, Urgent: part.prices.Urgent(q.limit), MayBeCut: q.MayBeCut()}
 	c.Verdict = c.queue.Judge(now, c.tenant, c.member, asked)
-	if !declared && (d.congestion.busy > 0.5 || d.congestion.wariness.level > 0) {
-		// The hosts are the limit, and not the machines. The policy must see the overload, since it sizes its batches by that.
-		c.Refused, c.Favored = false, false
+	if hosts := &d.congestion; !declared {
+		// Where the hosts are the limit, and not the machines, the policy must see the overload, since it sizes its batches by that.
+		c.Refused = c.Refused && !hosts.Engaged()
+		c.Favored = c.Favored && hosts.busy <= 0.5 && hosts.wariness.level == 0
 	}
 
 	q.Shortens, q.surplus = c.Shortens, declared && (c.Over || c.queue.FarOver(now, c.tenant))

@@ -18,7 +18,8 @@ const (
 	// promised then, and half of the difference goes to the margin too.
 	clearOverload, waryUnder = 1.04, 0.985
 	// However low the rating is, the cell goes on scoring leastWaryPart of its measured capacity.
-	leastWaryPart = 0.8
+	// That leaves 80% of it even at waryUnder.
+	leastWaryPart = 0.8 / waryUnder
 )
 
 type wariness struct {

@@ -14,7 +14,7 @@ const (
 	dominantPart = 0.6
 	// A sender's query is judged as if its work were owed already. What it has beyond hugeFrom times the Variance counts hugeGain
 	// times more, since refusing one rare, huge query frees the time of many answers. Queries of usual sizes are refused nearly alike.
-	hugeFrom, hugeGain = 1.5, 12
+	hugeFrom, hugeGain = 1.5, 30
 )
 
 // judgeSender amends the Verdict on a tenant that is over its share, for one of its senders.
