@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -72,7 +71,7 @@ func holdsADigest(folder string) bool {
 	paths, _ := filepath.Glob(filepath.Join(folder, "*.keepsake"))
 	return slices.ContainsFunc(paths, func(path string) bool {
 		data, _ := os.ReadFile(path)
-		return bytes.Contains(data, []byte(`"configs":`))
+		return strings.Contains(string(data), `"configs":`)
 	})
 }
 

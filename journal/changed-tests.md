@@ -230,3 +230,71 @@ Each table is by another reader, who wrote none of the changes in it. A *script*
 | `TestNoSecondIsLostOnceHostsThatAreShortOfCPUHaveRecovered` | Unchanged, and its 16 seeds pass. It has none of the oversleep that the fitted table adds, as before. With it, two seeds miss 99% by 0.2 points in their first judged second |
 | `TestKnownIssueAGoClientsFloodBreaksNoPromiseOnSlowCores` | Its set-up changed: it has the fitted prices, because it passed on the old ones though nothing was fixed. Its scenario, seed and assertion are the same. The issue stays open |
 | `e2e`'s five calls of `sim` with `--free-cpu` | They keep their old set-up. So they don't show that their promises hold with CPU charged, which is now the default |
+
+## 7. The fixes after 7b7934f4
+
+Each table is by a reader who wrote none of the changes in it.
+
+### A version's configuration, and canaries
+
+| test | verdict |
+| --- | --- |
+| `TestATypeWithAnotherBackendTakesNoChangedFile` | Stricter than the two tests that it replaces, apart from the deleted `own_config`. Tests of the same rule in `configs` fail if settings aren't compared |
+| `TestNoRunOfRefusalsTurnsTheCheckOff` | Rightly replaces a test that asserted the bug. **Ran** with the fix undone: it fails |
+| The tests of configurations in `holdings`, `dispatch`, `worker`, `modelclient` and `oipbackend` | As strict or stricter. Only the forms of digests and scopes changed. **Ran** without the start command, the gRPC table, the repeated read or the retry after `accept-config`: a test fails each time |
+| `TestFlawsAreFoundAnywhereInEveryFloatingType`, `TestASplitQueryCountsOnceForEachFlawOfItsOutputs` | Stricter. They keep every check, and add the counts |
+
+### Registrars and restores
+
+| test | verdict |
+| --- | --- |
+| The three promoted tests of registrars, and the promoted test of a missed revocation | Each has its old case, and more |
+| The three tests of anchors that asserted the bugs, and the one of the bound | Rightly replaced. Keeping IDs beyond the bound is now tested only for proxies, by the same code |
+| The tests of holds, without `leaveNoRoomForAnchors` | As strict. The call only let keys expire, which the Go client's now do anyway |
+| Two cases of `TestRestartsOrderlyMovesAndReplacedMinoritiesNeedNoWord`, which now have a leader | Weaker, by the recorded cost of a right fix |
+| `TestOldFilesAndAbandonedClustersAreDeleted` | As strict. It still sees the file go |
+| The tests of restores that start three registrars | Needed by the new rule, and one now also checks that two don't confirm |
+| `TestAnyOrderOfWitnessesKeepsJustTheLatestWords` | Only a literal gained field names |
+
+### The host's gate
+
+| test | verdict |
+| --- | --- |
+| `debt`'s tests of random shares and of a burst | Deleted without need, since the gate's book has the same rule. Their successors had only two parties, and no weight of 0. Restored in `hostgate` with the same seeds and limits. **Ran:** they pass |
+| `TestAStarvedProcessShedsThoughItLooksIdle` | Its set-up is impossible, since only a deleted constant limited its loop, but it had no successor. `TestAStarvedProcessShedsWhatItHasNoCPUFor` has its limits, for a loop that is preempted while it works. **Ran** with the same time lost between turns, where the loop looks idle: the gate sheds 43% where 61% is needed, and turns grow to 600 ms. That was only a model, and wasn't tried on real processes |
+| `TestLagWithCPUToSpareIsNotShed` | Its successor has the same loads and stalls, but plays a model of a loop, and not the gateway's forwarder |
+| `TestTheBacklogTakesABurstAndKeepsAStandingQueueShort`, `TestOnlyAFloodersBurstsGetLessRoom`, `TestAQueryLeavesTheBacklogHoweverItEnds`, and `debt`'s test of a party that the loop is behind with | Rightly deleted with their code. `hostgate` tests bursts and standing queues, but no longer their exact room |
+| `TestTheTenantOverItsShareOfCPUIsShed` | Its tolerance first went from 0.01 to 0.05. It then failed after another change, and was rewritten to charge for refusals, as a real loop does. It is now as strict as at first: the flooder's time is judged within 3%, and the other tenant loses nothing |
+| `TestPatientQueriesTakeOnlyATurnsWorkOfAFrontInATurn` | As strict. It now sleeps on a real clock, but needs only a least time, so a stall can't fail it |
+| `TestABurstOfLongQueriesHoldsUpNoShortOne`, `TestAStandingQueueShedsWhatHasWaitedTooLong`, and the tests that use `FillBacklog` or `OweForRefusals` | As strict. Only their set-ups changed |
+
+### The fair queue
+
+| test | verdict |
+| --- | --- |
+| `TestAccountsGetTheirWeightedMaxMinShares`, now in `fair` | As strict. It has the same seeds and tolerance, and half the time to settle |
+| `TestASmallCellKeepsAMarginWhileItLends` | Deleted without need, and restored. **Ran:** it passes without the rule that it was written for |
+| Two known issues of shared models | Promoted, with the same scenario and clauses |
+| No test flooded a small pool whose hosts stall | **Ran** 20 machines with stalls of 19 ms a second, on 12 seeds. At 7b7934f4 all kept every promise, and now three break `2.tenant`. The cell lends more: 60% of the products are in time, against 57%. With CPU charged, two of four seeds break a promise, with or without the deleted margin. It is now a known issue |
+
+### Ratings and the checker
+
+| test | verdict |
+| --- | --- |
+| `TestAPoolThatOnlyJustHoldsItsFloorIsRatedAtIt`, now a known issue | Right, since only a lifted rating passed it. Its scenario and assertion are the same |
+| `knownSharingSeeds`, with seeds 15, 22 and 24 | Weaker, for the same reason, and only for `2.under-rated`. The list speaks of 50 seeds, but only 1 and 13 to 26 were played for it |
+| `TestJitterAndTheReserveLowerARatingWithNoFloor` | Its lower bound fell from 80% of the limit to 70%, since the old one was the floor itself. It gains an upper bound |
+| The checker's `2.under-rated` | Looser: a dispatcher's limit is divided by the factor of a `slow_host`. That is right, since no true rating could meet the old limit, and a slowed machine already didn't count. The self-test plants a rating on each side of the new bound. No other clause changed |
+| `TestDispatcherSpeed` | Rightly replaced. Its cases of misses and of cheap refusals have no input any longer. So no test says that a flood leaves the rating alone. **Ran** a flood of 2.5 times one dispatcher's CPU by gRPC: after 5 s the rating was 0.6 of what it carries |
+| The tests in `plan`, `explain`, `settings` and `controller` that take their figures from the plan's `Relay` | As strict. They took them from the planner's formula before, too |
+
+### The rest
+
+| test | verdict |
+| --- | --- |
+| `TestNoIDIsWonTwiceUnderReplacementsPartitionsAndRestores` | As strict about second wins, with one more fault. Its operator gives the word that the leader names, which is true, since every earlier dispatcher has been killed. **Ran** with only `forget`: 2 of 16 seeds wait for `release-ids`, and no ID is won twice. The new fault changes what each seed draws |
+| `bench`'s comparison with a real model | Looser on purpose: it allows the rounding that direct calls show. An exact FP32 model is still held to every bit, but an exact 16-bit one may be off by two steps. Its test plants shifted scores and a changed last bit |
+| `profile`'s tests, and `--slots=1` in `e2e` and the examples | As strict. They name the old defaults, and keep their limits and seeds |
+| The tests that follow the ingress stage, the cell's new packages and `query_time` | As strict. Only calls, fields and packages changed |
+| `TestTheIDsOfAProxyThatRunsOrHasLeftComeFree` | As strict. It now waits until its pause has taken effect |
+| `TestARestoreFromBeforeAVersionsFirstLoadKeepsItsConfiguration`, which is new | It could kill the controller before the registrar had the digest. It now waits for that |
