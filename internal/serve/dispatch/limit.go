@@ -43,13 +43,12 @@ const (
 // congestion is the cell's response to hosts that are short of CPU.
 type congestion struct {
 	limit.Limit
-	hosts    match.Hosts
-	busy     float64         // from 0 to 1: rises within a second while the hosts are busy, and falls in ten
-	own      float64         // how busy this dispatcher has been for the last half second or so; see node.BusyMeter
-	queued   bool            // at the last review, trips queued for longer than is tolerated
-	queueing time.Duration   // the trips' queueing then, up to what is tolerated
-	excess   []time.Duration // of each trip since the last review, over its path's baseline
-	path     time.Duration   // the machines' median baseline: follows a rise within two seconds, and a fall at once
+	hosts  match.Hosts
+	busy   float64         // from 0 to 1: rises within a second while the hosts are busy, and falls in ten
+	own    float64         // how busy this dispatcher has been for the last half second or so; see node.BusyMeter
+	queued bool            // at the last review, trips queued for longer than is tolerated
+	excess []time.Duration // of each trip since the last review, over its path's baseline
+	path   time.Duration   // the machines' median baseline: follows a rise within two seconds, and a fall at once
 
 	// thriftyUntil is until when this dispatcher counts as short of CPU, and so spares itself the heartbeats of idle machines.
 	thriftyUntil time.Duration
@@ -59,10 +58,9 @@ type congestion struct {
 }
 
 // sheds reports whether to refuse a query that has already queued for so long. While a queue stands, such a query would
-// most likely be missed after all, with a reply so late that its client hangs up, which costs the hosts more again. The wait that
-// its batch has ahead of it counts too.
+// most likely be missed after all, with a reply so late that its client hangs up, which costs the hosts more again.
 func (c *congestion) sheds(queued, deadline time.Duration) bool {
-	return (c.queued || c.Engaged()) && hostgate.Overdue(queued+c.queueing, deadline)
+	return (c.queued || c.Engaged()) && hostgate.Overdue(queued, deadline)
 }
 
 // isDormant reports whether the machine gets a heartbeat only every wire.ParkedHeartbeatEvery: it is parked, or it is idle while this
@@ -152,7 +150,7 @@ func (d *Dispatcher) reviewCongestion() {
 		c.busy = max(c.busy-slowGain, 0)
 	}
 	c.hosts = match.Hosts{Load: c.busy, Jitter: d.network.Jitter(), Stall: d.network.Stall(), Wariness: c.wariness.level}
-	c.queued, c.queueing = sample.Delay > 1, min(max(queueing, 0), d.share(health.MaxAllowance))
+	c.queued = sample.Delay > 1
 	if c.queued {
 		c.hosts.Load = 1 // for one review, since a stall can look the same
 	}
