@@ -92,7 +92,8 @@ func (q *query) claim(now time.Duration) claim {
 	c.Verdict = c.queue.Judge(now, c.tenant, c.member, asked)
 	if hosts := &d.congestion; !declared {
 		// Where the hosts are the limit, and not the machines, the policy must see the overload, since it sizes its batches by that.
-		c.Refused = c.Refused && !hosts.Engaged()
+		// And the burst after a stall looks like a flood, so the queue only moves refusals that the cell has been making anyway.
+		c.Refused = c.Refused && !hosts.Engaged() && max(d.readiness.excess, part.refusing) > refusingShare
 		c.Favored = c.Favored && hosts.busy <= 0.5 && hosts.wariness.level == 0
 	}
 
