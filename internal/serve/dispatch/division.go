@@ -16,6 +16,8 @@ const (
 	maxRate = 1.5
 	// Shared machines' time is scarce once the median version is offered scarceLoad times its weight. See fair.Supply.
 	scarceLoad = 0.97
+	// Stalls of burstingStall of the deadline, 3 ms of 60, hold up enough queries to pass for a flood.
+	burstingStall = 0.05
 )
 
 // division is the machine time that one fair.Queue divides: a whole cell's, or while that is split among model versions, one
@@ -91,9 +93,10 @@ func (q *query) claim(now time.Duration) claim {
 	asked := fair.Query{Work: c.offered, Proportional: !whole, Urgent: part.prices.Urgent(q.limit), MayBeCut: q.MayBeCut()}
 	c.Verdict = c.queue.Judge(now, c.tenant, c.member, asked)
 	if hosts := &d.congestion; !declared {
+		// The burst after a stall looks like a flood. So on hosts that stall, the queue only moves refusals that the cell is making anyway.
+		mayBeBurst := hosts.hosts.Stall >= d.share(burstingStall) && max(d.readiness.excess, part.refusing) <= refusingShare
 		// Where the hosts are the limit, and not the machines, the policy must see the overload, since it sizes its batches by that.
-		// And the burst after a stall looks like a flood, so the queue only moves refusals that the cell has been making anyway.
-		c.Refused = c.Refused && !hosts.Engaged() && max(d.readiness.excess, part.refusing) > refusingShare
+		c.Refused = c.Refused && !hosts.Engaged() && !mayBeBurst
 		c.Favored = c.Favored && hosts.busy <= 0.5 && hosts.wariness.level == 0
 	}
 
