@@ -248,3 +248,4 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [audit-subsets](audit-subsets.md) | The audit, with subsets and tenants | history |
 | [audit-rollouts](audit-rollouts.md) | The audit, with rollouts, the proxy and a cloud with habits | history |
 | [audit-probe](audit-probe.md) | A check of the probe, and the audit before 0.4.0 | history |
+| [record-check-of-the-gates](record-check-of-the-gates.md) | An independent record of requests under floods and faults, through the ingress stage, the host's gate and the fair queue | history |

@@ -47,7 +47,7 @@ A profile of refusals has no peak: decrypting, headers, the reservation and the 
 
   Short turns have a cost where a turn's fixed work is large. One full cell of `many-models` on slow cores has 78% in time with the gate, and 87% without.
 - **Not hurrying the registrars for refusals.** Batches of 8 ms gain 2 to 3% in a mild flood. But with 16 ms, 69% of the Go client's queries that weren't refused at once were in time, where hurrying keeps 99%.
-- **One threshold for a stale query,** at first. The cell's was a tenth of the deadline, and a sixth took `parking-flood` from 21% of its rated goodput to 12%. The cell now adds the queueing that it measures, which leaves 29%.
+- **One threshold for a stale query,** at first. The cell's was a tenth of the deadline, and a sixth took `parking-flood` from 21% of its rated goodput to 12%. Adding the queueing that the cell measures left 29%, but [was taken back](bugs/a-longer-path-was-taken-for-a-wait.md).
 
 ## What is left
 
