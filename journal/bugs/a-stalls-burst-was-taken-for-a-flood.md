@@ -15,4 +15,6 @@
 
 The last option has a constant of its own, which is a special case. A policy that missed less at the start of an overload would make it needless.
 
+**Cost.** On weak hosts, 59.5% are now in time, where a test requires 60%. Either rule alone passes that test, and five other ways to choose between them gave the same 59.5%. I didn't find why, so it is a known issue: `TestKnownIssueWeakHostsServeWhatTheyCan`.
+
 **Tests.** `TestTheRatingHoldsOnNoisyHosts` and `TestOverloadIsRefusedAtOnce`.

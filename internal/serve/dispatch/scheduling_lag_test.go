@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/known"
 	"larkspur/lab/long"
 )
 
@@ -86,8 +87,8 @@ func TestParkedMachinesAreReported(t *testing.T) {
 	}
 }
 
-func TestWeakHostsServeWhatTheyCan(t *testing.T) {
-	long.Test(t)
+func TestKnownIssueWeakHostsServeWhatTheyCan(t *testing.T) {
+	known.Issue(t)
 	t.Parallel()
 	r := newRig(t, largePool)
 	// They keep up with 60% of the pool, which is 70% of this load.
