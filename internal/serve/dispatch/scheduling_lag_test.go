@@ -88,7 +88,7 @@ func TestParkedMachinesAreReported(t *testing.T) {
 }
 
 func TestKnownIssueWeakHostsServeWhatTheyCan(t *testing.T) {
-	known.Issue(t)
+	known.Issue(t, "the cell answers 59.5% in time")
 	t.Parallel()
 	r := newRig(t, largePool)
 	// They keep up with 60% of the pool, which is 70% of this load.
