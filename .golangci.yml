@@ -39,7 +39,7 @@ linters:
           files: ["${config-path}/internal/serve/ingress/**", "!$test"]
           list-mode: lax
           deny: [{pkg: larkspur/internal/serve/, desc: the ingress stage reaches cells and protocols only through its interfaces}]
-          allow: [larkspur/internal/serve/registrar]
+          allow: [larkspur/internal/serve/registrar, larkspur/internal/serve/predlog$]
         decisions:
           files: ["${config-path}/internal/{control/plan,control/place,serve/policy,serve/match}/**", "${config-path}/lab/policies/**", "!$test"]
           list-mode: lax

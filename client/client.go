@@ -70,7 +70,7 @@ type Query struct {
 	// which needs no registrar, and is refused as a duplicate if it is sent back.
 	ID string
 	// Model and ModelVersion name what must score it. By default that is the cluster's default model, in the version
-	// that the cluster gives this shopper.
+	// that the cluster gives this shopper. Model may name a pipeline, which has no versions.
 	Model, ModelVersion string
 	Shopper             uint64
 	Products            []uint64
@@ -97,15 +97,28 @@ type Query struct {
 	// LeastScored, from above 0 to 1, is the least share of the list that the caller would take in place of a refusal. While
 	// capacity is short, the Result may then be Short. 0 means the whole list or a refusal.
 	LeastScored float64
+	// TopK asks for only that many of the best products, and their Positions. 0 means all, or what a pipeline defines.
+	TopK int
+}
+
+// Stage is one call to a model that a Result rests on.
+type Stage struct {
+	Model        string `json:"model"`
+	ModelVersion string `json:"model_version"`
+	Scored       int    `json:"scored_products"`
 }
 
 // Result is a prediction.
 type Result struct {
 	ID string `json:"id"`
-	// Scores are in the order of Products. If the model gives FP64, they are rounded, and Scores64 has them as given.
+	// Scores are in the order of Products, or of Positions if there are any. If the model gives FP64, they are rounded, and Scores64 has them as given.
 	Scores   []float32 `json:"scores"`
 	Scores64 []float64 `json:"scores64,omitempty"`
-	// Scored is how many products, or rows of Inputs, were scored, from the first on. Short says that those aren't all.
+	// Positions has the index in Products, or the row of Inputs, of each score, with TopK or from a pipeline of several stages.
+	// The best comes first. Equal scores keep the list's order, and NaN comes last.
+	Positions []int `json:"positions,omitempty"`
+	// Scored is how many products, or rows of Inputs, were scored, from the first on. Short says that those aren't all,
+	// or that a pipeline's later stage scored fewer than it should.
 	// It is 0 for Inputs that went whole, if the outputs don't show how many products they held.
 	Scored int  `json:"scored_products"`
 	Short  bool `json:"short,omitempty"`
@@ -120,6 +133,10 @@ type Result struct {
 	ModelVersion string `json:"model_version"`
 	Dispatcher   string `json:"dispatcher"`
 	Version      uint64 `json:"version"` // of the configuration that the dispatcher was using
+	// Stages has each call that was made for it, with TopK or from a pipeline. The last gave the scores.
+	// FellBack says that those are the pipeline's fallback's.
+	Stages   []Stage `json:"stages,omitempty"`
+	FellBack bool    `json:"fallback,omitempty"`
 }
 
 // resultOf copies out what a query ended with.
@@ -129,25 +146,37 @@ func resultOf(c call, r *route.Result) (Result, error) {
 		return Result{}, &Error{Kind: kinds[r.Outcome], ID: id, Cause: string(r.Body), Dispatcher: r.Dispatcher, Local: r.Local}
 	}
 	result := Result{ID: id, Model: r.Model.Name, ModelVersion: r.Model.Version, Dispatcher: r.Dispatcher, Version: r.Version}
-	result.Scored = r.Rows(c.rows)
-	result.Short = result.Scored < c.rows
+	result.Scored, result.Short = r.ScoredOf(c.rows), r.Short()
+	if r.Ranked != nil {
+		result.readRanked(r.Ranked)
+	}
 	if err := result.read(c, r); err != nil {
 		return Result{}, &Error{Kind: ErrModel, ID: id, Cause: err.Error(), Dispatcher: r.Dispatcher}
 	}
 	return result, nil
 }
 
+func (result *Result) readRanked(r *wire.Ranked) {
+	result.FellBack, result.Positions = r.FellBack, slices.Grow(result.Positions, len(r.Positions))
+	for _, position := range r.Positions {
+		result.Positions = append(result.Positions, int(position))
+	}
+	for _, s := range r.Stages {
+		result.Stages = append(result.Stages, Stage{Model: s.Model.Name, ModelVersion: s.Model.Version, Scored: s.Rows})
+	}
+}
+
 // read copies the model's answer out of a prediction.
 func (result *Result) read(c call, r *route.Result) error {
 	if c.hasInputs {
-		answer, err := tensor.Join(slices.Clone(r.Body), result.Scored)
+		answer, err := tensor.Join(slices.Clone(r.Body), r.Rows(c.rows))
 		result.Outputs, result.Parameters = answer.Outputs, answer.Parameters
-		if !answer.ScoredRows(result.Scored) {
+		if r.Ranked == nil && !answer.ScoredRows(result.Scored) {
 			result.Scored = 0
 		}
 		return err
 	}
-	answer, err := tensor.JoinRanking(r.Body, result.Scored, &r.Model)
+	answer, err := tensor.JoinRanking(r.Body, r.Rows(c.rows), &r.Model)
 	result.Parameters, result.ScoreParameters = answer.Parameters, answer.ScoreParameters
 	if r.Model.Scores == wire.FP32 {
 		result.Scores = wire.Float32s(answer.Scores)
@@ -178,7 +207,7 @@ func (o *outgoing) release() {
 
 // copy returns a query that points at nothing of the caller's.
 func (q *Query) copy(id string, deadline time.Duration) (o *outgoing, err error) {
-	if err := wire.CheckLeastScored(cmp.Or(q.LeastScored, 1)); err != nil {
+	if err := cmp.Or(wire.CheckLeastScored(cmp.Or(q.LeastScored, 1)), wire.CheckTop(q.TopK)); err != nil {
 		return nil, err
 	}
 	o = &outgoing{leastScored: q.LeastScored}
@@ -247,7 +276,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 			return nil, err
 		}
 	}
-	loop, err := newLoop(end, cmp.Or(config.Log, slog.New(slog.DiscardHandler)))
+	loop, err := loopFor(ctx, end, cmp.Or(config.Log, slog.New(slog.DiscardHandler)))
 	if err != nil {
 		return nil, err
 	}
@@ -319,7 +348,7 @@ func (c *Client) send(ctx context.Context, q Query, done func(Result, error)) (i
 	}
 	packed.Due, packed.Generated, packed.Trace = due, q.ID == "", tracing.FromContext(ctx)
 	model, version := q.Model, q.ModelVersion
-	packed.ModelVersion = wire.Target(model, version)
+	packed.ModelVersion, packed.Top = wire.Target(model, version), q.TopK
 	c.loop.Post(func() {
 		ended := func(r Result, err error) {
 			c.leave()

@@ -16,7 +16,7 @@ type core struct {
 	router     *route.Router
 	calls      map[uint64]call
 	lastHandle uint64
-	served     served
+	served     route.Served
 }
 
 type call struct {

@@ -18,7 +18,7 @@ func Example() {
 	}
 	defer c.Close()
 
-	r, err := c.Score(ctx, client.Query{Shopper: 42, Products: []uint64{1, 2, 3}, Deadline: 60 * time.Millisecond})
+	r, err := c.Score(ctx, client.Query{ID: client.NewID(), Shopper: 42, Products: []uint64{1, 2, 3}, Deadline: 60 * time.Millisecond})
 	switch {
 	case err == nil:
 		fmt.Println(r.Scores)

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -107,52 +106,10 @@ func (q *Query) own(id string, deadline time.Duration) (*route.Tensors, error) {
 	return own, nil
 }
 
-// served is the model versions that the dispatchers have announced. It keeps the last while there are none.
-type served struct {
-	models []wire.Model
-	until  time.Duration
-	// byModel has each model's part of them under the routes, so that no query reads every model.
-	byModel map[string]route.Choice
-	routes  *config.Routes
-}
-
-// choice returns what a query may be scored by, given routes that may be nil.
-func (s *served) choice(routes *config.Routes, model, version string) route.Choice {
-	c, known := s.byModel[model]
-	if routes != s.routes {
-		s.routes, s.byModel, known = routes, nil, false
-	}
-	if !known {
-		c = route.Choice{Model: model}
-		if routes != nil {
-			c.Listed = routes.Model(model)
-		}
-	}
-	if !known && c.Listed != nil {
-		if s.byModel == nil {
-			s.byModel = map[string]route.Choice{}
-		}
-		c.Served = slices.Clone(route.Candidates(s.models, c.Listed, ""))
-		s.byModel[model] = c
-	}
-	c.Version, c.Served = version, route.Candidates(c.Served, nil, version)
-	return c
-}
-
-// choice returns what a query may be scored by.
-func (c *core) choice(model, version string) route.Choice {
-	if now := c.env.Now(); now >= c.served.until {
-		if models := slices.Concat(slices.Collect(maps.Values(c.router.Models()))...); len(models) > 0 {
-			c.served = served{models: models, until: now + wire.PingEvery}
-		}
-	}
-	return c.served.choice(c.router.Routes(), model, version)
-}
-
 // sendRanking sends a ranking query to a version that takes it.
 func (c *core) sendRanking(q *route.Query, id, model, version string, done func(Result, error)) {
 	if routes := c.router.Routes(); routes != nil && routes.Split() {
-		choice := c.choice(model, version)
+		choice := c.served.Choice(c.router, model, version)
 		q.ModelVersion = choice.RankingTarget(&q.Rows)
 	}
 	c.send(q, id, done)
@@ -160,7 +117,7 @@ func (c *core) sendRanking(q *route.Query, id, model, version string, done func(
 
 // sendTensors sends a query whose rows are still to be packed.
 func (c *core) sendTensors(q *outgoing, model, version string, done func(Result, error)) {
-	own, routes, choice := q.own, c.router.Routes(), c.choice(model, version)
+	own, routes, choice := q.own, c.router.Routes(), c.served.Choice(c.router, model, version)
 	lacksModel := routes != nil && choice.Listed == nil && !slices.ContainsFunc(routes.Models, func(m config.Model) bool { return m.Unnamed })
 	packed, err := choice.Pack(own)
 	if errors.Is(err, route.ErrNotServing) && lacksModel {
@@ -175,7 +132,7 @@ func (c *core) sendTensors(q *outgoing, model, version string, done func(Result,
 		done(Result{}, &Error{Kind: ErrInvalid, ID: own.ID, Cause: err.Error(), Local: true})
 		return
 	}
-	packed.Due, packed.Generated, packed.Trace = q.Due, q.Generated, q.Trace
+	packed.Due, packed.Generated, packed.Trace, packed.Top = q.Due, q.Generated, q.Trace, q.Top
 	packed.Least = wire.Least(q.leastScored, packed.Rows.Count)
 	c.send(&packed, own.ID, done)
 }

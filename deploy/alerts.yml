@@ -214,6 +214,16 @@ groups:
         annotations:
           summary: The cloud bills for machines that aren't in the saved pool, and they aren't being released.
 
+  - name: prediction-log
+    rules:
+      - alert: LarkspurPredictionLogDropsRows
+        expr: sum by (job, outcome) (increase(larkspur_prediction_log_rows_total{outcome!="written"}[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            The prediction log has dropped rows as {{ $labels.outcome }}. No query is harmed. With no_memory a disk is too slow for the
+            share that is logged. With failed it is full or broken, and that dispatcher's log says which.
+
   - name: credentials
     rules:
       - alert: LarkspurCertificateExpiring

@@ -365,3 +365,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="LarkspurModelFailsToLoad",model="broken"}', value: 1}
           - {labels: '{alertname="LarkspurModelInTooFewZones",model="narrow"}', value: 1}
+
+  - name: a prediction log that drops rows opens a ticket
+    interval: 1m
+    input_series:
+      - {series: 'larkspur_prediction_log_rows_total{job="j",outcome="written"}', values: 0+1000x30}
+      - {series: 'larkspur_prediction_log_rows_total{job="j",outcome="no_memory"}', values: 0+0x30}
+      - {series: 'larkspur_prediction_log_rows_total{job="j",outcome="failed"}', values: 0+0x5 40+0x24}
+    promql_expr_test:
+      - expr: count by (outcome) (ALERTS{alertname="LarkspurPredictionLogDropsRows",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{outcome="failed"}', value: 1}]
+      - expr: count by (outcome) (ALERTS{alertname="LarkspurPredictionLogDropsRows",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []

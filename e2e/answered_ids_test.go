@@ -1,17 +1,14 @@
 package e2e
 
 import (
-	"io"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"larkspur/internal/serve/registrar"
-	"larkspur/lab/calm"
 )
 
 // A hold that outlived its answer would be renewed for good, at new registrars too. A restart of them all without their folders shows
@@ -20,18 +17,16 @@ func TestTheIDsOfAProxyThatRunsOrHasLeftComeFree(t *testing.T) {
 	c := newUser(t).startCluster()
 	_, runs := c.startProxy()
 	proxy, leaves := c.startProxy()
-	ids := []string{runs, leaves}
-	for i, addr := range slices.Clone(ids) {
-		isPredicted := calm.Try(func() (bool, bool) {
-			ids[i] += "."
-			conn, status := c.sendUnread(addr, namedQuery(ids[i], 2*time.Second, 200)), make([]byte, len("HTTP/1.1 200"))
-			_, _ = io.ReadFull(conn, status)
-			ok := string(status) == "HTTP/1.1 200" && arrivesWhole(conn)
-			return ok, !ok
+	var ids []string
+	for _, addr := range []string{runs, leaves} {
+		c.await("a whole prediction", func() bool {
+			conn, id := c.leaveInTheKernel(addr, 2*time.Second)
+			isWhole := arrivesWhole(conn)
+			if isWhole {
+				ids = append(ids, id)
+			}
+			return isWhole
 		})
-		if !isPredicted {
-			t.Fatal("there is no prediction")
-		}
 	}
 	proxy.signal(syscall.SIGTERM)
 	time.Sleep(3 * registrar.Window)

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"larkspur/client"
 )
@@ -18,7 +17,7 @@ func TestAWorkerOfOneModelServesWhileItsClusterBeginsToShare(t *testing.T) {
 		return u.start("worker", "--dispatchers", s.dispatcher.addr("addr"), "--catalog", u.path("catalog.yaml"), kind)
 	}
 	old := startWorker("--runs=m0/1")
-	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: 2 * time.Second})
+	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: longDeadline})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -19,8 +19,8 @@ func (u user) hostArgs(bench, name string, args ...string) []string {
 }
 
 // startBench starts a bench that waits for hosts, and returns its address.
-func (u user) startBench(listen string, args ...string) (*command, string) {
-	return u.start(u.benchArgs("testdata/calm.yaml", listen, args...)...).awaitAddr()
+func (u user) startBench(listen string, deadline time.Duration, args ...string) (*command, string) {
+	return u.start(u.benchArgs(u.withDeadlines("testdata/calm.yaml", deadline), listen, args...)...).awaitAddr()
 }
 
 func (c *command) awaitAddr() (*command, string) {
@@ -45,14 +45,13 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 	if err := os.WriteFile(u.path("faults"), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	bench, addr := u.start(u.benchArgs(u.withLongDeadlines("testdata/steady.yaml"), "127.0.0.1:0",
+	bench, addr := u.start(u.benchArgs(u.withDeadlines("testdata/steady.yaml", benchDeadline), "127.0.0.1:0",
 		"--hosts=4", "--duration=26s", "--outside-faults", u.path("faults"), "--record", u.path("record"))...).awaitAddr()
 	rest := u.startHost(addr, "rest")
 	controllers := u.startHost(addr, "controllers", "--roles=controller")
 	frozen := u.startHost(addr, "frozen", "--roles=dispatcher")
 	u.startHost(addr, "awake", "--roles=dispatcher")
-	bench.awaitText("rated")
-	time.Sleep(time.Second)
+	bench.awaitText("queries/s") // its first report, so the run has begun
 
 	declare("kill", "controllers", time.Second)
 	controllers.signal(syscall.SIGKILL)
@@ -65,11 +64,11 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 	signalAll(family, syscall.SIGCONT)
 	u.await("the controllers to start again", func() bool { return len(controllers.family()) == 5 }) // with their agent and its witness
 
-	bench.expectSameVerdict(u.path("record"))
-	r := bench.passed()
-	expectMedianWithin(t, r, 60)
-	if len(r.Events) != 2 || r.SecondsAtRating < 10 {
-		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
+	r := bench.keptOrder(u.path("record"))
+	r.expectNoSteadyDelay(t, 60*time.Millisecond)
+	r.expectRecovery(t)
+	if len(r.Events) != 2 {
+		t.Errorf("the events are %+v", r.Events)
 	}
 	for _, h := range []*command{rest, controllers, frozen} {
 		h.succeed()
@@ -83,7 +82,9 @@ func TestPromisesHoldThroughTheSameFaultsInTheSimulator(t *testing.T) {
   - {at: 1s, kill: {role: controller, count: 3, restart_after: 1s}}
   - {at: 2s, pause: {role: dispatcher, count: 1, for: 4s}}
 `)
-	if r := u.start("sim", scenario, "--free-cpu", "--json", "--duration=26s").passed(); len(r.Events) != 2 || r.SecondsAtRating < 10 {
+	r := run{Result: u.start("sim", scenario, "--free-cpu", "--json", "--duration=26s").passed()}
+	r.expectNoSteadyDelay(t, 60*time.Millisecond)
+	if len(r.Events) != 2 || r.SecondsAtRating < 10 {
 		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
 	}
 }
@@ -91,21 +92,21 @@ func TestPromisesHoldThroughTheSameFaultsInTheSimulator(t *testing.T) {
 func TestAHostOutlivesItsBenchAndItsProcessesDont(t *testing.T) {
 	u := newUser(t)
 	u.start("certs", u.path("certs")).succeed()
-	bench, addr := u.startBench(freeAddr(t), "--hosts=1")
+	bench, addr := u.startBench(freeAddr(t), longDeadline, "--hosts=1")
 	h := u.startHost(addr, "only", "--stay")
 	bench.awaitText("rated")
 	bench.signal(syscall.SIGKILL)
 	u.await("the host to end the run", func() bool { return len(h.family()) == 1 })
 
-	bench, _ = u.startBench(addr, "--hosts=1", "--duration=2s")
-	bench.passed()
+	bench, _ = u.startBench(addr, longDeadline, "--hosts=1", "--duration=2s")
+	bench.served()
 }
 
 func TestAHostWithOtherCredentialsCantJoin(t *testing.T) {
 	u := newUser(t)
 	u.start("certs", u.path("certs")).succeed()
 	u.start("certs", u.path("other")).succeed()
-	bench, addr := u.startBench("127.0.0.1:0", "--hosts=2")
+	bench, addr := u.startBench("127.0.0.1:0", longDeadline, "--hosts=2")
 	u.startHost(addr, "stranger", "--credentials", u.path("other")).awaitText("can't join the bench")
 	if strings.Contains(bench.stderr.String(), "joined") {
 		t.Error("it joined")

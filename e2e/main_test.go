@@ -26,12 +26,18 @@ import (
 )
 
 // patience is how long anything may take on a busy host before a test gives up on it.
-const patience = 2 * time.Minute
+const patience = 5 * time.Minute
+
+// longDeadline is for queries that aren't about deadlines. A starved host's stalls fit in it.
+const longDeadline = 10 * time.Second
+
+// patient gives `larkspur query` the long deadline.
+var patient = "--deadline=" + longDeadline.String()
 
 var binary string
 
 func TestMain(m *testing.M) {
-	// The tests mostly wait on the clock, but each cluster's first plans take half a minute of CPU.
+	// The tests mostly wait on the clock, but each cluster's first plans take seconds of CPU.
 	_ = flag.Set("test.parallel", strconv.Itoa(min(8, runtime.NumCPU())))
 	flag.Parse()
 	if testing.Short() {

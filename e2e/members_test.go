@@ -10,11 +10,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"larkspur/client"
 	"larkspur/internal/base/telemetry"
-	"larkspur/lab/calm"
 	"larkspur/lab/long"
 )
 
@@ -47,8 +45,7 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	dispatcher.awaitText(`"ready"`)
 	u.start("worker", "--simulate", "--catalog=larkspur", "--type=mid", "--dispatchers", dispatcher.addr("addr"))
 	score := u.scorer(dispatcher.addr("addr"))
-	first, err := scoreCalmly(score, "first")
-	if err != nil {
+	if err := score("first"); err != nil {
 		t.Fatal(err)
 	}
 	stopLoad := keepScoring(t, score)
@@ -81,11 +78,7 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 		move("registrar", registrars, i, startRegistrar)
 	}
 	stopLoad()
-	err = calm.Try(func() (error, bool) {
-		err := score(first)
-		return err, errors.Is(err, client.ErrUnavailable)
-	})
-	if !errors.Is(err, client.ErrDuplicate) {
+	if err := score("first"); !errors.Is(err, client.ErrDuplicate) {
 		t.Errorf("an ID that only the first registrars granted got %v", err)
 	}
 	checkStatus := func() {
@@ -114,35 +107,21 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	}
 	u.await("the restored cluster", func() bool { return operate("versions").exit() == 0 })
 	checkStatus()
-	if _, err := scoreCalmly(score, "after the restore"); err != nil || dispatcher.ended() {
+	if err := score("after the restore"); err != nil || dispatcher.ended() {
 		t.Errorf("a query got %v, and the dispatcher said %s", err, &dispatcher.stderr)
 	}
 }
 
 // scorer returns a function that sends a query with an ID, once the cluster serves.
 func (u user) scorer(dispatcher string) func(id string) error {
-	c, err := client.Dial(u.Context(), client.Config{Addrs: []string{dispatcher}, Deadline: 2 * time.Second})
+	c, err := client.Dial(u.Context(), client.Config{Addrs: []string{dispatcher}, Deadline: longDeadline})
 	if err != nil {
 		u.Fatal(err)
 	}
 	u.Cleanup(c.Close)
-	score := func(id string) error {
-		_, err := c.Score(u.Context(), client.Query{ID: id, Products: []uint64{1}})
-		return err
-	}
+	score := func(id string) error { return u.scoreID(c, id) }
 	u.await("the cluster to serve", func() bool { return score("") == nil })
 	return score
-}
-
-// scoreCalmly sends a query, and returns its ID. It sends another, with a longer ID, only if a stall of the host has cost it its time.
-func scoreCalmly(score func(id string) error, prefix string) (id string, err error) {
-	id = prefix
-	err = calm.Try(func() (error, bool) {
-		id += "."
-		err := score(id)
-		return err, errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrDeadlineExceeded) || errors.Is(err, client.ErrOverloaded)
-	})
-	return id, err
 }
 
 // keepScoring sends queries until it is stopped, and wants a prediction for each.
@@ -152,7 +131,7 @@ func keepScoring(t *testing.T, score func(id string) error) (stop func()) {
 	go func() {
 		var err error
 		for i := 0; err == nil && ctx.Err() == nil; i++ {
-			_, err = scoreCalmly(score, fmt.Sprint("q", i))
+			err = score(fmt.Sprint("q", i))
 		}
 		failed <- err
 	}()

@@ -32,7 +32,7 @@ func TestModelsOnOneServerHaveSettingsOfTheirOwn(t *testing.T) {
 		"--model", "http://"+server.HTTP+"/v2/models/{model}-{version}?per_query=features")
 
 	ask := func(model, body string, flags ...string) *command {
-		return s.operate(append([]string{"query", "--model", model, "--deadline=5s", "--request", u.write("request.json", body)}, flags...)...)
+		return s.operate(append([]string{"query", "--model", model, patient, "--request", u.write("request.json", body)}, flags...)...)
 	}
 	const history = "\ufeff" + `{"inputs": [{"name": "history", "datatype": "FP32", "shape": [2, 3], "data": [1, 0, 0, 2.5, 0, 0]}]}`
 	u.await("m1's answer", func() bool { return ask("m1", history).exit() == 0 })

@@ -73,7 +73,7 @@ func TestARealModelTakesOverFromSimulatedMachines(t *testing.T) {
 
 func TestARealModelThatTurnsSlowStaysInTheRating(t *testing.T) {
 	u := newUser(t)
-	server, up := mockmodel.Start(t, mockmodel.Habits{}), u.start("up", "testdata/mock.yaml", "--no-cloud", "--json")
+	server, up := mockmodel.Start(t, mockmodel.Habits{}), u.start("up", u.withDeadlines("testdata/mock.yaml", longDeadline), "--no-cloud", "--json")
 	up.awaitText("credentials")
 	var cluster struct {
 		Credentials string
@@ -84,18 +84,22 @@ func TestARealModelThatTurnsSlowStaysInTheRating(t *testing.T) {
 	}
 	u.start("worker", "--model", server.URL, "--catalog=testdata/mock-catalog.yaml",
 		"--dispatchers", cluster.Dispatchers[0].Addr, "--credentials", cluster.Credentials)
-	answered := func() bool { return u.start("query", "1", "2", "--features=0.1,0,0.2,0", "--deadline=2s").exit() == 0 }
+	answered := func() bool { return u.start("query", "1", "2", "--features=0.1,0,0.2,0", patient).exit() == 0 }
 	status := func() (s telemetry.Status) {
 		if err := json.Unmarshal([]byte(u.start("status", "--json").succeed()), &s); err != nil {
 			t.Fatal(err)
 		}
 		return s
 	}
-	u.await("a rating", func() bool { return answered() && status().RatedQPS > 0 })
+	var before float64 // the highest, since a starved host lowers the rating too
+	u.await("a rating", func() bool {
+		before = status().RatedQPS
+		return before > 0
+	})
 	for range 20 {
-		answered() // so that it is known to have been well
+		u.await("an answer", answered) // so that it is known to have been well
 	}
-	before := status().RatedQPS
+	before = max(before, status().RatedQPS)
 	server.Set(mockmodel.Habits{Delay: 60 * time.Millisecond})
 	u.await("a lower rating", func() bool { return answered() && status().RatedQPS < before/2 })
 	// The alert that the pool serves nothing fires on a rating of 0, or on no machine serving.
@@ -109,7 +113,7 @@ func TestARealModelThatTurnsSlowStaysInTheRating(t *testing.T) {
 // A worker that left at once would look like a lost machine, and a fatal query would be retried until no server was left.
 func TestAWorkerAnswersItsBatchesBeforeItEndsWithItsServer(t *testing.T) {
 	u := newUser(t)
-	server, up := mockmodel.Start(t, mockmodel.Habits{}), u.start("up", "testdata/mock.yaml", "--no-cloud", "--json")
+	server, up := mockmodel.Start(t, mockmodel.Habits{}), u.start("up", u.withDeadlines("testdata/mock.yaml", longDeadline), "--no-cloud", "--json")
 	up.awaitText("credentials")
 	var cluster admin.Target
 	if err := json.Unmarshal([]byte(up.stdout.String()), &cluster); err != nil {
@@ -120,7 +124,7 @@ start: [/bin/sh, -c, "echo %s; until [ -e %s ]; do sleep 0.02; done; exit 3"]}]}
 	worker := u.start("worker", "--catalog", catalog,
 		"--dispatchers", cluster.Dispatchers[0].Addr, "--credentials", cluster.Credentials)
 	ask := func(first int) *command {
-		return u.start("query", "1", fmt.Sprintf("--features=%d,0", first), "--deadline=5s")
+		return u.start("query", "1", fmt.Sprintf("--features=%d,0", first), patient)
 	}
 	u.await("an answer", func() bool { return ask(1).exit() == 0 })
 

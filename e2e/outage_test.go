@@ -128,6 +128,7 @@ func TestEmptyPoolShowsInTheMetrics(t *testing.T) {
 }
 
 func TestControllerOutlivesTheReaderOfItsOutput(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(r, w *os.File){
 		"gone": func(r, _ *os.File) { _ = r.Close() },
 		"stuck": func(_, w *os.File) {

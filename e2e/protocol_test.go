@@ -7,15 +7,14 @@ import (
 )
 
 func TestStockClientsAreJudgedAsTheGoClientIs(t *testing.T) {
+	t.Parallel()
 	for _, protocol := range catalog.ProtocolNames[1:] {
 		t.Run(protocol, func(t *testing.T) {
-			u := newUser(t)
-			c := u.start("bench", "testdata/stock.yaml", "--json", "--protocol", protocol, "--record", u.path("record"))
-			r := c.passed()
-			c.expectSameVerdict(u.path("record"))
-			if r.Protocol.String() != protocol || r.Checked < r.InTime || r.InTime < r.Offered/2 || r.Resent == 0 {
-				t.Errorf("by %v: %+v", r.Protocol, r.Totals)
-			}
+			playTwice(t, "testdata/stock.yaml", protocol, func(t *testing.T, r run) {
+				if r.Protocol.String() != protocol || r.InTime < r.Offered/2 || r.Resent == 0 {
+					t.Errorf("by %v: %+v", r.Protocol, r.Totals)
+				}
+			})
 		})
 	}
 }

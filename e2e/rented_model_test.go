@@ -87,6 +87,7 @@ instance_types: [c5.large], start: [%q, %q, %q, --port=0, --per-row]}]}`, want.F
 }
 
 func TestRentingEndsAWorkerThatCannotServe(t *testing.T) {
+	t.Parallel()
 	for want, start := range map[string]string{
 		"orphaned":      `[/bin/sleep, "600"]`,
 		"exit status 3": `[/bin/sh, -c, "exit 3"]`,

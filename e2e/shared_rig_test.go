@@ -87,7 +87,7 @@ func startKey(u user, arguments string) string {
 
 // keepAsking sends queries for every model until the test ends, and checks each score against the version that the answer names.
 func (s *sharedShop) keepAsking() {
-	c, err := client.Dial(s.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: 2 * time.Second})
+	c, err := client.Dial(s.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: longDeadline})
 	if err != nil {
 		s.Fatal(err)
 	}

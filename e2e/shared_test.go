@@ -24,6 +24,7 @@ func (c *command) killOne(text string) {
 }
 
 func TestRealModelsShareRentedMachinesThroughAKillAndBadVersions(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ arguments, crash string }{
 		"one server":                 {"grpc", "server went down"},
 		"a process for each version": {`http, "{model}", "{version}"`, "exit status 9"},

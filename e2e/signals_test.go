@@ -9,6 +9,7 @@ import (
 
 // Each role is alone, so it is still waiting for its first word from the others when the signals come.
 func TestNoRolePanicsOnASignalBeforeItHasJoinedACluster(t *testing.T) {
+	t.Parallel()
 	const nobody, anyPort = "127.0.0.1:1", "127.0.0.1:0"
 	controller := []string{"controller", "--index", "0", "--listen", anyPort, "--admin", anyPort, "--dir", "$DISK", "--settings", "peak", "--registrars", nobody}
 	for name, args := range map[string][]string{

@@ -8,6 +8,7 @@ import (
 
 // The other tests have the variable set.
 func TestScoresAreSimulatedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
 	const rest = "name: s, budget_usd_per_hour: 1, demand_qps: 5, dispatchers: 1, controllers: 1, classes: [{name: c, share: 1, deadline: 3s, sizes: [[2, 1]]}]"
 	const own = "{name: own, types: [{name: cpu, usd_per_hour: 0.05, curve: [[1, 1], [100, 2]]}]}"
 	for name, c := range map[string]struct {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -51,16 +52,20 @@ func postOn(conn net.Conn, body string) {
 	_, _ = fmt.Fprintf(conn, "POST /v2/models/ranker/infer HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 }
 
-// signalDispatcher sends a signal to the second dispatcher.
-func (c cluster) signalDispatcher(s syscall.Signal) {
+// signalDispatcher sends a signal to the second dispatcher, and returns its process ID.
+func (c cluster) signalDispatcher(s syscall.Signal) int {
 	for pid, line := range c.family() {
 		if words := strings.Fields(line); len(words) > 1 && words[1] == "dispatcher" && strings.Contains(line, c.Dispatchers[1].Name) {
 			_ = syscall.Kill(pid, s)
+			return pid
 		}
 	}
+	c.Fatal("the second dispatcher doesn't run")
+	return 0
 }
 
 func TestAnAnswerInADeadProxysKernelKeepsItsID(t *testing.T) {
+	t.Parallel()
 	for _, deadline := range []time.Duration{20 * time.Second, time.Second} {
 		t.Run(deadline.String(), func(t *testing.T) {
 			c := newUser(t).startCluster()
@@ -92,24 +97,27 @@ func TestAShortQuerysAnswerKeepsItsIDWhileItsGatewayIsStopped(t *testing.T) {
 func TestAnAnswerInAKilledServersKernelIsDropped(t *testing.T) {
 	c := newUser(t).startCluster()
 	proxy, addr := c.startProxy()
-	atProxy, atGateway := c.leaveInTheKernel(addr, "a", 2*time.Second), c.leaveInTheKernel(c.Dispatchers[1].HTTP, "b", 2*time.Second)
+	atProxy, _ := c.leaveInTheKernel(addr, 2*time.Second)
+	atGateway, _ := c.leaveInTheKernel(c.Dispatchers[1].HTTP, 2*time.Second)
 	proxy.signal(syscall.SIGKILL)
-	c.signalDispatcher(syscall.SIGKILL)
-	time.Sleep(time.Second)
+	dispatcher := c.signalDispatcher(syscall.SIGKILL)
+	c.await("both to end", func() bool { return proxy.ended() && syscall.Kill(dispatcher, 0) != nil })
 	if fromProxy, fromGateway := arrivesWhole(atProxy), arrivesWhole(atGateway); fromProxy || fromGateway {
 		t.Errorf("the proxy's answer arrived: %v; the gateway's: %v", fromProxy, fromGateway)
 	}
 }
 
-// leaveInTheKernel returns a connection on which only the start of a prediction has arrived.
-func (c cluster) leaveInTheKernel(addr, id string, deadline time.Duration) net.Conn {
-	conn := c.sendUnread(addr, namedQuery(id, deadline, 200))
-	status := make([]byte, len("HTTP/1.1 200"))
-	_, _ = io.ReadFull(conn, status)
-	if string(status) != "HTTP/1.1 200" {
-		c.Fatalf("the first attempt got %q", status)
-	}
-	return conn
+// leaveInTheKernel returns a connection on which only the start of a prediction has arrived, and its ID. A starved host may
+// refuse a few other IDs first.
+func (c cluster) leaveInTheKernel(addr string, deadline time.Duration) (conn net.Conn, id string) {
+	c.await("the start of a prediction", func() bool {
+		id = rand.Text()
+		conn = c.sendUnread(addr, namedQuery(id, deadline, 200))
+		status := make([]byte, len("HTTP/1.1 200"))
+		_, _ = io.ReadFull(conn, status)
+		return string(status) == "HTTP/1.1 200"
+	})
+	return conn, id
 }
 
 func arrivesWhole(conn net.Conn) bool {
@@ -120,11 +128,12 @@ func arrivesWhole(conn net.Conn) bool {
 
 // expectOnePrediction stops a server whose kernel has an answer, repeats the ID at the first dispatcher, and then reads the answer.
 func (c cluster) expectOnePrediction(addr string, deadline time.Duration, stop func()) {
-	first := c.leaveInTheKernel(addr, "a", deadline)
+	first, id := c.leaveInTheKernel(addr, deadline)
 	time.Sleep(500 * time.Millisecond)
 	stop()
 	time.Sleep(9 * time.Second)
-	if again := c.infer(namedQuery("a", deadline, 1)); arrivesWhole(first) && again != http.StatusConflict {
+	again := resend(func() int { return c.infer(namedQuery(id, deadline, 1)) }, is503)
+	if arrivesWhole(first) && again != http.StatusConflict {
 		c.Errorf("the first attempt got its prediction, and the repeat got %d", again)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -34,9 +33,13 @@ func decoded[T any](u user, args ...string) (v T) {
 
 // postAs sends a query by REST, and returns the status.
 func postAs(u user, addr, token, id string) int {
+	return resend(func() int { return postOnceAs(u, addr, token, id) }, is503)
+}
+
+func postOnceAs(u user, addr, token, id string) int {
 	u.Helper()
-	body := fmt.Sprintf(`{"id": %q, "parameters": {"timeout": 5000000}, "inputs": [{"name": "shopper", "datatype": "INT64", "shape": [1], "data": [1]},
-		{"name": "products", "datatype": "INT64", "shape": [1], "data": [2]}]}`, id)
+	body := fmt.Sprintf(`{"id": %q, "parameters": {"timeout": %d}, "inputs": [{"name": "shopper", "datatype": "INT64", "shape": [1], "data": [1]},
+		{"name": "products", "datatype": "INT64", "shape": [1], "data": [2]}]}`, id, longDeadline.Microseconds())
 	r, _ := http.NewRequest(http.MethodPost, "http://"+addr+"/v2/models/ranker/infer", strings.NewReader(body))
 	r.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(r)
@@ -78,17 +81,13 @@ func TestTenantsAreAddedKeptApartAndRevoked(t *testing.T) {
 		}
 		return nil
 	})
-	to := client.Config{Addrs: []string{d.Addr}, CA: ca, Token: partner, Deadline: 5 * time.Second}
+	to := client.Config{Addrs: []string{d.Addr}, CA: ca, Token: partner, Deadline: longDeadline}
 	native, err := client.Dial(t.Context(), to)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer native.Close()
-	score := func(id string) error {
-		_, err := native.Score(t.Context(), client.Query{ID: id, Products: []uint64{1}})
-		return err
-	}
-	if err := score("native"); err != nil {
+	if err := u.scoreID(native, "native"); err != nil {
 		t.Error(err)
 	}
 	if own, other := postAs(u, d.HTTP, partner, "native"), postAs(u, d.HTTP, web, "native"); own != http.StatusConflict || other != http.StatusOK {
@@ -118,7 +117,7 @@ func TestTenantsAreAddedKeptApartAndRevoked(t *testing.T) {
 	if err := exchange(); status.Code(err) != codes.Unauthenticated {
 		t.Errorf("a revoked tenant's open stream gave %v", err)
 	}
-	u.await("the end of a revoked tenant's open connections", func() bool { return score("") != nil })
+	u.await("the end of a revoked tenant's open connections", func() bool { return u.scoreID(native, "") != nil })
 
 	renewed := decoded[admin.Result](u, "tenant", "token", "web").Token
 	becomes(web, http.StatusUnauthorized)

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"go.opentelemetry.io/otel/propagation"
 	collector "go.opentelemetry.io/proto/otlp/collector/trace/v1"
@@ -91,7 +90,7 @@ func TestATraceReachesTheModelServerByEveryProtocol(t *testing.T) {
 	}})
 	t.Cleanup(front.Close)
 	u.env = []string{"OTEL_EXPORTER_OTLP_ENDPOINT=" + sink.URL, "OTEL_BSP_SCHEDULE_DELAY=50"}
-	up := u.start("up", "testdata/mock.yaml", "--no-cloud", "--json")
+	up := u.start("up", u.withDeadlines("testdata/mock.yaml", longDeadline), "--no-cloud", "--json")
 	up.awaitText("credentials")
 	var cluster admin.Target
 	check(json.Unmarshal([]byte(up.stdout.String()), &cluster))
@@ -146,7 +145,7 @@ func TestATraceReachesTheModelServerByEveryProtocol(t *testing.T) {
 			check(err)
 		}
 	}
-	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{cluster.Dispatchers[0].Addr}, Deadline: time.Second})
+	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{cluster.Dispatchers[0].Addr}, Deadline: longDeadline})
 	check(err)
 	defer c.Close()
 	ctx := propagation.TraceContext{}.Extract(t.Context(), propagation.MapCarrier{"traceparent": traceparent("/query", "01")})

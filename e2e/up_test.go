@@ -12,7 +12,7 @@ import (
 
 func TestUpServesUntilCtrlC(t *testing.T) {
 	u := newUser(t)
-	up := u.start("up", "testdata/calm.yaml")
+	up := u.start("up", u.withDeadlines("testdata/calm.yaml", longDeadline))
 	up.awaitText("curl")
 	curl := regexp.MustCompile(`curl (\S+) -d '(.*)'`).FindStringSubmatch(up.stdout.String())
 	response, err := http.Post(curl[1], "application/x-www-form-urlencoded", strings.NewReader(curl[2]))

@@ -5,17 +5,22 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"larkspur/client"
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/control/admin"
 )
 
 // releaseEnv names a binary of the last release. `.ci/run upgrade` builds one.
 const releaseEnv = "LARKSPUR_RELEASE"
+
+// withoutIDFolders are the releases whose registrars read no IDs from a disk, by the names that `.ci/run upgrade` gives their binaries.
+var withoutIDFolders = []string{"6f59a2f6", "970dbd39"}
 
 // member is one node of a cluster that is restarted on another binary.
 type member struct {
@@ -154,6 +159,16 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	u.expectExit(0, "a file applied", "apply", u.writeFile("export.yaml", export), operator)
 	holds(u, 4)
 	u.start("budget", "3", operator).succeed()
+	// An ID is answered once the registrars vote. It returns the one that was.
+	answered := func(newID func() string) (id string) {
+		u.await("an ID to be answered", func() bool {
+			id = newID()
+			return postAs(u, gateways[0], token, id) == http.StatusOK
+		})
+		return id
+	}
+	plainID := func() string { return fmt.Sprint("q", rand.Uint64()) }
+	used := []string{answered(plainID), answered(client.NewID)}
 
 	stopAll()
 	if c := old.start(members[0].args...); c.exit() == 0 || !strings.Contains(c.stderr.String(), "format") {
@@ -170,5 +185,19 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 		holds(old, 3)
 	} else {
 		holds(old, 4) // so the later cut has to be made again
+	}
+	if slices.Contains(withoutIDFolders, path.Base(old.release)) {
+		return
+	}
+	answered(plainID)
+	for _, id := range used {
+		code := 0
+		u.await("a verdict on "+id, func() bool {
+			code = postAs(u, gateways[0], token, id)
+			return code != http.StatusServiceUnavailable
+		})
+		if code != http.StatusConflict {
+			t.Errorf("after going back, %s got status %d", id, code)
+		}
 	}
 }

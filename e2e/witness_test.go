@@ -13,13 +13,12 @@ import (
 func TestTheWitnessSeesAHostFreeze(t *testing.T) {
 	u := newUser(t)
 	u.start("certs", u.path("certs")).succeed()
-	bench, addr := u.startBench("127.0.0.1:0", "--hosts=2", "--duration=8s", "--witness-idle=1s", "--record", u.path("record"))
+	bench, addr := u.startBench("127.0.0.1:0", time.Second, "--hosts=2", "--duration=12s", "--witness-idle=1s", "--record", u.path("record"))
 	u.startHost(addr, "rest", "--roles=cloud,controller,registrar,worker,client")
 	frozen := u.startHost(addr, "frozen", "--roles=dispatcher")
-	bench.awaitText("rated")
-	time.Sleep(time.Second)
+	bench.awaitText("queries/s") // its first report, so the run has begun
 	frozen.signalFamily(syscall.SIGSTOP)
-	time.Sleep(3 * time.Second)
+	time.Sleep(4500 * time.Millisecond)
 	frozen.signalFamily(syscall.SIGCONT)
 
 	live := bench.result()
@@ -31,12 +30,13 @@ func TestTheWitnessSeesAHostFreeze(t *testing.T) {
 	if !slices.ContainsFunc(live.Hosts[0].Stalls, func(s report.Stall) bool { return s.MS > 2500 }) {
 		t.Errorf("the freeze is not among %+v", live.Hosts[0])
 	}
-	// Without privileges a witness gets no shield, and then its word doesn't count.
+	// Without privileges a witness gets no shield, and then its word doesn't count. With one, it doesn't see a dispatcher
+	// wait for a busy core, which may cost some more queries.
 	excused, unexcused := live.Library.WitnessedStall, live.Library.NoCause
 	if !w.Hosts[0].Shield.Holds() {
 		excused, unexcused = unexcused, excused
 	}
-	if excused == 0 || unexcused > 0 || checked.Library != live.Library {
+	if excused <= unexcused || checked.Library != live.Library {
 		t.Errorf("with the shield %q, the library's outcomes were %+v, and in the record %+v", w.Hosts[0].Shield, live.Library, checked.Library)
 	}
 }

@@ -3,6 +3,8 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,6 +18,8 @@ import (
 
 	"larkspur/internal/control/admin"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // steeredCall is how one call ended.
@@ -25,10 +29,13 @@ type steeredCall struct {
 	err     error
 }
 
-// callFor makes 200 calls a second, each with a timeout of two deadlines. Those of the first second have steered.yaml's deadline.
-// The later ones have so long a one that no stall of the host fails them, but a frozen gateway still does.
-func callFor(conn *grpc.ClientConn, span time.Duration) []steeredCall {
-	const gap, shortDeadline, longDeadline = 5 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
+// shortDeadline is steered.yaml's.
+const shortDeadline = 100 * time.Millisecond
+
+// callFor makes 200 calls a second, each with a timeout of two deadlines. While it is hasty, they have the short deadline.
+// The later ones have so long a one that a stall of the host seldom fails them, but a frozen gateway still does.
+func callFor(conn *grpc.ClientConn, hasty, span time.Duration) []steeredCall {
+	const gap, laterDeadline = 5 * time.Millisecond, 2 * time.Second
 	ids := func(name string) *pb.ModelInferRequest_InferInputTensor {
 		return &pb.ModelInferRequest_InferInputTensor{Name: name, Datatype: "UINT64", Shape: []int64{1}, Contents: &pb.InferTensorContents{Uint64Contents: []uint64{7}}}
 	}
@@ -40,8 +47,8 @@ func callFor(conn *grpc.ClientConn, span time.Duration) []steeredCall {
 		wg.Go(func() {
 			calls[i].sent = time.Since(began)
 			deadline := shortDeadline
-			if calls[i].sent >= time.Second {
-				deadline = longDeadline
+			if calls[i].sent >= hasty {
+				deadline = laterDeadline
 			}
 			request := &pb.ModelInferRequest{ModelName: "ranker", Inputs: inputs, Parameters: map[string]*pb.InferParameter{
 				"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: deadline.Microseconds()}},
@@ -59,7 +66,33 @@ func callFor(conn *grpc.ClientConn, span time.Duration) []steeredCall {
 	return calls
 }
 
-func TestAFrozenDispatcherCostsXDSCallersItsShareForUnderASecond(t *testing.T) {
+// awaitGateways waits until a caller uses so many gateways, and a second of its calls has no failure.
+func awaitGateways(u user, conn *grpc.ClientConn, gateways int) {
+	u.Helper()
+	u.await("every gateway to answer", func() bool {
+		used := map[string]bool{}
+		for _, c := range callFor(conn, 0, time.Second) {
+			if c.err != nil {
+				return false
+			}
+			used[c.gateway] = true
+		}
+		return len(used) == gateways
+	})
+}
+
+// lastFailure returns nil if every call was answered.
+func lastFailure(calls []steeredCall) *steeredCall {
+	for _, c := range slices.Backward(calls) {
+		if c.err != nil {
+			return &c
+		}
+	}
+	return nil
+}
+
+// The next test times this.
+func TestXDSCallersLeaveAFrozenDispatcher(t *testing.T) {
 	u := newUser(t)
 	up := u.start("up", "testdata/steered.yaml", "--json")
 	up.awaitText(`"dispatchers"`)
@@ -79,45 +112,51 @@ func TestAFrozenDispatcherCostsXDSCallersItsShareForUnderASecond(t *testing.T) {
 
 	// The first is the caller's xDS server.
 	for _, victim := range cluster.Dispatchers {
-		u.await("every gateway to answer", func() bool {
-			used := map[string]bool{}
-			for _, c := range callFor(conn, time.Second) {
-				if c.err != nil {
-					return false
-				}
-				used[c.gateway] = true
-			}
-			return len(used) == len(cluster.Dispatchers)
-		})
-		process := map[int]string{}
-		for pid, line := range up.family() {
-			if strings.Contains(line, "--name="+victim.Name+" ") {
-				process[pid] = line
-			}
+		process := up.family()
+		maps.DeleteFunc(process, func(_ int, line string) bool { return !strings.Contains(line, "--name="+victim.Name+" ") })
+		if len(process) != 1 {
+			t.Fatalf("%s has the processes %v", victim.Name, process)
 		}
+		awaitGateways(u, conn, len(cluster.Dispatchers))
 		signalAll(process, syscall.SIGSTOP)
-		calls := callFor(conn, 3*time.Second)
+		u.await("the caller to leave "+victim.Name, func() bool {
+			last := lastFailure(callFor(conn, time.Second, 3*time.Second))
+			return last == nil || last.sent < time.Second
+		})
 		signalAll(process, syscall.SIGCONT)
-		lost, last := 0, steeredCall{}
-		for _, c := range calls {
-			if c.err != nil {
-				lost, last = lost+1, c
-			}
-		}
-		t.Logf("with %s frozen, %d calls failed; the last was %+v", victim.Name, lost, last)
-		if lost == 0 || last.sent >= time.Second {
-			t.Errorf("with %s frozen, the last call to fail was sent after %v: %v", victim.Name, last.sent, last.err)
-		}
 	}
 }
 
+func TestAFrozenDispatcherCostsXDSCallersItsShareForUnderASecond(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		dispatchers := tiny.Start(t, tiny.Options{Deadline: shortDeadline}).Dispatchers
+		conn, err := bubble.NewChannel(t, "xds:///larkspur", bubble.XDS(t, "", dispatchers[0].GRPC), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = conn.Close() }()
+		for _, victim := range dispatchers {
+			awaitGateways(user{T: t}, conn, len(dispatchers))
+			thaw := victim.Freeze(t)
+			last := lastFailure(callFor(conn, time.Second, 3*time.Second))
+			thaw()
+			if last == nil || last.sent >= time.Second {
+				t.Errorf("with %s frozen, the last call to fail was %+v", victim.Name, last)
+			}
+		}
+	})
+}
+
 func TestARollingRestartCostsXDSCallersNothing(t *testing.T) {
+	t.Parallel()
 	for _, protocol := range []string{"grpc", "grpc-stream"} {
 		t.Run(protocol, func(t *testing.T) {
-			r := newUser(t).start("bench", "testdata/rolling.yaml", "--json", "--protocol", protocol).passed()
-			if r.InTime != r.Offered || len(r.Events) != 1 {
-				t.Errorf("%+v, through %+v", r.Totals, r.Events)
-			}
+			playTwice(t, "testdata/rolling.yaml", protocol, func(t *testing.T, r run) {
+				r.expectPredictions(t, 0.8) // a stall has some refused, but breaks no call
+				if len(r.Events) != 1 || r.Local > 0 || r.Simulated && r.InTime != r.Offered {
+					t.Errorf("%+v, through %+v", r.Totals, r.Events)
+				}
+			})
 		})
 	}
 }

@@ -18,9 +18,13 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [separate-hosts](separate-hosts.md) | The peak on separate hosts, and past it | history |
 | [stock-callers-on-separate-hosts](stock-callers-on-separate-hosts.md) | Stock callers and real zones, on separate hosts | history |
 | [ordinary-hosts](ordinary-hosts.md) | The handling of delay, tried on shared hosts | history |
+| [last-runs](last-runs.md) | Every run behind the newest figures | history |
 | [past-runs](past-runs.md) | The measurements of earlier releases | history |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.4.0 cost in CPU and money | history |
 | [a-lighter-bench](a-lighter-bench.md) | What the bench's own generators and workers cost, and each cure's gain by itself | stands |
+| [where-the-time-goes](where-the-time-goes.md) | The main job's hops, and what machines, dispatchers and registrars spend their time on, on one host and on 53 | history |
+| [beside-the-control](beside-the-control.md) | larkspur beside a plain stack on 16 and 53 hosts, with a zone cut off, and with a loss of power at every node | history |
+| [the-peaks-cpu](the-peaks-cpu.md) | Why the peak takes more of the dispatchers' CPU than in 0.6.0, and the prefetches that the processor dropped | stands |
 
 ## Cells and routing
 
@@ -36,6 +40,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [starved-dispatchers](starved-dispatchers.md) | What clients do about a dispatcher that seldom runs | stands |
 | [hang-ups](hang-ups.md) | A client that ends a query closes the connection first | stands |
 | [portable-client](portable-client.md) | The Go client builds on other systems, and in other modules | stands |
+| [one-hop](one-hop.md) | Stock callers' models have a home in every cell, and loops are paced by their bytes | stands |
+| [pipelines](pipelines.md) | A pipeline is one call that starts others, and refuses a later stage's excess on arrival | stands |
 
 ## Matching queries to machines
 
@@ -77,6 +83,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [ablations](ablations.md) | Which of a cell's mechanisms earn their place | stands |
 | [the-hosts-gate](the-hosts-gate.md) | Each loop admits queries by its measured cost. It replaces the rule of [overload](overload.md) | stands |
 | [flat-goodput](flat-goodput.md) | What is left past a dispatcher's CPU, and the bound that refusals set | stands |
+| [rations](rations.md) | A flooding Go client or proxy sends its excess without rows | stands |
 
 ## Query IDs
 
@@ -96,6 +103,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [silent-gateways](silent-gateways.md) | A gateway's or proxy's last IDs are kept until there is proof that its answers can't leave | stands |
 | [one-owner-for-a-query](one-owner-for-a-query.md) | One stage owns each query's ID, deadline and outcome for every protocol, and cells know no IDs | stands |
 | [smaller-registrars-design](smaller-registrars-design.md) | Old IDs become 80-bit fingerprints, a restart copies from a bookmark, and timed IDs are refused under a floor | a design, attacked on paper and not yet built |
+| [smaller-registrars](smaller-registrars.md) | Old IDs are 72-bit fingerprints, folders are read in parallel, and a restart copies only the gap | stands |
+| [timed-ids](timed-ids.md) | An ID that carries its time is remembered, or refused by a floor, for ever | stands |
 
 ## Transport and stock protocols
 
@@ -123,6 +132,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [protocols](protocols.md) | Dispatchers are planned and rated for the callers' protocol | stands, with the costs of [bytes-and-cores](bytes-and-cores.md), and [xds](xds.md) replaces our gRPC balancer |
 | [error-texts](error-texts.md) | An error's text has at most 1,024 bytes | stands |
 | [damaged-frames](damaged-frames.md) | No signal or damaged frame may make a role panic | stands |
+| [a-dispatchers-cores](a-dispatchers-cores.md) | A busy dispatcher keeps one cell, and gives its writes to its other cores | stands |
 
 ## Workers and real models
 
@@ -157,6 +167,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [profiles-without-tuning](profiles-without-tuning.md) | How `profile` finds the batch, the slots and a query's cost, and what it may send | stands |
 | [a-real-accelerator](a-real-accelerator.md) | The GPU example, the tries for a GPU, and ratings against measured limits | stands |
 | [settings-of-one-model](settings-of-one-model.md) | A model's `per_row` and `per_query` are saved with each version | stands |
+| [real-models-beside-their-peers](real-models-beside-their-peers.md) | Real models beside HAProxy and direct calls, and what stands in the way | history |
 
 ## Planning and rating
 
@@ -179,6 +190,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [figures-that-misled](figures-that-misled.md) | No figure may stand for something that nobody measured | stands |
 | [a-rating-is-what-the-pool-holds](a-rating-is-what-the-pool-holds.md) | No rating is raised to 80% of the limit | stands |
 | [rating-dispatchers-by-measurement](rating-dispatchers-by-measurement.md) | One starting estimate of a dispatcher's cost, which its own measurement replaces | stands |
+| [renting-for-pipelines](renting-for-pipelines.md) | A pipeline's calls become its models' declared traffic, clumps included | stands |
 
 ## Saved state and the budget
 
@@ -219,6 +231,9 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [style](style.md) | Long conditions have names, and the style is counted beside five other codebases | stands |
 | [misses](misses.md) | Each miss is counted by its cause | stands |
 | [tracing](tracing.md) | Traces, and the list of the slowest queries | stands |
+| [a-short-manual](a-short-manual.md) | The manual gives the usual case and the edges, and [internals](internals) has the rules behind it | stands |
+| [shadow](shadow.md) | Where a query is copied, what counts as spare, and which inputs a version gets | stands |
+| [prediction-log](prediction-log.md) | Where a row is made, how queries are sampled, and what that costs | stands |
 
 ## Testing
 
@@ -249,3 +264,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [audit-rollouts](audit-rollouts.md) | The audit, with rollouts, the proxy and a cloud with habits | history |
 | [audit-probe](audit-probe.md) | A check of the probe, and the audit before 0.4.0 | history |
 | [record-check-of-the-gates](record-check-of-the-gates.md) | An independent record of requests under floods and faults, through the ingress stage, the host's gate and the fair queue | history |
+| [record-check-of-pipelines](record-check-of-pipelines.md) | An independent record of pipelines, top K and rations under faults | history |
+| [record-check-of-the-registrars](record-check-of-the-registrars.md) | An independent record of plain and timed IDs, which found two bugs from one wrong clock | history |
+| [record-check-of-shadows-and-the-log](record-check-of-shadows-and-the-log.md) | An independent record of shadows, new inputs and the prediction log, which found a panic and shadows that answered callers | history |
+| [tests-on-a-starved-host](tests-on-a-starved-host.md) | Tests with model servers run in virtual time | stands |
+| [process-tests-on-a-starved-host](process-tests-on-a-starved-host.md) | Real processes are judged by order and counts, and their twins by time | stands |

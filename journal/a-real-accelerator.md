@@ -6,7 +6,7 @@ Every figure for a fast machine comes from an invented curve. The aim was to run
 
 ## What happened
 
-No GPU could be had. An H200 was asked for at 04:11, 04:23, 04:35 and 04:47 UTC on 10 January 2027, and none was free. So there is no measured catalog, and the example's CUDA lines have never run.
+No GPU could be had. An H200 was asked for at 04:11, 04:23, 04:35 and 04:47 UTC on 10 January 2027, and none was free. Nor was one at 06:45, 07:02, 07:22, 07:27, 07:47 or 08:20. Of seven more tries from 10:41 to 11:41, the first got a machine that was taken back before it had returned anything, and the others got none. So there is no measured catalog, and the example's CUDA lines have never run.
 [The manual](../docs/accelerators.md) has the commands for whoever gets one.
 
 ## The example's design
@@ -32,4 +32,4 @@ All runs shared four cores with other work, on a host whose load was 50 to 90 fo
 `bench` checked 1.9 million answers in these runs, and none was wrong.
 
 The tree model's row has two causes. The host's stalls really did cost it over 1% from 61 a second on. But the planner is also far too careful with one machine: it rates that catalog at 19 a second, where `sim` has 99.6% in time at 200.
-With a noise of 0.05 and no spread, it still gives 158, of a limit of 388. That is open, and the runs should be repeated on a quiet host.
+With a noise of 0.05 and no spread, it still gives 158, of a limit of 388. [A second look](small-pools-of-real-models.md#a-second-look-one-to-four-servers) found the causes, and the runs were [repeated on a quieter host](real-models-beside-their-peers.md).

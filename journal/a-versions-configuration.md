@@ -72,7 +72,8 @@ The worker first read the configuration twice a second, on the guess that a read
 | read it only where the server can reload | not built. No call says that without trying a load, and a supervisor can restart any server with a new file |
 | **read it after each batch, before the scores count** | built. A batch of 100 rows on a mock that takes no time to score went from 0.18 to 0.27 ms by REST, and from 0.15 to 0.29 ms by gRPC (means of three runs, on a busy host) |
 
-`profile` makes the same read, so a new profile includes it. A server that states no configuration pays nothing. The read can't see a change that is made and undone within one batch, which takes two loads.
+The read first held the batch's slot, so the server stood idle for it. The slot now goes to the next batch as the scores come, and the answer still waits for the read, which counts as part of its way back.
+Sharing one read among batches was not built: a read must start after a batch ends to vouch for it, so each would wait longer. `profile` does the same. A server that states no configuration pays nothing. The read can't see a change that is made and undone within one batch, which takes two loads.
 
 The read's cost grows with the configuration. These are the worker's milliseconds of CPU time for each query of one batch, on real processes, with one run each on a busy host:
 

@@ -298,3 +298,87 @@ Each table is by a reader who wrote none of the changes in it.
 | The tests that follow the ingress stage, the cell's new packages and `query_time` | As strict. Only calls, fields and packages changed |
 | `TestTheIDsOfAProxyThatRunsOrHasLeftComeFree` | As strict. It now waits until its pause has taken effect |
 | `TestARestoreFromBeforeAVersionsFirstLoadKeepsItsConfiguration`, which is new | It could kill the controller before the registrar had the digest. It now waits for that |
+
+## 8. From 21d73ed4 to 6e37dd3c
+
+| test | change | as strict? |
+| --- | --- | --- |
+| sim `TestOneTenantsLargerQueriesGetNoOtherTenantsRefused` | flood 4/s became 5/s; the old case is a known issue | **Weaker.** A workload changed after a failure. At 4/s 21d73ed4 keeps every promise, and the later code breaks `2.tenant` (bulk, 18 of 19), with a rating of 159 for 125. New `TestLargerQueriesWithinATenantsShareCostAnotherTenantNothing` guards the other tenant at 4/s |
+| plan `TestAMinorModelOnTwoMachinesIsRatedByItsOwnWindows` | factor 1.5 became 1.1; sole model bounded to 100-125 | **Weaker** for the minor model: 110 may pass, and it is rated 133. `minor < 125` would restore it. Stricter for the sole one |
+| registrar `TestTheTableMatchesAMap` | two tiers; the oracle asks `old.Age` | Slightly weaker: it can't see a false fingerprint. A forgotten key is still caught |
+| registrar `TestAFullTablePasses…` | exact tier may fall short by a key a shard; after `exactTicks` it checks `recalls`, not the vote; 14 bytes a key | Slightly looser on the count, stricter on bytes; yes for "forgets nothing" |
+| registrar `TestBusyRegistrarsCoverEveryWaitInARow`, `TestAKeyFromTheDiskKeepsItsAge` | `Used` for `Duplicate` | Yes: both refuse the repeat |
+| registrar `TestNoCopyWinsAsItsKeyExpires` | runs `lingers` longer | Stricter that no copy wins; the key may be free that much later |
+| registrar `TestATableHasEveryKeyForAsLongAsItSays` | either tier, in both directions | Yes |
+| registrar `TestMemoryFollowsTheLoad` | same 40 bytes; counts the old set too | Yes |
+| registrar `busy`, `fakeDisk`, `FuzzBlocks`, `TestDamageCosts…`, quota, reserver rig, keyfolder `expect`; members' rigs | signatures, more seeds, timed keys off by default | Yes |
+| `BenchmarkLoading` (moved), `BenchmarkTable`, `BenchmarkStepToAMillion` | rewritten | assert nothing |
+| kubernetes `TestAMistakeInTheValuesIsNamed` | 11051Mi | Yes |
+| `TestWeakHostsServeWhatTheyCan`, `TestManyModelsKeepPromise2OnSlowerCores`, `TestASlowSecondServerOfARealModelLowersNoRating` | known issues became plain, same bodies | Stricter |
+| controller `TestAnyMixOfFilesAndCommands…` | a helper; same seeds, same bound of 2,000, one more assertion | Stricter |
+| settings `everySetting`, `TestEverySettingHasEveryKey` | a pipeline; `top_k` is exempt | Yes, but the exemption also covers a pipeline's `top_k`, which the file has anyway. Later draws shift |
+| store `classes_test`, telemetry `models_test`, profile `worker_test`, gateway `forwarder_test`, hostgate `shares_test`, sim `playOnSlowCores`, client `Example` | a field or a signature | Yes |
+| netloop crew, wire, place, plan layout and local, dispatch bench, gateway delivery and wayback, route home, oipbackend configreads, bench pack, sim full_loop | only additions | Yes |
+| lab/check (12 files) | pipelines' limits | Yes: unchanged without a pipeline. With one, the length check moves to the load generator, which doesn't check that K stays at or above the top K |
+
+Both weaker tests were then put right. The first has its workload of 4 a second again, and passes, since the higher rating now applies only to one or two machines. The second has the floor of 125.
+
+## 9. From b226347a on: tests for a starved host
+
+Tests in real time had failed on a host that withheld 30 to 47% of its CPU. A reader who wrote none of the changes judged each by its diff. **Ran** marks a planted bug or a run.
+
+In sum: what moved to virtual time is as strict or stricter. **What stays on real processes is weaker,** since it no longer judges time, and rests on a twin in virtual time. The third table lists what has no twin.
+
+### As strict, or stricter
+
+| test | verdict |
+| --- | --- |
+| `oipbackend`: the tests with a cluster or a scripted server, now in virtual time | Stricter: the same assertions, and no resend or replay after a stall. They lose real threads and sockets, which only the new `TestOnRealSocketsEachCallerGetsItsOwnAnswer` has. **Ran** both forms with coverage: 83.2 and 81.7% of the worker and dispatcher. The worker's lines that only the old form reached are those of a stall or a socket's error. **Ran** with no query ever suspected, and with suspects failed at the first crash: tests of fatal queries fail each time |
+| Its `neighbour_test.go`, `TestASharedMachineMeasuresEachVersionsSpeed`, `TestVersionsStayPaused…`, `TestAServerThatFailsAtRandom…` | As strict or stricter. The mock counts the same calls, and two excuses are gone |
+| `pipeline`: `TestEveryAnswerEquals…`, `TestWhatACallerCanAsk…`, the two on classes | As strict |
+| `gateway`: `TestGRPC`, `TestEveryProtocolRoutes…`, `TestMessagesOfEverySize…`, `TestCompressedMessagesKeep…`, `TestPredictionsThatCannotBeEncoded…`, `TestExplanationsWait…`, `TestLargeJSONAnswers…` | As strict or stricter |
+| `TestAStopWaitsForASlowReader` | As strict, though its comment said that it needed real sockets. **Ran** with a stop that doesn't wait, and with one that hands over last: it fails each time |
+| `netloop` `TestBadPeersAreDisconnected` | Stricter |
+| `httploop`'s four, and `modelclient` `TestAServerThatAnswersEarly…` | As strict. The server's limits grow with the faults |
+| The two `TestAProxyThatWakes…` | As strict about order, with no second play. They now cover one thread, and requests that the proxy answers itself |
+| e2e's tests of tenants, members, tracing, `up`, sharing, model settings and IDs in a kernel | As strict about values and second responses. Deadlines are 10 s, and an `unavailable` ID is sent up to six times. Overload and expiry are no longer excused |
+| `TestARealModelThatTurnsSlow…` | Slightly weaker: it halves the higher of two ratings, so a starved host can supply some of the fall |
+| `observe` `TestACorrectionGainsOnTheCatalog…` | Stricter: the slack of 5% is gone |
+| `gateway` `TestANewChannelsFirstCallIsAnswered` | As strict about each first call. Ten channels are open at once, for a hundred |
+| The upgrade test | Stricter: used IDs must stay used after going back |
+| kubernetes: the budget's test, two evictions, `TestItKeepsUpWith4000Pods`, longer waits | As strict. Both holds are doubled, and the count of calls leaves out watches |
+| `settings` `TestMistakesInAModelsOwnKeysAreNamed`, less one case | Right, since a version may now have other features. Two new tests cover that |
+| `everySetting`, `store`'s classes, `first_models_test.go`, `registrar`'s benchmarks, the mocks, `tiny` and `bubble` | Only fields, signatures and sockets. `bubble.TestProcesses` lets goroutines be left, as real time did, and a failure inside it still fails the test |
+| sim `TestOneTenantsLargerQueriesGetNoOtherTenantsRefused`, against 21d73ed4 | The same scenario, rate and assertions. **Ran:** it passes. At 3 a second it is a known issue |
+| plan `TestAMinorModelOnTwoMachinesIsRatedByItsOwnWindows`, against 21d73ed4 | As strict. The factor fell from 1.5 to 1.1, but both ratings now have bounds, 125 to 136 and 100 to 125, where only one had 70 to 136. A planner that ignored `Minor` can't pass. **Ran:** it passes |
+
+### Weaker on real processes, with the old assertions in a twin
+
+| test | what real processes no longer judge | twin |
+| --- | --- | --- |
+| `playTwice`: `PromisesHoldThroughFaults`, `AReclaimWithNotice…`, `OverloadIsRefused…`, `AZoneIsLost…`, `StockCallersAskForSeveralModels`, `StockClientsAreJudged…`, `ARollingRestart…` | Promise 2, `1.answered`, `1.local-outcome`, `1.unavailable`, `4.cut`, `4.orphan`, the median, and the exact rollouts. They need predictions for 15 to 80%, and up to 0.45 may cross zones, for 0.2. So a query that never ends, or a cut that is never met, passes there | Each one's `/sim`, with every clause. It doesn't run the real event loop or sockets |
+| `PromisesHoldThroughFaultsFromOutside` | The same | `…TheSameFaultsInTheSimulator`. It lacked the median, which is **added** |
+| `EachMachineIsAProcess…`, `AHostOutlivesItsBench…`, the install's bench | The same, and 70% of predictions for all | `sim calm.yaml`. It asked for 99%, and **now asks for all** |
+| `AFrozenDispatcherCostsXDSCallers…` | The second, and that the frozen one had a share | The same name in virtual time, with two dispatchers for three |
+| stock `test_failover`'s `Proxy` | Two deadlines for each query, and no refusal after 3 s | The named twins had no proxy. **Added** `TestAProxyEndsEveryQueryWithinTwoDeadlines…`, with the old bounds. **Ran** with a proxy that gives up 100 ms late: it fails |
+| kubernetes: the tests under load | 99% within 500 ms, with no resend. Now 99% must be answered at a deadline of 20 s, late or not, with 400 open at most. A query gets four tries if registrars are slow, no dispatcher can be reached or its deadline is exceeded, so an outage of up to about 3 s can pass. The last two causes were added after failures on a starved host. They gain a check that no Pod stops before its replacement starts | `TestTheChartsWorkloadIsInTime…`. It has no Service, probes or evictions of Kubernetes' own, no rotation of certificates, no scale-down and no model server |
+| `examples/shared/demo.py` | A renewal may see 10% refused, for none | `RealModelsShareRentedMachines…` |
+
+### Weaker, with no twin
+
+| test | what nothing judges now |
+| --- | --- |
+| stock `test_failover`'s `HAProxy` and `GRPCBalancing` | How soon they leave a lost dispatcher. It was 3 s, and is 5 minutes. They still must leave it, with right scores |
+| stock `test_xds` | How soon grpcio leaves one. The twins use grpc-go and a model of it |
+| `TestABenchChecksARealModelAgainstDirectCalls` | That a bench of a real model keeps every promise, and gets a prediction for every query. It needs 70%, each checked |
+| `TestTheWitnessSeesAHostFreeze` | That every local outcome is witnessed. Most must be |
+| The tutorial, the guide and the examples | Their deadlines on a real cluster, which are now 5 or 10 s |
+| `TestRentedPodsServeAModelOfYourOwn` | That no Pod of the old version is left as soon as the first ones are replaced. It waits for that |
+| kubernetes' stand-in kubelet | It holds SIGTERM back until a container has started, as a real one doesn't. So no test of the chart stops a Pod that early |
+| CI's `schedules` | **A reduction:** seeds 4 to 40 of each kind, where it played 4 to 100. No seed was dropped for failing, as far as the history shows |
+
+The old form of the tests of fatal queries failed in that run for coverage, on an overloaded host: one query took both of two servers, and good queries failed beside another. Virtual time has no such stalls, so the move hides that. Both are now [known issues, with tests in virtual time](bugs/fatal-query-after-a-stall.md).
+
+### The stand-in kubelet's last change
+
+A whole run of CI failed because a sidecar exited with 2. Its pod had been deleted just after its start, so the likely cause is a SIGTERM that came before `main`. Another reader judged the change, by reading only. The cause is well supported but inferred, and the check is **slightly looser:** a container with no startup probe now passes if it is asked to stop, and exits with 2 in silence within 10 s of its start. Unasked exits and panics still fail.

@@ -21,7 +21,7 @@ If a refusal takes r of an answer's CPU, a load of L times the limit leaves (1 �
 | small gRPC queries | 22 µs | 11 µs | 5 µs |
 | the Go client | 9 µs | 3 µs | |
 
-A profile of refusals has no peak: decrypting, headers, the reservation and the write each take a tenth to a fifth. So no rule of admission can meet the aim while every query is read and answered. The caller would have to keep refused rows back, and send only their IDs. That isn't built.
+A profile of refusals has no peak: decrypting, headers, the reservation and the write each take a tenth to a fifth. So no rule of admission can meet the aim while every query is read and answered. The caller would have to keep refused rows back, and send only their IDs. [Rations](rations.md) do that for the Go client and the proxy.
 
 ## Each change
 
@@ -55,3 +55,4 @@ A profile of refusals has no peak: decrypting, headers, the reservation and the 
 - `bench overload` still broke promises 1 and 2 in three runs of three, with 79% of the rated goodput at best. The gate made 5 to 11% of its refusals. The other misses are mostly IDs without a verdict in time, and queries that the client ended.
 - `bench market-short --scale 0.1` fell to 20,000 full answers a second in its surge, in one run. The cause was not looked for.
 - The proxy has the gate, since it is a gateway, but no flood of it was timed. The Go client has none of its own.
+- One later try of `tools/pastlimit --tls bench peak`, at `bfff9188`, was stopped after four steps, since about 3 cores were withheld throughout. It had 37,457 in time of 37,500, and 36,224 of 46,875. It gives no limit and no share.

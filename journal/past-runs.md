@@ -531,3 +531,45 @@ A [rollout](../docs/rollouts.md) and a rollback, at 90% of the rating, with each
 | `sim`, seed 22 | 99.9997% | 99.4% |
 | `bench --scale 0.1`, two seeds | 99.996% or more | 100% |
 | `bench --scale 0.05 --protocol grpc`, three runs | 99.994% or more | 96.7 to 98.4% |
+
+## On one host, before the last runs
+
+[The last runs](last-runs.md) replaced these. "Today's" is the commit named.
+
+`peak`, `market` and `many-models` are three runs each of `dfc28957`, in turn with release 0.6.0. *Held* counts the runs that kept every promise. 0.6.0's worst `peak` had 1.6 cores withheld by the hypervisor, and no other run of these had over 0.5. Today's `market` has fewer dispatchers, and [a lighter bench](a-lighter-bench.md): of the 5.9 cores that it saves at scale 0.1, the dispatchers save 2.4, and the bench's callers and workers most of the rest. In 20 s the registrars fill little of their [memory](../docs/ids.md#memory). The other rows are three runs each of `d1076fdf`, in turn with 0.4.0.
+
+| `larkspur bench` | build | held | in time | $ a billion | all-in | dispatchers' cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak --duration 20s` | today's | 3 | 99.98% (99.98) | 499.7 (500.3) | 500.3 (500.9) | 4.26 (4.56) |
+| | 0.6.0 | 2 | 99.96% (97.9) | 500.4 (521.7) | 501.0 (522.3) | 3.84 (4.79) |
+| `market --scale 0.1 --duration 20s` | today's | 3 | 99.998% (99.98) | 459.7 (459.7) | 472.6 (473.2) | 3.59 (4.13) |
+| | 0.6.0 | 3 | 99.999% (99.997) | 460.5 (460.6) | 484.8 (484.9) | 6.04 (6.55) |
+| `market --scale 0.2 --duration 20s` | today's | 2 | 99.75% (96.0) | 459.0 (494.0) | 472.6 (506.9) | 9.17 (9.61) |
+| | 0.6.0 | 0 | 40.5% (27.1) | 1,133 (1,693) | 1,173 (1,755) | 10.35 (10.43) |
+| `many-models --scale 0.2 --duration 30s` | today's | 2 | 99.94% (99.90) | 183.6 (183.6) | 186.6 (186.7) | 3.01 (3.09) |
+| | 0.6.0 | 1 | 99.48% (89.7) | 184.4 (228.8) | 195.4 (234.5) | 1.87 (2.39) |
+| `fast` | today's | 3 | 99.85% (99.64) | 55.6 (55.9) | 59.8 (60.0) | 4.47 (4.63) |
+| `peak --scale 0.5 --protocol grpc --duration 20s` | today's | 1 | 99.55% (84.6) | 518 (629) | 522 (633) | 6.02 (6.87) |
+| | 0.4.0 | 0 | 95.8% (64.3) | 547 (888) | 551 (893) | 7.69 (7.79) |
+
+The [first version](first-version.md), `0465d65`, cost $601 a billion at scale 0.1 when it was made.
+`fast` offers 40,000 wide queries a second to two machines, is rated for 40,864, and kept every promise. The planner's cost of a byte was fitted to it.
+By gRPC, one run kept every promise, and none of 0.4.0's, which had more cores withheld. Today's callers [share their writes](load-steps.md) and 0.4.0's don't, which explains part of the saving in cores. Two later runs, at `e1a26b6e`, had 98.7 and 99.3% in time, and broke promise 2. [Where the time goes](where-the-time-goes.md) has each hop and each role's shares.
+
+**The peak needs about 14 cores, and a hypervisor that gives them.** With 0.9 withheld, a run had 98% in time, and broke promises 1 and 2. With 1.5 or more, 65 to 97% were in time.
+At full scale, three runs each of `faults` and `reclaim --duration 150s` at `b3dde4cb` kept every promise. [`overload` mostly doesn't](cost-of-the-fixes.md#overload-at-full-scale).
+
+### Beside HAProxy and KAIROS
+
+These are the ranges of three runs at `d1076fdf`. HAProxy's sockets use the host's BBR and larkspur's use Reno, which may favour larkspur.
+
+| features | 0 | 32 | 128 | 300 |
+| --- | --- | --- | --- | --- |
+| unary gRPC: µs a query | 12 to 13 | 29 to 31 | 69 to 82 | 133 to 180 |
+| the same, over HAProxy's | 0.63 to 0.70 | 0.59 to 0.61 | 0.59 to 0.62 | 0.48 to 0.59 |
+| the same with `--tls` | 0.47 to 0.58 | 0.55 to 0.67 | 0.49 to 0.69 | 0.52 to 0.59 |
+| the Go client, over HAProxy's | 0.28 to 0.30 | 0.44 to 0.45 | 0.41 to 0.45 | 0.40 to 0.45 |
+
+An idle cluster added 0.8 to 0.9 ms to the median of a direct call. 0.4.0 added about 3.
+
+At capacity, at release 0.4.0 or earlier, `pack` cost $478.0 a billion, `kairos-guarded` $575.7 and `kairos` $659.0.

@@ -1,6 +1,7 @@
 # Smaller registrars, and IDs that carry their time: a design
 
-**None of this is built.** It is a proposal as amended by an independent attempt to break it. The attacks were argued from the code, and not
+**[Smaller registrars](smaller-registrars.md) and [timed IDs](timed-ids.md) say what was built, and where that differs.** This is
+a proposal as amended by an independent attempt to break it. The attacks were argued from the code, and not
 played. Each figure is a calculation unless it says otherwise. Short file names are in `internal/serve/registrar`.
 
 ## The problem

@@ -73,3 +73,28 @@ dispatcher, so three such waits outlast the client's patience. One hang-up then 
 | that, with dispatchers and generators at -10, and registrars at -15 | 1,770; 5,317; 0; 0; 474 |
 
 Priority helps, and is no cure, since the serving roles also wait for each other. It was not built.
+
+## A host that is slow, and stock callers
+
+On separate hosts, a starved dispatcher ejected itself under the Go client, and under gRPC kept a tenth of the calls and lost most of them. The simulator showed three causes, with three dispatchers of two cores, at 90% of the rating.
+
+| cause | change |
+| --- | --- |
+| A slow loop answers its pings in time, by refusing queries. It lowered its weight, and kept machines that the others needed | Once it has lost 2% of its queries with a full loop for a second, that counts as stalling. No dispatcher leaves unless the others of its zone have room. The registrars' survey carries how busy the median dispatcher is |
+| Stock callers send no pings, so only the gateways' count. The starved one's come late, and the others reported 4% of stalls | A gateway's ping counts only as far as this loop was away |
+| Once idle, the ejected host looked well, and its gateway turned ready again | A host that left for want of CPU stays not ready until it comes back. Nothing shows a cure without a load, so it tries after 40 to 320 s, or at once if it is needed |
+
+These are the shares in time from 2 s after the fault on, in single runs of 12 s:
+
+| one host of three | by | before | after |
+| --- | --- | --- | --- |
+| 5 times as slow | gRPC | 69 to 79% | 100% |
+| 5 times as slow | the Go client | 87 to 90% | 100% |
+| 12 times as slow | gRPC | 68 to 99% | 100% |
+| 3 times as slow, while another stalls and has left | gRPC | 68 to 77% | 96 to 100% |
+| frozen 45% of the time | gRPC | 100% | 100% |
+
+The second in which it begins still loses 9 to 39%, and the next up to 19%. None of this was played on separate hosts again.
+
+**It is all or nothing.** If the others would be over 75% busy with its load, the slow one keeps every machine, and only lowers its weight. Giving up just those that it can't feed wasn't built.
+With the Go client, a host that was 12 times as slow left for its late pings before any review found it starved. It came back after 7 s, and 9% were lost for the last 2 s of the run.

@@ -55,6 +55,30 @@ So the overhead's estimates, in `gateway/overhead.go`, `decoding.go` and `httplo
 
 So there are no fewer constants. What went is their dependence on the host's speed.
 
+## A flooding tenant has no least turn
+
+The gate wrote off at least 16 queries' work in each turn, whatever it had measured. That is 6,700 a second, or 27,000 refusals. A slow or starved host does less, so there the gate never left a flood unread, and turns took 8 to 30 ms in place of 2.4.
+A tenant whose queue stands now gets what has been measured, and stays so while its calls are refused by any rule. The others keep the floor.
+
+These are the shares of a quiet tenant's 400 queries a second that were in time, in single simulated runs of 6 s. A tenant of weight 0 sent 12,000 to 14,000 a second from 1 s on.
+
+| dispatchers, of one core each | the flood came by | before | no floor for any standing queue | and any refusal keeps it standing | **that, for tenants only** |
+| --- | --- | --- | --- | --- | --- |
+| one, 4 times as slow | unary gRPC | 67% | 77% | 98% | **98%** |
+| two, 6 times | unary gRPC | 35% | 98% | 98% | **98%** |
+| one, 10 times, with deadlines of 200 ms | unary gRPC | 58% | 86% | 89% | **89%** |
+| the same | a stream | 77% | 86% | 94% | **94%** |
+| the same | the Go client | 96% | 54% | 54% | **96%** |
+
+The last host had 56 to 81% in time in its first second, before any flood. The flooder pays: left unread, most of its calls time out, where they were turned away.
+
+Two other guesses gained nothing, and were dropped: counting a pause between turns as work while a queue stands (58 and 61% on frozen hosts), and sparing a calm tenant the cell's refusal of stale queries (67% fell to 57%).
+
+**Two cases are left.**
+
+- A flood by HTTP/1.1 leaves 18%. Its client opens a connection for each call that waits, and the door must judge those by their host, before any token. In the simulator both tenants share one.
+- With dispatchers that are frozen 43% of the time, 58% are left by unary gRPC, and 88% by a stream. With the stream the loops weren't full. The flood fills the machines, whose longer batches leave no margin for a stall.
+
 ## What a dispatcher carries
 
 A dispatcher reports capacity = rate / busy², and its weight is the lesser of that and its machines' capacity. Refusals no longer lower the weight. With one of two dispatchers three times as slow, 66% were in time without that bound, and 99% or more with it, from 4 s after the change.
@@ -62,4 +86,4 @@ A dispatcher reports capacity = rate / busy², and its weight is the lesser of t
 The square fits three real figures for `market`: 750 a second at 0.28 cores gives 9,500, and 2,500 at 0.52 gives 9,200, for a true 10,000. In the simulator it is 1.0 to 1.3 times the limit from 46% busy on, where batches and writes dominate.
 It is up to 3 times too high at half load where the cost of each query dominates, and a host that is twice as slow can read as four times. It is exact only for a full loop. So it bounds the weight only from 50% busy on, and a slow host with a light load keeps its weight.
 
-A dispatcher whose CPU bounds its cell tells the others that it can take no machines, so none ejects itself onto full loops. A slow one doesn't hand over the machines that it can't feed.
+A dispatcher whose CPU bounds its cell tells the others that it can take no machines, so none ejects itself onto full loops. A slow one [leaves](starved-dispatchers.md#a-host-that-is-slow-and-stock-callers) if the others have room.

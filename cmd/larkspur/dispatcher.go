@@ -27,6 +27,7 @@ func init() {
 
 type dispatcherCmd struct {
 	nodeFlags
+	predictionLogFlags
 	Listen       string        `default:"127.0.0.1:7100" help:"Where workers and the client library connect."`
 	HTTP         string        `help:"Where to serve the Open Inference Protocol over REST."`
 	GRPC         string        `help:"Where to serve the Open Inference Protocol over gRPC."`
@@ -50,8 +51,9 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("--advertise: other hosts can't dial %q; give this host's name or address, or leave the flag out", c.Advertise)
 	}
 	out := json.NewEncoder(roleOut)
-	flushTraces := func() {}
+	flushTraces, stopLog := func() {}, func() {}
 	defer func() { flushTraces() }()
+	defer func() { stopLog() }()
 	var mustRestart error
 	c.need = gatewayNeed
 	lifetime.Claim("dispatcher " + c.Listen)
@@ -65,6 +67,11 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 			return running{}, err
 		}
 		flushTraces = flush
+		predictions, stop, err := c.startLog(loop)
+		if err != nil {
+			return running{}, err
+		}
+		stopLog = stop
 		g, err := gateway.Listen(gateway.Options{
 			HTTP: c.HTTP, GRPC: c.GRPC, Credentials: loop.Credentials(), Version: version(), NotReadyFor: c.NotReadyFor,
 			TakeProbe: c.probes.Take,
@@ -85,6 +92,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return running{}, err
 		}
+		d.Ingress().Log = predictions
 		colocate.Serve(loop, g, d, tracer)
 		var waiting node.Timer
 		waiting = node.Every(loop, 10*time.Millisecond, func() {

@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	register("models", groupOperate, "Show each model version's weight, machines and traffic, the worst first.", &modelsCommand{})
+	register("models", groupOperate, "Show each model version's weight, machines and traffic, the worst first, and then the pipelines.", &modelsCommand{})
 }
 
 // modelsInStatus is how many models `status` shows.
@@ -24,19 +24,23 @@ type modelsCommand struct {
 }
 
 func (c *modelsCommand) Run(ctx context.Context) error {
+	var pipelines []telemetry.Pipeline
 	list := func(a *admin.Client) ([]telemetry.Model, error) {
 		s, err := a.Status(ctx)
+		pipelines = slices.DeleteFunc(s.Pipelines, func(p telemetry.Pipeline) bool { return !strings.Contains(p.Name, c.Match) })
 		return slices.DeleteFunc(s.Models, func(m telemetry.Model) bool { return !strings.Contains(m.Name, c.Match) }), err
 	}
 	return call(&c.operatorFlags, list, func(t table, models []telemetry.Model) {
 		switch {
 		case len(models) > 0:
 			showModels(t, telemetry.WorstFirst(models))
+		case len(pipelines) > 0:
 		case c.Match != "":
 			t.row("No model's name contains %q.", c.Match)
 		default:
 			t.row("Nothing has been rolled out, so the cluster serves whatever its machines run. 'larkspur workers' shows that.")
 		}
+		showPipelines(t, pipelines)
 	})
 }
 
@@ -71,14 +75,8 @@ func showModels(t table, models []telemetry.Model) {
 	titles := strings.Split(header, "\t")
 	showCells(t, titles)
 	for _, m := range models {
-		demand := fmt.Sprintf("%.0f", m.DemandQPS)
-		if m.AutoDemand {
-			demand += ", auto"
-		} else if m.DemandQPS == 0 {
-			demand = "max"
-		}
 		cells := make([]string, len(titles))
-		copy(cells, []string{m.Name, "", "", demand, fmt.Sprintf("%.0f", m.RatedQPS)})
+		copy(cells, []string{m.Name, "", "", demandCell(m.DemandQPS, m.AutoDemand), fmt.Sprintf("%.0f", m.RatedQPS)})
 		showCells(t, cells)
 		for i := range m.Versions {
 			showCells(t, versionCells(m.Name, &m.Versions[i]))
@@ -92,6 +90,24 @@ func showModels(t table, models []telemetry.Model) {
 			t.row("%s", describeRollout(&m))
 		}
 	}
+	showShadows(t, models)
+}
+
+func demandCell(qps float64, auto bool) string {
+	switch {
+	case auto:
+		return fmt.Sprintf("%.0f, auto", qps)
+	case qps == 0:
+		return "max"
+	}
+	return fmt.Sprintf("%.0f", qps)
+}
+
+func latencyCells(r *telemetry.RecentTraffic) (median, p99 string) {
+	if r.P99 == 0 {
+		return "-", "-"
+	}
+	return fmt.Sprintf("%g ms", r.P50), fmt.Sprintf("%g ms", r.P99)
 }
 
 func showCells(t table, cells []string) {
@@ -104,16 +120,14 @@ func showCells(t table, cells []string) {
 
 func versionCells(model string, v *telemetry.ModelVersion) []string {
 	format := fmt.Sprintf
-	inTime, named, median, p99 := "-", "-", "-", "-"
+	inTime, named := "-", "-"
 	if v.Recent.Queries > 0 {
 		inTime = format("%.2f%%", 100*v.Recent.InTimeShare())
 	}
 	if v.DemandQPS > 0 {
 		named = format("+%.0f", v.DemandQPS)
 	}
-	if v.Recent.P99 > 0 {
-		median, p99 = format("%g ms", v.Recent.P50), format("%g ms", v.Recent.P99)
-	}
+	median, p99 := latencyCells(&v.Recent)
 	return slices.Concat(
 		[]string{format("  %s/%s", model, v.Version), format("%.4g%%", 100*v.Weight), format("%.4g%%", 100*v.Goal)},
 		[]string{named, format("%.0f", v.RatedQPS), format("%.0f", v.OfferedQPS), inTime},

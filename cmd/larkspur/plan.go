@@ -8,9 +8,9 @@ import (
 
 	"larkspur/internal/base/chart"
 	"larkspur/internal/control/plan/explain"
+	"larkspur/internal/control/settings"
 	"larkspur/internal/serve/registrar"
 	"larkspur/lab/play"
-	"larkspur/lab/scenario"
 )
 
 func init() {
@@ -19,19 +19,23 @@ func init() {
 
 type planCommand struct {
 	clusterFlags
+	fromLogFlags
 	jsonFlag
 	HTML string `help:"Also write a report with a plot to this file." placeholder:"FILE"`
 }
 
 func (c *planCommand) Run() error {
-	opts, first, err := c.read(scenario.ReadOrIdle)
+	opts, first, err := c.readWith(&c.fromLogFlags, false)
 	if err != nil {
 		return err
+	}
+	quorums := explain.Quorums{Registrars: play.Registrars, Controllers: opts.Scenario.Controllers}
+	if len(opts.Scenario.Pipelines) > 0 {
+		return c.showPipelines(&opts.Scenario.Cluster, opts.Policy, quorums)
 	}
 	if len(opts.Scenario.FirstModels) > 1 && opts.Scenario.Request(opts.Policy).Sharing.Models == 0 {
 		fmt.Fprintln(os.Stderr, "This plan is for one model. Without memory_gb, each model gets machines of its own, which cost more.")
 	}
-	quorums := explain.Quorums{Registrars: play.Registrars, Controllers: opts.Scenario.Controllers}
 	summary := explain.New(opts.Scenario.Name, opts.Scenario.Request(opts.Policy), first, quorums)
 	summary.RegistrarBytes, summary.RegistrarNeeds = registrar.LimitFor(summary.MostIDs()), registrar.Needs(summary.MostIDs())
 	page := summary.Page()
@@ -48,6 +52,34 @@ func (c *planCommand) Run() error {
 	}
 	page.Sections = append(page.Sections, comparison)
 	return errors.Join(err, writeFile(c.HTML, page.Write))
+}
+
+func (c *planCommand) showPipelines(s *settings.Cluster, policy string, quorums explain.Quorums) error {
+	all, err := s.PlanPools(policy)
+	if err != nil {
+		return err
+	}
+	var pipelines []explain.Pipeline
+	for _, p := range all.First.Pipelines {
+		shown := explain.Pipeline{Name: p.Name, DemandQPS: p.Traffic.DemandQPS, RatedQPS: all.RatedQPS(&p)}
+		for _, stage := range p.Stages {
+			shown.Stages = append(shown.Stages, explain.Stage{Model: stage.Model, Best: stage.Best, Share: stage.Share})
+		}
+		pipelines = append(pipelines, shown)
+	}
+	var pools []*explain.Summary
+	ids := 0.0
+	for _, p := range all.List {
+		pool := explain.New(p.ID.String(), p.Request, p.Plan, quorums)
+		pools, ids = append(pools, pool), ids+pool.MostIDs()/all.First.CallsPerQuery()
+	}
+	summary := explain.NewPipelines(s.Name, s.Request(policy), all.Whole(), quorums, pipelines, pools)
+	summary.RegistrarBytes, summary.RegistrarNeeds = registrar.LimitFor(ids), registrar.Needs(ids)
+	page := summary.Page()
+	if err := c.print(summary, nil, func(t table) { showPage(t, page) }); err != nil || c.HTML == "" {
+		return err
+	}
+	return writeFile(c.HTML, page.Write)
 }
 
 func showPage(t table, p *chart.Page) {

@@ -35,6 +35,7 @@ type clusterFlags struct {
 	Dispatchers int      `placeholder:"N" help:"Run this many dispatchers, whatever the scenario and the scale."`
 
 	Protocol *catalog.Protocol `placeholder:"NAME" help:"How queries arrive: native, grpc, grpc-stream, rest or rest-binary. Default: the scenario's, or native."`
+	TimedIDs bool              `name:"timed-ids" help:"Have the generated load send IDs that carry their time."`
 
 	ExpectedDelay  *time.Duration `placeholder:"D" help:"Plan for this much network time in a query's four hops together. Default: the scenario's, or 2ms."`
 	ExpectedJitter *time.Duration `placeholder:"D" help:"Plan for the slowest 1% of round trips to a worker taking this much longer than the quickest."`
@@ -60,6 +61,7 @@ func (f *clusterFlags) read(readFile func(path string, scale float64) (*scenario
 	}
 	s.Seed, s.Dispatchers = *cmp.Or(f.Seed, &s.Seed), cmp.Or(f.Dispatchers, s.Dispatchers)
 	s.SetProtocol(*cmp.Or(f.Protocol, &s.Protocol))
+	s.TimedIDs = f.TimedIDs
 	delay := &s.Workload.Delay
 	delay.Path, delay.Jitter = *cmp.Or(f.ExpectedDelay, &delay.Path), *cmp.Or(f.ExpectedJitter, &delay.Jitter)
 	if err := plan.CheckDelay(&s.Catalog, &s.Workload); err != nil {
@@ -70,9 +72,20 @@ func (f *clusterFlags) read(readFile func(path string, scale float64) (*scenario
 	return opts, first, err
 }
 
+// readWith is read, with the traffic of the log if there is one. That is at its own scale, unless the flags give another.
+func (f *clusterFlags) readWith(log *fromLogFlags, needLoad bool) (play.Options, plan.Plan, error) {
+	if log.FromLog != "" {
+		f.Scenario = cmp.Or(f.Scenario, defaultScenario)
+	}
+	return f.read(func(path string, scale float64) (*scenario.Scenario, error) {
+		return log.readScenario(path, scale, needLoad)
+	})
+}
+
 // playFlags are the flags that bench and sim share.
 type playFlags struct {
 	clusterFlags
+	fromLogFlags
 	Duration     time.Duration `placeholder:"D" help:"End the run after this long: cut it short, or hold its last rate. Default: 20s with no scenario."`
 	QPS          float64       `name:"qps" xor:"load" placeholder:"Q" help:"Offer this steady rate, whatever the scenario and the scale."`
 	Rated        float64       `xor:"load" placeholder:"F" help:"Offer this multiple of the first pool's rating, steadily."`
@@ -126,7 +139,7 @@ func (f *playFlags) options() (play.Options, plan.Plan, error) {
 	if sum := f.QPS + f.Rated; negative || math.IsNaN(sum) || math.IsInf(sum, 0) {
 		return play.Options{}, plan.Plan{}, errors.New("--duration, --qps and --rated must be finite, and can't be negative")
 	}
-	opts, first, err := f.read(scenario.ReadScaled)
+	opts, first, err := f.readWith(&f.fromLogFlags, true)
 	if err != nil {
 		return opts, first, err
 	}

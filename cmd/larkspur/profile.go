@@ -111,7 +111,7 @@ func (c *profileCmd) measure(ctx context.Context, s *studied) (catalog.Type, err
 	timers := func(ctx context.Context, slots int) (profile.Timer, error) {
 		runtime.GOMAXPROCS(threads)
 		limitThreads(slots + 1) // a worker's, and one that stands for the dispatcher
-		return profile.ThroughWorker(ctx, s.model.Score, slots)
+		return profile.ThroughWorker(ctx, s.model.ScoreInSlot, slots)
 	}
 	o := profile.Options{
 		Largest: s.largest, Exactly: c.Largest > 0, Slots: c.Slots, Whole: s.model.Whole(), QuerySize: c.QuerySize, NewFrom: s.batches.NewFrom(),
@@ -182,6 +182,9 @@ func (s *studied) explain() {
 	}
 	if s.batches.GuessesIDs() {
 		note("sending only the IDs 0 and 1, since another could crash the model. If its time depends on its IDs, pass --ids, or name a sample_file")
+	}
+	if s.batches.GuessesFloats() {
+		note("sending made-up numbers from 0 to 1. If the model's time depends on its values, name a sample_file: trees can take 60% longer on real rows")
 	}
 	if s.batches.GuessesRequestBytes() {
 		note("warning: the model takes request bytes of any length, and is timed with none. Name a sample_file that has a usual query's")

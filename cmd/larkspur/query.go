@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"larkspur/client"
@@ -33,6 +35,7 @@ type queryCommand struct {
 	ID          string        `help:"The query's ID. Default: a fresh one."`
 	Deadline    time.Duration `default:"60ms" help:"How long the answer may take."`
 	LeastScored float64       `default:"1" placeholder:"SHARE" help:"The least share of the products to score, from the first on, in place of a refusal."`
+	Top         int           `placeholder:"K" help:"Ask for only that many of the best products."`
 	TokenFile   string        `env:"LARKSPUR_TOKEN_FILE" type:"existingfile" placeholder:"FILE" help:"A file that holds a tenant's token. Default: the cluster's client token."`
 	Dispatchers []string      `env:"LARKSPUR_DISPATCHERS" placeholder:"ADDR" help:"Some dispatchers' addresses. Default: ask the controllers."`
 }
@@ -47,7 +50,7 @@ func (c *queryCommand) Validate() error {
 	if c.Request != "" && len(c.Products) > 0 {
 		return errors.New("--request holds the whole query, so it takes no products")
 	}
-	return wire.CheckLeastScored(c.LeastScored)
+	return cmp.Or(wire.CheckLeastScored(c.LeastScored), wire.CheckTop(c.Top))
 }
 
 func (c *queryCommand) Run(ctx context.Context) error {
@@ -65,7 +68,7 @@ func (c *queryCommand) Run(ctx context.Context) error {
 	id := catalog.ParseModelID(c.Model)
 	q := client.Query{
 		ID: c.ID, Shopper: c.Shopper, Products: c.Products, Features: c.Features, Features64: c.Features64, Deadline: c.Deadline,
-		Model: id.Model, ModelVersion: id.Version, LeastScored: c.LeastScored,
+		Model: id.Model, ModelVersion: id.Version, LeastScored: c.LeastScored, TopK: c.Top,
 	}
 	if c.Request != "" {
 		q.HasShopper = true
@@ -100,9 +103,17 @@ func (c *queryCommand) Run(ctx context.Context) error {
 			t.row("%s\t%s\t%v\t%s", o.Name, o.Datatype, o.Shape, o.Data)
 		}
 		for i, score := range out.Exact {
+			if out.Positions != nil {
+				i = out.Positions[i]
+			}
 			t.row("%d\t%v", c.Products[i], score)
 		}
-		if out.Short && c.Request != "" {
+		if out.Positions != nil && out.Tensors != nil {
+			t.row("\nthey are for the rows %v", out.Positions)
+		}
+		if out.Stages != nil {
+			t.row("\n%s", describeStages(&out.Result))
+		} else if out.Short && c.Request != "" {
 			t.row("\na short answer: there was room for %d rows", out.Scored)
 		} else if out.Short {
 			t.row("\na short answer: there was room for %d of the %d products", out.Scored, len(c.Products))
@@ -110,6 +121,21 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		t.row("\nquery %s: answered in %.1f ms by %s, on version %d, with model %s/%s",
 			out.ID, out.Milliseconds, out.Dispatcher, out.Version, out.Model, out.ModelVersion)
 	})
+}
+
+func describeStages(r *client.Result) string {
+	var calls []string
+	for _, s := range r.Stages {
+		calls = append(calls, fmt.Sprintf("%s/%s scored %d", s.Model, s.ModelVersion, s.Scored))
+	}
+	text := strings.Join(calls, ", then ")
+	if r.Short {
+		text += "; there was no room for more"
+	}
+	if r.FellBack {
+		text += "; the fallback has answered"
+	}
+	return text
 }
 
 func (c *queryCommand) dial(ctx context.Context) (*client.Client, error) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -31,6 +32,7 @@ func readRequest(path string, q *client.Query) error {
 		return fmt.Errorf("%s has no inputs", path)
 	}
 	q.Inputs, q.Outputs, q.Parameters, q.OutputParameters = r.Inputs, r.Outputs, r.Parameters, r.OutputParameters
+	q.TopK = cmp.Or(q.TopK, r.Top)
 	return nil
 }
 

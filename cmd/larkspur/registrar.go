@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"larkspur/internal/base/container"
@@ -25,6 +24,9 @@ func init() {
 	register("registrar", groupRole, "Remember recent query IDs, so that none is answered twice.", &registrarCmd{})
 }
 
+// registrarThreads are the loop, and three that sweep its table or wait for the disk. The loop waits more cheaply without spare threads.
+const registrarThreads = 4
+
 type registrarCmd struct {
 	nodeFlags
 	memberZoneFlag
@@ -34,7 +36,7 @@ type registrarCmd struct {
 	// because it gains nothing after the cluster's first start, though it is safe at any. Turn it on where a new cluster
 	// should serve at once. See journal/registrar-restarts.md.
 	Fresh   bool   `help:"Vote without the wait of 8 s, if the cluster's first dispatcher joins after this start. It is safe on a restart, and has no effect then."`
-	MaxKeys uint64 `placeholder:"N" help:"The most IDs to hold, at up to 40 bytes each. It takes 2,058 for each ID a second. Memory follows the load up to that. Default: what fits in half of the host's memory, or about three quarters of the memory limit, which it may never exceed."`
+	MaxKeys uint64 `placeholder:"N" help:"The most IDs to hold, at up to 14 bytes each. It takes 2,058 for each ID a second. Memory follows the load up to that. Default: what fits in half of the host's memory, or about three quarters of the memory limit, which it may never exceed."`
 	// These are for up and bench, which know what else runs on the host, and for how long.
 	Sharing   int           `hidden:"" help:"How many registrars share the default memory."`
 	LoadLasts time.Duration `hidden:"" help:"How long the cluster will be under load."`
@@ -49,10 +51,12 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 	}
 	options := registrar.Options{
 		Listen: c.Listen, Zone: c.Zone, MayBeFresh: c.Fresh, LoadLasts: c.LoadLasts,
-		OnVoting: func() { _, _ = fmt.Fprintln(roleOut, `{"voting":true}`) },
+		OnVoting: func() {
+			runtime.GOMAXPROCS(registrarThreads)
+			_, _ = fmt.Fprintln(roleOut, `{"voting":true}`)
+		},
 	}
-	runtime.GOMAXPROCS(3)  // the loop, and two that may wait for the disk. The loop waits more cheaply without spare threads
-	debug.SetGCPercent(10) // its heap is nearly all keys, which the collector needn't read
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), registrarThreads)) // it reads its folder on all cores
 	c.need = registrarNeed
 	var replaced error
 	var folder *keyfolder.Folder
@@ -84,7 +88,8 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		}
 		server = s
 		// This comes once it listens, since the sooner it does that, the likelier it is to be shown fresh.
-		warmHeap(32<<20, 32<<20)
+		const usualMost = 8 << 30 // bytes. The default may be far more than any load needs
+		memory.KeepHeapWarm(loop.Done(), min(int64(keys)*registrar.BytesPerKey, max(usualMost, int64(c.MaxKeys)*registrar.BytesPerKey)))
 		loop.Log().Info("it keeps a bounded number of IDs", "max_keys", keys, "ids_per_second", int(registrar.RoomOf(keys)))
 		return running{Addrs: map[string]string{"addr": s.Addr()}, Stop: s.Stop, Health: health.Role{Obstacle: s.Obstacle}}, nil
 	})

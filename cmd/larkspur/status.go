@@ -60,6 +60,9 @@ func showStatus(t table, s telemetry.Status) {
 	t.row("reserve\t%.1f%% of the rating, for a target of %.6g%% in time; %s",
 		100*s.Reserve.Share, 100*s.Reserve.InTimeTarget, reserve.Phase(s.Reserve.State).Meaning())
 	t.row("load\t%.0f queries/s, of a rating of %.0f", s.Traffic.OfferedQPS, s.RatedQPS)
+	if len(s.Pipelines) > 0 {
+		t.row("\tHere and for each model, a pipeline's query counts once for each stage. The pipelines' own figures are below")
+	}
 	otherModels := keepWorstModels(&s)
 	showOverloads(t, s.Models)
 	if s.RegistrarsLimitRating {
@@ -89,6 +92,7 @@ func showStatus(t table, s telemetry.Status) {
 	if otherModels > 0 {
 		t.row("These are the worst. 'larkspur models' also shows the other %d.", otherModels)
 	}
+	showPipelines(t, s.Pipelines)
 	if len(s.Tenants) > 0 {
 		t.row("")
 		showTenants(t, s.Tenants)

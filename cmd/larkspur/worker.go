@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -145,6 +146,7 @@ func (c *workerCmd) startRented(ctx context.Context, loop *netloop.Loop) (runnin
 			booted, stop = true, c.startServer(ctx, loop, &s.Type, s.Runs, cmp.Or(s.Described, catalog.FirstModel), s.Features, worker.Options{Seat: s.Seat, Membership: s.Membership, LargestBatch: s.Type.Curve.Max()})
 		default:
 			addThreadsForBytes(o.Boot)
+			o.Boot.Counters = c.counters.Machines()
 			m = machine.New(loop, *o.Boot)
 			booted, stop = true, m.Stop
 		}
@@ -152,11 +154,20 @@ func (c *workerCmd) startRented(ctx context.Context, loop *netloop.Loop) (runnin
 }
 
 func (c *workerCmd) startPack(_ context.Context, loop *netloop.Loop) (running, error) {
+	// Machines with features take their first batches at once, and on one thread each would wait for the others' new pages.
+	const warmBytes = 64 << 20
+	warm := sync.OnceFunc(func() { warmHeap(warmBytes, warmBytes) })
 	p := machine.NewPack(netloop.Options{Credentials: loop.Credentials(), AlwaysTLS: c.AlwaysTLS, Log: loop.Log(), NewMeter: c.counters.Meters(node.Worker)})
 	return running{Stop: func(done func()) { loop.Go(p.Stop, done) }, Control: func(line []byte) {
 		if o, err := machine.ReadOrder(line); err != nil {
 			loop.Log().Error("ignoring an order", "error", err)
 		} else {
+			if o.Boot != nil {
+				o.Boot.Counters = c.counters.Machines()
+			}
+			if o.Boot != nil && o.Boot.Features > 0 {
+				warm()
+			}
 			p.Obey(o)
 		}
 	}}, nil

@@ -69,12 +69,12 @@ controller:
     requests: {cpu: 500m, memory: 768Mi}
     limits: {memory: 768Mi}
 registrar:
-  # There are always three. Their memory follows the load: see docs/ids.md. The limit has room for 58,000 IDs a second, which
-  # bounds the rating, and the request for 9,000. Raise the request with the load, or a node that is short of memory may evict one.
+  # There are always three. Their memory follows the load: see docs/ids.md. The limit has room for 166,000 IDs a second, which
+  # bounds the rating, and the request for 26,000. Raise the request with the load, or a node that is short of memory may evict one.
   resources:
     requests: {cpu: 250m, memory: 1Gi}
     limits: {memory: 6Gi}
-  storage: {size: 6Gi, className: ""}  # As large as the memory limit is enough. It is fixed at the first install.
+  storage: {size: 6Gi, className: ""}  # It takes up to 65 KB for each ID a second, so this is for 100,000. It is fixed at the first install.
 dispatcher:
   replicas: 3
   # Leaves their number to an HPA or KEDA. Until that acts there is one, so give it a minimum.
@@ -86,6 +86,12 @@ dispatcher:
   resources:
     requests: {cpu: "1", memory: 1536Mi}
     limits: {memory: 1536Mi}
+  # A sample of the queries and their answers, as Parquet files for training: see docs/prediction-log.md. It is off, since it holds
+  # shoppers' data. To turn it on, give it a volume that every dispatcher can mount, such as {persistentVolumeClaim: {claimName: predictions}}.
+  predictionLog:
+    volume: {}
+    share: 0.01
+    gb: 10  # the oldest files are deleted beyond this much on one volume
 
 # The Service that callers use.
 service:

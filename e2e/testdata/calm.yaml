@@ -1,8 +1,8 @@
-# Nothing goes wrong.
+# Nothing goes wrong. The pool is fixed, since a search for one would take most of a test's CPU.
 name: calm
 catalog: slow.yaml
 budget_usd_per_hour: 2
-demand_qps: 150
+pool: {big: 1, small: 5}
 dispatchers: 2
 clients: {count: 4}
 classes:

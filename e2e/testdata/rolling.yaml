@@ -2,7 +2,7 @@
 name: rolling
 catalog: slow.yaml
 budget_usd_per_hour: 4
-demand_qps: 400
+pool: {big: 2, small: 3}
 dispatchers: 3
 clients: {count: 4}
 classes:

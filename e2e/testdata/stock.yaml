@@ -2,7 +2,7 @@
 name: stock
 catalog: slow.yaml
 budget_usd_per_hour: 2
-demand_qps: 150
+pool: {big: 1, small: 5}
 dispatchers: 2
 clients: {count: 4}
 classes:

@@ -19,7 +19,7 @@ from runner import Runner
 
 SIZES = Path(__file__).resolve().parents[2] / "scenarios" / "sizes.csv"
 LIGHT = 0.15
-STEPS = [LIGHT, 0.6, 0.8, 0.9, 1.0, 1.1, 1.2, 1.3, 1.45, 1.6, LIGHT]  # multiples of the first rating
+STEPS = [LIGHT, 0.5, 0.6, 0.7, 0.8, 0.9, 0.95, 1.0, 1.05, 1.1, 1.2, 1.3, 1.45, LIGHT]  # multiples of the first rating
 PATIENCE_SECONDS = 900
 
 
@@ -44,7 +44,7 @@ load: {json.dumps(load)}
 
 
 def report(result: Message, steps: list[float], seconds: int) -> None:
-    limit = 0.0
+    limit, loaded, ratings = 0.0, 0.0, []
     print("offered/s  in time   rating")
     for i in range(len(steps)):
         samples = [s for s in result["series"] if i * seconds < s["at_s"] < (i + 1) * seconds]
@@ -52,8 +52,11 @@ def report(result: Message, steps: list[float], seconds: int) -> None:
             mean(s[key] for s in samples) for key in ("offered_qps", "in_time_qps", "rated_qps")
         )
         print(f"{offered:9.0f}  {in_time / offered:7.2%}  {rating:7.0f}")
-        limit = max(limit, offered) if in_time >= 0.99 * offered else limit
-    print(f"rated {result['rated_qps']:.0f}/s at first, and held {limit:.0f}/s")
+        ratings.append(samples[-1]["rated_qps"])
+        if in_time >= 0.99 * offered and offered > limit:
+            limit, loaded = offered, rating
+    rated = f"{result['rated_qps']:.0f}/s at first, {ratings[0]:.0f} when idle, {loaded:.0f} under that load"
+    print(f"held {limit:.0f}/s; rated {rated} and {ratings[-1]:.0f} when idle again")
     print(f"{result['scores_checked']:,} answers were checked, and {result['wrong']} were wrong", flush=True)
 
 

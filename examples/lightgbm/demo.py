@@ -63,7 +63,7 @@ def ask(address: str, rows: Rows) -> Rows:
 
 def insist(address: str, rows: Rows) -> Rows:
     """Asks again after a refusal, which a cluster gives until its workers have settled, or when it is overloaded."""
-    give_up = time.monotonic() + 30
+    give_up = time.monotonic() + 300
     while True:
         try:
             return ask(address, rows)

@@ -7,4 +7,4 @@
 - **Fix:** `mostCells` bounds every layout. With k cells, only the types that have k machines count. They must give each cell room for 3 of the largest queries in a deadline. If they are under half of the pool, [the rest is rehearsed apart](../rating-dispatchers-by-measurement.md#one-very-fast-machine). The first pool is now rated for 36,407, and holds it in `sim`.
 - **Not chosen:** Rating a pool as the best of its subsets. That is monotonic by definition, but untrue unless the cluster leaves the other machines idle, and it takes a rehearsal for each subset.
 - **What is left:** Two rehearsals differ by luck, up to 3% in the test, and far more in a pool that two of its largest queries fill. A slow second server of a real model really does lower what the first holds, from 1,615 to 365 in the test. No query may run on both, and the policy still starts large ones on the slow server.
-- **Test:** `TestAddingMachinesNeverLowersARating`, `TestAddingMachinesNeverMakesAWorseLayout`, `TestAFewSlowMachinesGetNoCellOfTheirOwn` and `TestOneFastMachineAndAFewSlowOnesHoldTheFastOnesRating`. For what is left, `TestKnownIssueASlowSecondServerOfARealModelLowersNoRating`.
+- **Test:** `TestAddingMachinesNeverLowersARating`, `TestAddingMachinesNeverMakesAWorseLayout`, `TestAFewSlowMachinesGetNoCellOfTheirOwn` and `TestOneFastMachineAndAFewSlowOnesHoldTheFastOnesRating`. For two real servers, `TestASlowSecondServerOfARealModelLowersNoRating`.

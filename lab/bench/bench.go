@@ -18,6 +18,7 @@ import (
 	"larkspur/internal/control/admin"
 	"larkspur/internal/control/plan"
 	"larkspur/lab/host"
+	"larkspur/lab/machine"
 	"larkspur/lab/play"
 	"larkspur/lab/proc"
 	"larkspur/lab/reference"
@@ -61,15 +62,17 @@ type Options struct {
 // Run is a finished play.
 type Run struct {
 	*play.Outcome
-	usage  *result.Bench
-	writes map[node.Role]float64
-	notes  []string
+	usage    *result.Bench
+	writes   map[node.Role]float64
+	machines machine.Use
+	notes    []string
 }
 
 // Annotate adds to a result what only real processes show.
 func (r *Run) Annotate(to *result.Result) {
 	to.Bench, to.Notes = r.usage, append(to.Notes, r.notes...)
 	to.CountWrites(r.writes)
+	to.CountMachines(r.machines, &r.Run.Scenario.Actual, r.Facts.Ledger)
 }
 
 // Play starts a cluster, plays on it, and stops it.
@@ -183,7 +186,7 @@ func (c *cluster) conclude(o *play.Outcome) *Run {
 	c.noteStockLimits()
 	c.noteDispatchersCauses(o.Zero)
 	usage := c.meter.summary(o.Zero)
-	return &Run{o, usage, c.meter.writes(o), c.notes}
+	return &Run{o, usage, c.meter.writes(o), c.meter.machines(o.Zero), c.notes}
 }
 
 func (o *Options) check() error {

@@ -8,7 +8,9 @@ import (
 	"larkspur/lab/check"
 	"larkspur/lab/cost"
 	"larkspur/lab/host"
+	"larkspur/lab/machine"
 	"larkspur/lab/play"
+	"larkspur/lab/proc"
 	result "larkspur/lab/report"
 )
 
@@ -44,6 +46,8 @@ type readings struct {
 type charges struct {
 	cpu                map[node.Role]time.Duration
 	main, fronts       map[node.Role]host.Loops
+	detail             map[node.Role]proc.Detail
+	machines           machine.Use
 	span, busy, stolen time.Duration
 }
 
@@ -95,13 +99,19 @@ func (m *meter) add(r *readings, sum map[node.Role]host.Usage, remote *host.Remo
 		return
 	}
 	if r.hosts[remote] == nil {
-		r.hosts[remote] = &charges{cpu: map[node.Role]time.Duration{}, main: map[node.Role]host.Loops{}, fronts: map[node.Role]host.Loops{}}
+		r.hosts[remote] = &charges{cpu: map[node.Role]time.Duration{}, main: map[node.Role]host.Loops{}, fronts: map[node.Role]host.Loops{}, detail: map[node.Role]proc.Detail{}}
 	}
 	c := r.hosts[remote]
 	c.span, c.stolen = c.span+reply.At-last.At, c.stolen+reply.Stolen-last.Stolen
 	c.busy += reply.Busy - last.Busy
 	for role, usage := range reply.Usage {
 		c.cpu[role] += usage.CPU - last.Usage[role].CPU
+		detail := c.detail[role]
+		detail.Add(usage.Detail, 1)
+		detail.Add(last.Usage[role].Detail, -1)
+		c.detail[role] = detail
+		c.machines.Add(usage.Machines, 1)
+		c.machines.Add(last.Usage[role].Machines, -1)
 		c.main[role] = plusChange(c.main[role], last.Usage[role].Main, usage.Main)
 		c.fronts[role] = plusChange(c.fronts[role], last.Usage[role].Fronts, usage.Fronts)
 	}
@@ -124,6 +134,12 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 		u := result.Usage{Processes: first.Processes}
 		u.Cores = r.cores(func(c *charges) time.Duration { return c.cpu[role] })
 		main, fronts := r.rates(role)
+		var detail proc.Detail
+		for _, c := range r.hosts {
+			detail.Add(c.detail[role], 1/c.span.Seconds())
+		}
+		u.KernelCores, u.ReadyCores = result.Thousandths(detail.Kernel.Seconds()), result.Thousandths(detail.Ready.Seconds())
+		u.LoopCores, u.DiskBytesPerS = result.Thousandths(main.InTurns.Seconds()), detail.DiskBytes
 		main.Work[cost.Second] = float64(first.Processes)
 		u.SetWork(main.Work, fronts.Work, fronts.InTurns)
 		for _, sample := range r.samples {
@@ -160,6 +176,14 @@ func (m *meter) writes(o *play.Outcome) map[node.Role]float64 {
 		sum[role] = (main.Work[cost.Write] + fronts.Work[cost.Write]) * o.Run.End().Seconds()
 	}
 	return sum
+}
+
+// machines returns what the simulated machines computed each second of the run that had this time 0.
+func (m *meter) machines(zero time.Duration) (rate machine.Use) {
+	for _, c := range m.runs[zero].hosts {
+		rate.Add(c.machines, 1/c.span.Seconds())
+	}
+	return rate
 }
 
 // rates returns what a role's loops did each second, over all hosts.

@@ -24,6 +24,8 @@ func TestOnlyACrowdOfMachinesWithSeveralModelsIsPackedUnasked(t *testing.T) {
 		"one model":                         {"peak", func(*Options) {}, 0},
 		"few machines":                      {"market", func(o *Options) { o.Plan.Pool["small"] = 128 }, 0},
 		"told not to":                       {"market", func(o *Options) { o.Pack = 1 }, 1},
+		"a flood":                           {"overload", func(o *Options) { o.Plan.RatedQPS = 30_000 }, packMachines},
+		"one model at its rating":           {"peak", func(o *Options) { o.Plan.RatedQPS = 30_000 }, 0},
 		"other hosts":                       {"market", func(o *Options) { o.Listen = "127.0.0.1:0" }, 0},
 		"left running":                      {"market", func(o *Options) { o.Play.Idle = true }, 0},
 		"someone else's faults":             {"market", func(o *Options) { o.Outside = "faults.json" }, 0},

@@ -102,6 +102,8 @@ type Verdict struct {
 	Groups           []Group
 	Tenants          map[string]Tenant // nil in a run without tenants or floods
 	Library          Library
+	// PipelineLimit is that of the first pools, in a run with a pipeline.
+	PipelineLimit float64
 	// Versions has each version once, in order.
 	Versions History
 }
@@ -141,6 +143,9 @@ func Judge(run *record.Run, tally *Tally, facts *record.Facts) Verdict {
 		j.Invalid = append(j.Invalid, "the record lacks the saved versions or the cloud's ledger")
 	}
 	j.fleet, j.spend = newFleet(run, facts, j.Versions, j.reach), record.NewMaxSpend(facts.Ledger)
+	if j.fleet.pools != nil && len(j.Versions) > 0 {
+		j.PipelineLimit = j.fleet.limit(j.marketAt(0).working, run.Scenario.Workload.Classes)
+	}
 	j.responses()
 	j.forgottenIDs()
 	j.libraryOutcomes()

@@ -22,8 +22,8 @@ const (
 
 // fixedDemand returns the rate that the operator asked for, or 0 without a fixed one.
 func (j *judge) fixedDemand() float64 {
-	if s := j.run.Scenario; !s.AutoDemand {
-		return s.DemandQPS
+	if demand := j.run.Scenario.Demand(); !demand.Auto {
+		return demand.QPS
 	}
 	return 0
 }
@@ -109,6 +109,7 @@ func (j *judge) ruledOut(demand float64) (out spans) {
 
 // market is what could be rented or kept at one moment.
 type market struct {
+	fleet   *fleet
 	types   []catalog.Type // with the prices and quotas of that moment
 	budget  catalog.Money
 	dearest catalog.Money
@@ -125,6 +126,9 @@ func (m *market) best(unspent catalog.Money, classes []catalog.Class) float64 {
 	if len(m.types) == 0 || m.budget <= unspent {
 		return 0
 	}
+	if m.fleet.pools != nil {
+		return m.bestForPipeline(unspent, classes)
+	}
 	return plan.BudgetLimit(&catalog.Catalog{Types: m.types}, shortened(classes, m.delay), m.budget-unspent)
 }
 
@@ -132,7 +136,7 @@ func (m *market) best(unspent catalog.Money, classes []catalog.Class) float64 {
 // still billed after their end tie up their part of the budget.
 func (j *judge) marketAt(t time.Duration) *market {
 	fl := j.fleet
-	m := &market{budget: j.Versions.At(t).Budget, delay: fl.maxDelay("", t), working: census{}, slowed: census{}, speed: 1}
+	m := &market{fleet: fl, budget: j.Versions.At(t).Budget, delay: fl.maxDelay("", t), working: census{}, slowed: census{}, speed: 1}
 	m.noisy = slices.ContainsFunc(fl.noise, func(n noise) bool { return n.At <= t && t < later(n.Until, Window) })
 	kept, tied, paid := map[string]int{}, map[string]int{}, map[string]catalog.Money{}
 	for i := range j.facts.Ledger {
@@ -143,7 +147,7 @@ func (j *judge) marketAt(t time.Duration) *market {
 		if t < r.Rented || t >= r.Ended {
 			continue
 		}
-		k := kind{r.Type, fl.maxDelay(r.Machine, t)}
+		k := kind{r.Type, fl.maxDelay(r.Machine, t), fl.models[r.Machine]}
 		m.delay = max(m.delay, k.delay)
 		switch f := fl.faultAt(r.Machine, t); {
 		case f == nil:

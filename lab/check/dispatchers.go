@@ -50,7 +50,7 @@ func (j *judge) dispatchersLimit() func(t time.Duration, qps float64, classes []
 				surviving += j.hostSpeed(r.members[node.Dispatcher][i], t)
 			}
 		}
-		limit := surviving * dispatcherLimit(j.run.Scenario.Protocol, classes)
+		limit := surviving * j.fleet.dispatcherLimit(j.run.Scenario.Protocol, classes)
 		if j.run.Scenario.Dispatchers == 0 && surviving > 0 {
 			limit = max(limit, qps*(surviving/float64(len(lost))))
 		}

@@ -23,6 +23,9 @@ type fleet struct {
 	noise  []noise
 	// epochs divide all time wherever a delay starts or stops counting.
 	epochs []Span
+	// These are set only in a run with a pipeline. models is by machine.
+	pools  []modelPool
+	models map[string]string
 }
 
 // noise is one event's delay.
@@ -37,6 +40,9 @@ func newFleet(run *record.Run, facts *record.Facts, versions History, r *reach) 
 	fl := &fleet{
 		actual: &run.Scenario.Actual, hit: map[string][]*record.Fault{},
 		wanted: versions.members(func(g *record.Group) bool { return g.State != record.Draining }),
+	}
+	if run.Scenario.Pipeline() != nil {
+		fl.pools, fl.models = poolsOf(run.Scenario), modelsOfMachines(versions)
 	}
 	edges := []time.Duration{-node.Never, node.Never}
 	for i := range facts.Faults {
@@ -103,6 +109,7 @@ func (n *noise) onPath(dispatcher, machine bool) time.Duration {
 type kind struct {
 	machineType string
 	delay       time.Duration
+	model       string // as in a modelPool
 }
 
 // census counts machines. A slowed one is a fraction.
@@ -116,7 +123,7 @@ func (c census) pools() map[time.Duration]plan.Pool {
 			if pools[k.delay] == nil {
 				pools[k.delay] = plan.Pool{}
 			}
-			pools[k.delay][k.machineType] = n
+			pools[k.delay][k.machineType] += n
 		}
 	}
 	return pools
@@ -132,6 +139,9 @@ func (c census) machines() (n int) {
 // limit returns the limit of the machines, each for the deadlines less its delay. It is exact unless both the delays and
 // the deadlines differ. Then it may be low, since it gives the machines of each delay the whole mix of classes.
 func (fl *fleet) limit(c census, classes []catalog.Class) (qps float64) {
+	if fl.pools != nil {
+		return fl.pipelineLimit(c, classes, false)
+	}
 	pools := c.pools()
 	for _, delay := range slices.Sorted(maps.Keys(pools)) {
 		qps += plan.Limit(fl.actual, shortened(classes, delay), pools[delay])
@@ -141,13 +151,16 @@ func (fl *fleet) limit(c census, classes []catalog.Class) (qps float64) {
 
 // highLimit is never low. Where limit may be, it gives every machine the least delay that any has.
 func (fl *fleet) highLimit(c census, classes []catalog.Class) float64 {
+	if fl.pools != nil {
+		return fl.pipelineLimit(c, classes, true)
+	}
 	delays := slices.Collect(maps.Keys(c.pools()))
 	if len(delays) < 2 || !slices.ContainsFunc(classes, func(class catalog.Class) bool { return class.Deadline != classes[0].Deadline }) {
 		return fl.limit(c, classes)
 	}
 	alike := census{}
 	for k, count := range c {
-		alike[kind{k.machineType, slices.Min(delays)}] += count
+		alike[kind{k.machineType, slices.Min(delays), k.model}] += count
 	}
 	return fl.limit(alike, classes)
 }
@@ -170,14 +183,14 @@ type step struct {
 
 // timeline counts machines over time.
 type timeline struct {
-	epochs []Span
-	delay  func(machine string, t time.Duration) time.Duration
-	steps  []step
+	*fleet
+	delay func(machine string, t time.Duration) time.Duration
+	steps []step
 }
 
 func (tl *timeline) add(r *record.Rental, during spans, weight float64) {
 	for _, epoch := range tl.epochs {
-		k := kind{r.Type, tl.delay(r.Machine, epoch.From)}
+		k := kind{r.Type, tl.delay(r.Machine, epoch.From), tl.models[r.Machine]}
 		for _, s := range during.within(spans{epoch}) {
 			tl.steps = append(tl.steps, step{s.From, k, weight}, step{s.To, k, -weight})
 		}

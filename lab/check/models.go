@@ -113,7 +113,7 @@ func (l *tenantLoads) ofModels(from, to time.Duration) []modelLoad {
 	}
 	v, load, owed := l.Versions.At(middle), s.Load.At(middle, l.run.RatedQPS), 0.0
 	if l.owed.has(middle) {
-		owed = s.DemandQPS
+		owed = l.fixedDemand()
 	}
 	models := make([]modelLoad, len(shares))
 	for i, share := range shares {

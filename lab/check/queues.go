@@ -48,7 +48,7 @@ func (c *QueueCounts) count(q *record.Query, least int) {
 	if scored := uint32(q.Size - q.Unscored); q.Answered() {
 		c.Answered++
 		c.Scored += scored
-		c.Surplus += scored - uint32(least)
+		c.Surplus += scored - min(scored, uint32(least))
 	} else if q.Outcome == wire.Overloaded {
 		c.Refused++
 		c.Needed += uint32(least)

@@ -30,7 +30,7 @@ func (j *judge) ratings() {
 		return
 	}
 	fl := j.fleet
-	able, healthy := &timeline{epochs: fl.epochs, delay: fl.minDelay}, &timeline{epochs: fl.epochs, delay: fl.maxDelay}
+	able, healthy := &timeline{fleet: fl, delay: fl.minDelay}, &timeline{fleet: fl, delay: fl.maxDelay}
 	for i := range j.facts.Ledger {
 		r := &j.facts.Ledger[i]
 		fl.addAble(able, r, fl.ableSpans(r))
@@ -47,7 +47,7 @@ func (j *judge) ratings() {
 	j.bound(healthy, UnderRated, "under 80%% (60%% with huge queries) of the lesser of the limits of the dispatchers and the %d healthy machines, %.0f", func(v *record.Version, c census, t time.Duration) (float64, bool) {
 		machines := fl.limit(c, v.Workload.Classes)
 		limit := dispatchers(t, machines, v.Workload.Classes)
-		return limit, c.machines() >= minMachines && v.RatedQPS < minRating(machines, v.Workload.Classes)*limit
+		return limit, v.RatedQPS < fl.leastRating(c, machines, v.Workload.Classes)*limit
 	})
 }
 

@@ -24,7 +24,7 @@ type levels []level
 
 func (j *judge) levels(tl *timeline) (list levels) {
 	for span, c := range tl.stretches(j.run.End(), nil) {
-		list = append(list, level{span, j.fleet.limit(c, j.run.Scenario.Workload.Classes)})
+		list = append(list, level{span, tl.limit(c, j.run.Scenario.Workload.Classes)})
 	}
 	return list
 }
@@ -44,7 +44,13 @@ func (l levels) around(t time.Duration) (after, lowest float64) {
 // needs its whole limit from machines that have no trouble at all. It was replaced if the pool is no smaller than at some
 // time shortly before.
 func (j *judge) releases() {
-	fl, need, fixed := j.fleet, j.fixedDemand(), j.run.Scenario.Pool
+	for _, fl := range j.fleet.eachPool() {
+		j.releasesFrom(fl)
+	}
+}
+
+func (j *judge) releasesFrom(fl *fleet) {
+	need, fixed := j.fixedDemand(), j.run.Scenario.Pool
 	if fixed != nil {
 		need = plan.Limit(fl.actual, shortened(j.run.Scenario.Workload.Classes, 0), fixed)
 	}
@@ -54,7 +60,7 @@ func (j *judge) releases() {
 	// working counts the machines at their real speeds. held counts them at full speed, so that a passing trouble doesn't
 	// make the pool look small, and the releases that follow it look like replacements.
 	noDelay := func(string, time.Duration) time.Duration { return 0 }
-	working, held := &timeline{epochs: fl.epochs, delay: noDelay}, &timeline{epochs: fl.epochs, delay: noDelay}
+	working, held := &timeline{fleet: fl, delay: noDelay}, &timeline{fleet: fl, delay: noDelay}
 	for i := range j.facts.Ledger {
 		r := &j.facts.Ledger[i]
 		up := fl.ableSpans(r).within(fl.wanted[r.Machine])
@@ -70,7 +76,7 @@ func (j *judge) releases() {
 	for i := range j.facts.Ledger {
 		r := &j.facts.Ledger[i]
 		served := spans{{r.Booted, r.Ended}}.within(fl.wanted[r.Machine])
-		if len(served) == 0 {
+		if len(served) == 0 || !fl.has(r) {
 			continue
 		}
 		left := served[len(served)-1].To

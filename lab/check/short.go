@@ -18,9 +18,10 @@ func (l *layout) leastScored(q *record.Query) int {
 	return int(q.Size)
 }
 
-// judgeLength returns the row, or a copy that is marked as wrong if it scores less than its caller would take.
+// judgeLength returns the row, or a copy that is marked as wrong if it scores less than its caller would take. What a pipeline may leave
+// out depends on its stages, which only the load generator has seen.
 func (t *Tally) judgeLength(q *record.Query) *record.Query {
-	if q.Unscored == 0 || int(q.Size)-int(q.Unscored) >= t.leastScored(q) {
+	if q.Unscored == 0 || t.piped || int(q.Size)-int(q.Unscored) >= t.leastScored(q) {
 		return q
 	}
 	tooShort := *q

@@ -41,6 +41,7 @@ type Tally struct {
 	trail     *Trail
 	trailName string
 	stock     bool // the queries came by stock clients, to which only predictions name a version
+	piped     bool // the queries name a pipeline
 	realModel bool // the machines run a model server, which may fail
 }
 
@@ -53,6 +54,7 @@ func NewTally(run *record.Run) *Tally {
 		Offences: map[Clause]*Offence{}, Trails: map[string]*Trail{}, Traffic: Traffic{}, Slots: make([]Slot, (l.buckets-1)/l.perSlot+1),
 		Latency: newHistogram(3), stock: run.Scenario.Protocol != catalog.Native && (!run.Simulated || run.SimulatedGateways),
 		Queues: make([]QueueCounts, l.queues.buckets*l.queues.queues()), LastAnswers: make([][]LastAnswer, l.queues.models), Forgotten: map[int]*Offence{},
+		piped:     run.Scenario.Pipeline() != nil,
 		realModel: !run.Simulated && slices.ContainsFunc(run.Scenario.Actual.Types, func(t catalog.Type) bool { return t.HasServer() }),
 	}
 }

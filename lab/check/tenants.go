@@ -117,7 +117,7 @@ func (l *tenantLoads) floodOver(t time.Duration) (on, over bool, owed float64) {
 	load, size := s.Load.At(t, l.run.RatedQPS), (&catalog.Workload{Classes: classes}).MeanSize()
 	owedQPS, owed := v.RatedQPS, v.RatedQPS*v.Workload.MeanSize()
 	if l.owed.has(t) {
-		owedQPS, owed = max(owedQPS, s.DemandQPS), max(owed, s.DemandQPS*size)
+		owedQPS, owed = max(owedQPS, l.fixedDemand()), max(owed, l.fixedDemand()*size)
 	}
 	products += load * size
 	machineTime := l.part(load, classes)
@@ -229,7 +229,7 @@ func (l *tenantLoads) rated(t time.Duration) float64 {
 	v := l.Versions.At(t)
 	rated := l.part(v.RatedQPS, v.Workload.Classes)
 	if l.owed.has(t) {
-		rated = max(rated, l.part(l.run.Scenario.DemandQPS, l.run.ClassesAt(t)))
+		rated = max(rated, l.part(l.fixedDemand(), l.run.ClassesAt(t)))
 	}
 	return rated
 }
@@ -241,6 +241,9 @@ func (l *tenantLoads) part(qps float64, classes []catalog.Class) float64 {
 	limit, known := l.limits[&classes[0].Sizes[0]]
 	if !known {
 		limit = plan.Limit(&l.run.Scenario.Catalog, &catalog.Workload{Classes: classes}, l.pool)
+		if l.fleet.pools != nil {
+			limit = l.fleet.limit(l.marketAt(0).working, classes)
+		}
 		l.limits[&classes[0].Sizes[0]] = limit
 	}
 	return qps / limit

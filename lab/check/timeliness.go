@@ -87,7 +87,7 @@ func (j *judge) timeliness() {
 		v := j.Versions.At(middle)
 		ratedQPS := v.RatedQPS
 		if owed.has(middle) {
-			ratedQPS = max(ratedQPS, j.run.Scenario.DemandQPS)
+			ratedQPS = max(ratedQPS, j.fixedDemand())
 		}
 		if !exceeds(j.run, middle, ratedQPS) {
 			atRating, bound = append(atRating, i), "the rating or the fixed demand"

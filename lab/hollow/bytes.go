@@ -26,7 +26,7 @@ func LeftOut(s *scenario.Scenario) func(kind byte, body []byte) uint64 {
 		switch kind {
 		case wire.KindQuery:
 			var q wire.Query
-			if q.Parse(body) == nil {
+			if q.Parse(body) == nil && q.KeptBack == wire.NoShortage {
 				return lacks(&q.Rows)
 			}
 		case wire.KindBatch:

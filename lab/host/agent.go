@@ -69,7 +69,7 @@ type shift struct {
 	folder   string            // empty without a bench
 	named    map[string]*child // the latest process of each name, ended or not
 	running  map[*child]bool
-	spent    map[node.Role]time.Duration // CPU of ended processes
+	spent    map[node.Role]Usage // by ended processes
 	carrier  *carrier
 	noise    noise.Rules // in force, on this host's Clock
 	reserved []io.Closer // locks on its folder and ports
@@ -81,6 +81,7 @@ type child struct {
 	node   node.Peer
 	asked  bool // to end
 	paused bool
+	detail proc.Detail // as last measured
 	// onExit replaces the event that says so.
 	onExit func(crash string)
 }
@@ -97,7 +98,7 @@ func NewAgent(env node.Env, opts Options) *Agent {
 }
 
 func newShift(folder string) *shift {
-	return &shift{folder: folder, named: map[string]*child{}, running: map[*child]bool{}, spent: map[node.Role]time.Duration{}}
+	return &shift{folder: folder, named: map[string]*child{}, running: map[*child]bool{}, spent: map[node.Role]Usage{}}
 }
 
 // Stop ends every process, and calls done when they have all gone. Without a bench, it first lets the machines be replaced.
@@ -158,7 +159,9 @@ func (a *Agent) spawn(n node.Peer, spec proc.Spec) *child {
 	spec.Exited = func(cpu time.Duration, err error) {
 		a.env.Post(func() {
 			delete(s.running, c)
-			s.spent[n.Role] += cpu
+			spent := s.spent[n.Role]
+			spent.Add(Usage{CPU: cpu, Detail: c.detail})
+			s.spent[n.Role] = spent
 			if s == a.shift {
 				a.exited(c, spec.Log, err)
 			}
@@ -227,29 +230,41 @@ func tail(path string) string {
 
 // measure reads every process's usage, off the loop: there may be thousands.
 func (a *Agent) measure(done func(map[node.Role]Usage)) {
-	usage := map[node.Role]Usage{}
-	for role, cpu := range a.spent {
-		usage[role] = Usage{CPU: cpu}
-	}
+	usage := maps.Clone(a.spent)
 	for role, c := range a.counters {
-		usage[role] = Usage{CPU: a.spent[role], Main: c.main.read(), Fronts: c.fronts.read()}
+		u := usage[role]
+		u.Main, u.Fronts, u.Machines = c.main.read(), c.fronts.read(), c.machines.Read()
+		usage[role] = u
 	}
 	children := slices.Collect(maps.Keys(a.running))
+	details := map[*child]proc.Detail{}
 	a.env.Go(func() {
 		for _, c := range children {
 			if got, err := c.Usage(); err == nil {
+				detail := proc.Detail{Kernel: got.Kernel}
+				if c.node.Role != node.Worker { // they have too many threads to read
+					detail.Ready, detail.DiskBytes = c.Waits()
+				}
+				details[c] = detail
 				sum := usage[c.node.Role]
-				sum.Add(Usage{Processes: 1, CPU: got.CPU, Resident: got.Resident, Largest: got.Resident, LargestOwn: got.Own})
+				sum.Add(Usage{Processes: 1, CPU: got.CPU, Detail: detail, Resident: got.Resident, Largest: got.Resident, LargestOwn: got.Own})
 				usage[c.node.Role] = sum
 			}
 		}
-	}, func() { done(usage) })
+	}, func() {
+		for c, detail := range details {
+			c.detail = detail
+		}
+		done(usage)
+	})
 }
 
 // Add adds other processes' usage.
 func (u *Usage) Add(o Usage) {
 	u.Processes, u.CPU, u.Resident = u.Processes+o.Processes, u.CPU+o.CPU, u.Resident+o.Resident
 	u.Largest, u.LargestOwn = max(u.Largest, o.Largest), max(u.LargestOwn, o.LargestOwn)
+	u.Detail.Add(o.Detail, 1)
+	u.Machines.Add(o.Machines, 1)
 	u.Main.Add(&o.Main, 1)
 	u.Fronts.Add(&o.Fronts, 1)
 }

@@ -12,11 +12,15 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/lab/cost"
+	"larkspur/lab/machine"
 )
 
 // Counters add up the work of all of one role's processes on this host, in memory that they share. So a measurement wakes none
 // of them, and still has the work of those that were killed.
-type Counters struct{ main, fronts loopCounters }
+type Counters struct {
+	main, fronts loopCounters
+	machines     machine.Counters
+}
 
 type loopCounters struct {
 	work    [cost.Items]atomic.Uint64
@@ -93,6 +97,14 @@ func (c *Counters) Writes() *atomic.Uint64 {
 		return nil
 	}
 	return &c.main.work[cost.Write]
+}
+
+// Machines returns the counters of simulated machines' batches. It is nil if c is.
+func (c *Counters) Machines() *machine.Counters {
+	if c == nil {
+		return nil
+	}
+	return &c.machines
 }
 
 // Meters returns a netloop.Options.NewMeter for the loops of a role. It is nil if c is.

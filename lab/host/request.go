@@ -6,7 +6,9 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/lab/cloud"
+	"larkspur/lab/machine"
 	"larkspur/lab/noise"
+	"larkspur/lab/proc"
 	"larkspur/lab/scenario"
 	"larkspur/lab/witness"
 )
@@ -109,12 +111,14 @@ type Reply struct {
 // Usage is what the operating system has charged to one role's processes.
 type Usage struct {
 	Processes  int           `json:"processes"`
-	CPU        time.Duration `json:"cpu"`         // since the run began, ended processes included
-	Main       Loops         `json:"main"`        // the processes' first event loops, since the agent started
-	Fronts     Loops         `json:"fronts"`      // the same for their gateways' loops
-	Resident   int64         `json:"resident"`    // bytes, of them all
-	Largest    int64         `json:"largest"`     // bytes, of one
-	LargestOwn int64         `json:"largest_own"` // the same, without shared pages
+	CPU        time.Duration `json:"cpu"`               // since the run began, ended processes included
+	Main       Loops         `json:"main"`              // the processes' first event loops, since the agent started
+	Fronts     Loops         `json:"fronts"`            // the same for their gateways' loops
+	Machines   machine.Use   `json:"machines,omitzero"` // the same for simulated machines' batches
+	Detail     proc.Detail   `json:"detail"`            // since the run began, with ended processes as they were last measured
+	Resident   int64         `json:"resident"`          // bytes, of them all
+	Largest    int64         `json:"largest"`           // bytes, of one
+	LargestOwn int64         `json:"largest_own"`       // the same, without shared pages
 }
 
 // Event is one thing that an agent tells its bench.

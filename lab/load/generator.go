@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
@@ -62,9 +63,9 @@ type Generator struct {
 	drawn          sample.Query
 	scores         []byte
 	query          route.Query
-	run            *playing          // nil between runs
-	misses         *misses.Counter   // of the latest run
-	scoredBy       map[string]uint64 // the same
+	run            *playing                   // nil between runs
+	misses         *misses.Counter            // of the latest run
+	scoredBy       map[catalog.ModelID]uint64 // the same
 }
 
 // New starts to connect.
@@ -101,13 +102,19 @@ func (g *Generator) Ready() bool {
 // Every row goes to sink before done is called. After that another run may be played, with the same clients.
 func (g *Generator) Play(run *record.Run, zero time.Duration, sink record.Sink, done func()) {
 	g.run = newPlaying(run, g.seats, zero, sink, done)
-	g.misses, g.scoredBy = misses.NewCounter(g.stock), map[string]uint64{}
+	g.misses, g.scoredBy = misses.NewCounter(g.stock), map[catalog.ModelID]uint64{}
 	g.run.misses = g.misses
 	g.timer.Set(g.env.Now())
 }
 
 // ScoredBy counts the predictions that each model version gave, if the run that has just ended had more than one.
-func (g *Generator) ScoredBy() map[string]uint64 { return g.scoredBy }
+func (g *Generator) ScoredBy() map[string]uint64 {
+	counts := map[string]uint64{}
+	for id, n := range g.scoredBy {
+		counts[id.String()] = n
+	}
+	return counts
+}
 
 // Misses says why the queries of the run that has just ended were missed.
 func (g *Generator) Misses() misses.Seconds { return g.misses.Finish() }

@@ -44,11 +44,13 @@ func (m *modelMix) pick(draw uint64, t time.Duration) uint16 {
 	return uint16(model)
 }
 
-// targetsOf returns the wire.Query.ModelVersion that asks for each model. The first is the cluster's default.
+// targetsOf returns the wire.Query.ModelVersion that asks for each model. The first is the cluster's default, or its pipeline.
 func targetsOf(s *scenario.Scenario) []uint64 {
 	targets := make([]uint64, s.ModelCount())
-	for i := 1; i < len(targets); i++ {
-		targets[i] = wire.Target(s.ModelID(i).Model, "")
+	for i := range targets {
+		if i > 0 || s.Pipeline() != nil {
+			targets[i] = wire.Target(s.Callee(i), "")
+		}
 	}
 	return targets
 }
@@ -64,7 +66,9 @@ func versionsOf(s *scenario.Scenario) map[wire.Model]uint16 {
 		versions[wire.Model{Name: r.Model, Version: r.Version}] = indexes[r.Model]
 	}
 	for _, e := range s.Events {
-		if r := e.Rollout; r != nil {
+		if r := e.Rollout; r != nil && s.Pipeline() != nil {
+			versions[wire.Model{Name: s.ModelID(0).Model, Version: r.Version}] = 0
+		} else if r != nil {
 			versions[wire.Model{Name: r.Model, Version: r.Version}] = 0
 		}
 	}
@@ -78,6 +82,14 @@ func (p *playing) scoresFor(version *wire.Model, model uint16) bool {
 	}
 	owner, known := p.versions[*version]
 	return known && owner == model
+}
+
+// modelOf returns the name of a version's model, or nothing if the scenario never has that version.
+func (p *playing) modelOf(version wire.Model) string {
+	if _, known := p.versions[wire.Model{Name: version.Name, Version: version.Version}]; known {
+		return version.Name
+	}
+	return ""
 }
 
 // splits reports whether more than one model version may score the run's queries.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
@@ -33,7 +34,10 @@ type playing struct {
 	shoppers  zipf
 	resends   []resends
 	versions  map[wire.Model]uint16 // that answers may name: see versionsOf
+	ranking   *ranking              // nil if every answer is a whole list's scores
+	top       int                   // as in wire.Query
 	callers   record.Callers
+	timedIDs  bool
 
 	open    ring
 	twins   map[uint64]*twin // by number
@@ -45,9 +49,10 @@ type playing struct {
 type open struct {
 	number  uint64 // 0 in a free slot
 	shopper uint64
-	least   uint16 // as in wire.Query
-	hollow  bool   // its rows have no products, and get no scores
-	twin    *twin  // nil unless it is sent twice
+	least   uint16      // as in wire.Query
+	hollow  bool        // its rows have no products, and get no scores
+	digest  wire.Digest // zero for a plain ID
+	twin    *twin       // nil unless it is sent twice
 	row     record.Query
 }
 
@@ -70,7 +75,8 @@ func newPlaying(run *record.Run, seats []seat, zero time.Duration, sink record.S
 	p := &playing{
 		zero: zero, end: run.End(), sink: sink, done: done, schedule: newSchedules(run, seats), shoppers: newZipf(run.Scenario.Shoppers),
 		open: ring{slots: make([]open, 64)}, twins: map[uint64]*twin{},
-		versions: versionsOf(run.Scenario), callers: run.Callers(),
+		versions: versionsOf(run.Scenario), callers: run.Callers(), ranking: newRanking(run.Scenario), top: run.Scenario.TopK,
+		timedIDs: run.Scenario.TimedIDs,
 	}
 	for _, e := range run.Scenario.Events {
 		if e.Resend != nil {
@@ -123,7 +129,10 @@ func (g *Generator) offer(now time.Duration) {
 	g.numbered++
 	q := p.open.add(g.numbered)
 	q.shopper, q.hollow, q.twin = 0, g.realEvery != 1 && q.number%g.realEvery != 0, nil
-	q.least = s.shape.least
+	q.least, q.digest = s.shape.least, wire.Digest{}
+	if p.timedIDs {
+		q.digest = wire.DigestBornAt(g.env.WallClock())
+	}
 	q.row = record.Query{
 		ID: g.id(q.number), Due: s.due, Sent: record.RoundUp(now - s.due), Deadline: record.RoundUp(s.shape.deadline),
 		Client: uint16(g.seats[s.seat].client), Size: s.shape.size, Class: s.shape.class, Model: s.model, Outcome: record.Unanswered,
@@ -141,7 +150,7 @@ func (g *Generator) offer(now time.Duration) {
 	p.busyTil = max(p.busyTil, now+2*q.row.Deadline)
 	g.query = route.Query{
 		Handle: handle(q.number, 0), Key: q.row.ID, Due: p.zero + s.due, Deadline: s.shape.deadline, Rows: g.fill(q), ModelVersion: g.targets[s.model],
-		Least: int(q.least),
+		Least: int(q.least), Top: p.top, Digest: q.digest,
 	}
 	g.routers[s.seat].Send(&g.query)
 }
@@ -164,7 +173,7 @@ func (g *Generator) resend(t *twin, now time.Duration) {
 	p.busyTil = max(p.busyTil, now+2*q.row.Deadline)
 	g.query = route.Query{
 		Handle: handle(q.number, 1), Key: q.row.ID, Due: p.zero + now, Deadline: q.row.Deadline, Rows: g.fill(q), To: route.Random,
-		ModelVersion: g.targets[q.row.Model], Least: int(q.least),
+		ModelVersion: g.targets[q.row.Model], Least: int(q.least), Top: p.top, Digest: q.digest,
 	}
 	g.routers[t.router].Send(&g.query)
 }
@@ -197,6 +206,10 @@ func (g *Generator) settle(q *open, r *route.Result) {
 		return
 	}
 	row.ScoredBy = r.Model.Version
+	if g.run.ranking != nil {
+		g.settleRanked(q, r)
+		return
+	}
 	scored := r.Rows(int(row.Size)) // whether its caller would take so few is the checker's to judge
 	if scored > int(row.Size) {
 		row.Flags |= record.Wrong
@@ -212,7 +225,7 @@ func (g *Generator) settle(q *open, r *route.Result) {
 	}
 	g.scores = g.scores[:0]
 	if g.run.splits() {
-		g.scoredBy[r.Model.String()]++
+		g.scoredBy[catalog.ModelID{Model: r.Model.Name, Version: r.Model.Version}]++
 	}
 	if !q.hollow {
 		g.draw(q)
@@ -220,7 +233,7 @@ func (g *Generator) settle(q *open, r *route.Result) {
 		row.Flags |= record.Checked
 	}
 	want := g.scores[:len(g.scores)/int(row.Size)*scored]
-	if !bytes.Equal(want, r.Body) || !g.run.scoresFor(&r.Model, row.Model) {
+	if !bytes.Equal(want, r.Body) || r.Ranked != nil || !g.run.scoresFor(&r.Model, row.Model) {
 		row.Flags |= record.Wrong
 	}
 }

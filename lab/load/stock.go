@@ -35,10 +35,12 @@ func NewStock(env node.Env, o Options, so stock.Options) (*Generator, error) {
 	)
 	so.Protocol, so.Index, so.Callers = s.Protocol, o.Share, o.Shares
 	so.Models = map[uint64]string{}
-	for i, target := range targetsOf(s)[1:] {
-		so.Models[target] = s.ModelID(i + 1).Model
+	for i, target := range targetsOf(s) {
+		if target != 0 {
+			so.Models[target] = s.Callee(i)
+		}
 	}
-	maxOpen := s.Load.Peak(s.DemandQPS) * wire.GiveUpAfter(s.Workload.ShortestDeadline()).Seconds()
+	maxOpen := s.Load.Peak(s.Demand().QPS) * wire.GiveUpAfter(s.Workload.ShortestDeadline()).Seconds()
 	pools := max(1, o.Shares) * max(1, len(s.Tenants))
 	so.WarmConns = min(int(maxOpen), maxWarmConns*len(so.Gateways)) / pools
 	so.Done = func(r *route.Result) { g.stockEnded(r) }

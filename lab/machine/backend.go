@@ -25,9 +25,10 @@ type Backend struct {
 	slow    float64
 	memory  memory
 
-	running []run // earliest finish first
-	timer   node.Timer
-	batches uint64
+	running  []run // earliest finish first
+	timer    node.Timer
+	batches  uint64
+	counters *Counters
 }
 
 type run struct {
@@ -92,7 +93,7 @@ func (b *Backend) Batches() uint64 { return b.batches }
 func (b *Backend) Model() wire.Model { return b.model }
 
 // Slots implements worker.Backend.
-func (b *Backend) Slots() int { return b.profile.Slots }
+func (b *Backend) Slots() int { return max(b.profile.Slots, b.profile.Calls) }
 
 // Check implements worker.Backend.
 func (b *Backend) Check(j *worker.Job) error {
@@ -115,8 +116,13 @@ func (b *Backend) Start(j *worker.Job) {
 	r := run{job: j}
 	b.batches++
 	b.box.Slow = b.slow * b.memory.slowdown()
-	j.Started, r.finish = b.box.Batch(j.Started, j.Products, len(j.Parts))
+	var started time.Duration
+	started, r.finish = b.box.Batch(j.Started, j.Products, len(j.Parts))
 	j.Expected = r.finish
+	if b.profile.Calls == 0 { // a worker can't see a wait inside its server
+		j.Started = started
+	}
+	b.counters.count(&b.profile, j.Products, r.finish-started)
 	model := b.model
 	if b.memory.sizes != nil {
 		model = j.Model

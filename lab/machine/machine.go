@@ -17,6 +17,7 @@ type Machine struct {
 func New(env node.Env, s Spec) *Machine {
 	b := NewBackend(env, s.Type, s.Seed)
 	b.Run(s.Runs)
+	b.counters = s.Counters
 	o := worker.Options{Type: s.Type.Name, LargestBatch: s.Type.Curve.Max(), Seat: s.Seat, Membership: s.Membership, Backend: b}
 	if s.Runs == catalog.SharedModels {
 		b.Share(s.Loading, s.Preloaded)

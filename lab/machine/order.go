@@ -27,6 +27,8 @@ type Spec struct {
 	Preloaded bool    `json:"preloaded,omitempty"`
 	// Seed may be the same for every machine, because the name is mixed in.
 	Seed uint64 `json:"seed"`
+	// Counters, if the process that boots it sets them, count its batches.
+	Counters *Counters `json:"-"`
 }
 
 // Order is something that the world does to a machine. It is one JSON line on a worker process's control pipe.

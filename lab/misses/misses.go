@@ -32,6 +32,7 @@ type Counts struct {
 	// Machines has those that are charged to a machine.
 	Machines telemetry.Charges `json:"machines,omitempty"`
 	Hops     config.HopTimes   `json:"hops"`
+	Profile  Profile           `json:"profile,omitempty"`
 }
 
 // Add adds other counts.
@@ -39,6 +40,9 @@ func (c *Counts) Add(o *Counts) {
 	c.Dispatchers.Add(o.Dispatchers)
 	c.Machines.Add(o.Machines)
 	c.Hops.Add(&o.Hops)
+	for bucket, band := range o.Profile {
+		c.Profile.add(bucket, band)
+	}
 }
 
 // Seconds holds a run's counts by the second in which the queries were due.
@@ -137,6 +141,7 @@ func (c *Counter) count(q *record.Query, t *wire.Timing) {
 		hops := t.Hops
 		if hops[wire.HopWayBack] >= 0 && q.Outcome == wire.Predicted && hops[wire.HopModel] >= 0 {
 			hops[wire.HopWayBack] = wayBack(q, t)
+			counts.Profile.observe(q.Took, &hops)
 		} else {
 			hops[wire.HopWayBack] = wire.NotTaken
 		}

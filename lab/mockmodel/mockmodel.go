@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"io"
 	"math"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -16,7 +15,7 @@ import (
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
-	"larkspur/lab/loopback"
+	"larkspur/lab/virtual/bubble"
 )
 
 // Features is how many features the model takes for each product.
@@ -90,9 +89,10 @@ func Start(t testing.TB, h Habits) *Server {
 	return s
 }
 
-// Serve runs any handler until the test ends, at an address that no other test gets afterwards.
+// Serve runs any handler until the test ends, at an address that no other test gets afterwards. In a test that package bubble
+// has started, that is in its world.
 func Serve(t testing.TB, h http.Handler) *httptest.Server {
-	socket, err := net.Listen("tcp", loopback.AnyPort())
+	socket, err := bubble.Listen(t, "")
 	if err != nil {
 		t.Fatal(err)
 	}

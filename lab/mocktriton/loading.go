@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 )
 
@@ -17,10 +16,10 @@ const unloadTakes = 100 * time.Millisecond
 
 // model is what a server has loaded of one model. Server.mu guards all but turn.
 type model struct {
-	turn      sync.Mutex // held through a load or an unload
-	given     Config     // as the file or the call had it, before the server completed it
-	files     string     // as they were at its latest load
-	asStep    bool       // an ensemble was the first to load it
+	turn      lock   // held through a load or an unload
+	given     Config // as the file or the call had it, before the server completed it
+	files     string // as they were at its latest load
+	asStep    bool   // an ensemble was the first to load it
 	downloads int
 	ready     map[int]Weights
 	unloading map[int]time.Time // until when
@@ -32,7 +31,7 @@ func (s *Server) model(name string) *model {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.models[name] == nil {
-		s.models[name] = &model{unloading: map[int]time.Time{}}
+		s.models[name] = &model{turn: newLock(), unloading: map[int]time.Time{}}
 	}
 	return s.models[name]
 }

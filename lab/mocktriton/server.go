@@ -57,6 +57,8 @@ type Options struct {
 	Wrap func(http.Handler) http.Handler
 	// HTTP and GRPC are its addresses. By default they are free ports on loopback.
 	HTTP, GRPC string
+	// Listen, if it is set, binds those in place of the host. It gets an empty address for a free one.
+	Listen func(addr string) (net.Listener, error)
 }
 
 // Server is a running server. It starts with nothing loaded, and its Options have the addresses that it has got.
@@ -70,37 +72,48 @@ type Server struct {
 	closed chan struct{}
 	dying  atomic.Bool
 
-	thread sync.Mutex // see Blocks
+	thread lock // see Blocks
 
 	mu     sync.Mutex
 	models map[string]*model
 	peak   int
 }
 
+// lock is a mutex that may be held for long. Virtual time stands still while a goroutine waits for a sync.Mutex.
+type lock chan struct{}
+
+func newLock() lock    { return make(lock, 1) }
+func (l lock) Lock()   { l <- struct{}{} }
+func (l lock) Unlock() { <-l }
+
 // Start runs a server.
 func Start(o Options) (*Server, error) {
-	anyPort := loopback.AnyPort()
-	forHTTP, err := net.Listen("tcp", cmp.Or(o.HTTP, anyPort))
+	if anyPort := loopback.AnyPort(); o.Listen == nil {
+		o.Listen = func(addr string) (net.Listener, error) { return net.Listen("tcp", cmp.Or(addr, anyPort)) }
+	}
+	forHTTP, err := o.Listen(o.HTTP)
 	if err != nil {
 		return nil, err
 	}
-	forGRPC, err := net.Listen("tcp", cmp.Or(o.GRPC, anyPort))
+	forGRPC, err := o.Listen(o.GRPC)
 	if err != nil {
 		return nil, errors.Join(err, forHTTP.Close())
 	}
 	o.HTTP, o.GRPC = forHTTP.Addr().String(), forGRPC.Addr().String()
-	s := &Server{Options: o, closed: make(chan struct{}), models: map[string]*model{}}
+	s := &Server{Options: o, closed: make(chan struct{}), thread: newLock(), models: map[string]*model{}}
 	rest := &http.Server{Handler: s.routes(), ReadHeaderTimeout: time.Minute}
 	if o.Wrap != nil {
 		rest.Handler = o.Wrap(rest.Handler)
 	}
 	rpc := grpc.NewServer(grpc.UnknownServiceHandler(s.serveGRPC), grpc.MaxRecvMsgSize(wire.MaxRowBytes))
-	s.Close = sync.OnceFunc(func() {
-		s.dying.Store(true)
-		_ = rest.Close() // it fails only if the listener is closed already
-		rpc.Stop()
-		close(s.closed)
-	})
+	s.Close = func() {
+		if !s.dying.Swap(true) {
+			_ = rest.Close() // it fails only if the listener is closed already
+			rpc.Stop()
+			close(s.closed)
+		}
+		<-s.closed
+	}
 	go func() { _ = rest.Serve(forHTTP) }() // each ends with Close
 	go func() { _ = rpc.Serve(forGRPC) }()
 	return s, nil

@@ -20,6 +20,9 @@ var generatorLoads = [...]struct{ queries, bytes float64 }{
 	catalog.RESTBinary: {9_000, 300e6},
 }
 
+// generatorRanks is such a load too: the products a second that a generator ranks, to check which are the best.
+const generatorRanks = 60e6
+
 // Generators returns how many load generators the play needs where each has one core, for a pool with this rating.
 func (o *Options) Generators(ratedQPS float64) int {
 	// A generator is in one zone, and must carry that zone's share when it is at its largest.
@@ -37,7 +40,11 @@ func (o *Options) generatorsInOneZone(ratedQPS float64) int {
 		queries, bytes = ratedQPS, ratedQPS*s.Catalog.QueryBytes(s.Workload.MeanSize())
 	}
 	each := generatorLoads[s.Protocol]
-	forLoad := max(1, int(math.Ceil(queries/each.queries+bytes/each.bytes)))
+	busy := queries/each.queries + bytes/each.bytes
+	if s.Pipeline() != nil || s.TopK > 0 {
+		busy += queries * s.Workload.MeanSize() / generatorRanks
+	}
+	forLoad := max(1, int(math.Ceil(busy)))
 	if s.Protocol != catalog.Native {
 		return forLoad
 	}

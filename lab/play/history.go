@@ -64,6 +64,7 @@ func Describe(c *store.Config) Saving {
 	}
 	v.CutPending = c.CutPending()
 	describeModels(&v, c)
+	describePipeline(&v, c)
 	return Saving{v, c.Ready(), describeMembers(&c.Settings)}
 }
 

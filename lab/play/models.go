@@ -15,13 +15,16 @@ import (
 )
 
 // checkModels says why a cluster can't play the scenario's models, if it can't.
-func checkModels(s *scenario.Scenario, simulated bool) error {
+func checkModels(s *scenario.Scenario, simulated, idle bool) error {
+	real := !simulated && slices.ContainsFunc(s.Actual.Types, func(t catalog.Type) bool { return t.HasServer() })
 	switch {
-	case s.ModelCount() == 1 && (s.Models == nil || s.Models.RefreshEvery == 0):
-		return nil
-	case !simulated && slices.ContainsFunc(s.Actual.Types, func(t catalog.Type) bool { return t.HasServer() }):
+	case idle && s.Pipeline() != nil:
+	case real && s.TopK > 0:
+		return errors.New("top_k: only a simulated model's best products can be checked, and the catalog starts a real model's server")
+	case s.ModelCount() == 1 && (s.Models == nil || s.Models.RefreshEvery == 0) && s.Pipeline() == nil:
+	case real:
 		return errors.New("models: the scenario's models are simulated ones, and its catalog starts a real model's server")
-	case s.DemandQPS == 0:
+	case s.Demand().QPS == 0 || s.Pool != nil:
 		return errors.New("models: a cluster rents machines for each model and version by its demand, so it needs demand_qps as a rate or auto, and no fixed pool")
 	}
 	return nil

@@ -85,7 +85,7 @@ func Play(env node.Env, stage Stage, opts Options, done func(*Outcome, error)) *
 	}
 	p.replacements.reviving = map[node.Peer][]func(){}
 	p.after(0, func() {
-		if err := checkModels(opts.Scenario, opts.Simulated); err != nil {
+		if err := checkModels(opts.Scenario, opts.Simulated, opts.Idle); err != nil {
 			p.Fail(err)
 			return
 		}

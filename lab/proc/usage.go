@@ -13,7 +13,8 @@ const tick = 10 * time.Millisecond
 
 // Usage is what the operating system has charged to a process.
 type Usage struct {
-	CPU time.Duration // user and system, over its life
+	CPU    time.Duration // user and system, over its life
+	Kernel time.Duration // the system's part of that
 	// Resident is in bytes. Own leaves out the pages of files, such as the binary, which all its processes share.
 	Resident, Own int64
 }
@@ -30,7 +31,36 @@ func (c *Child) Usage() (Usage, error) {
 	}
 	pages, err := readFields(pid, "statm", 1, 2)
 	page := int64(os.Getpagesize())
-	return Usage{time.Duration(ticks[0]+ticks[1]) * tick, pages[0] * page, (pages[0] - pages[1]) * page}, err
+	return Usage{time.Duration(ticks[0]+ticks[1]) * tick, time.Duration(ticks[1]) * tick, pages[0] * page, (pages[0] - pages[1]) * page}, err
+}
+
+// Detail says more of where some processes' time went.
+type Detail struct {
+	Kernel    time.Duration `json:"kernel"` // as in Usage
+	Ready     time.Duration `json:"ready"`  // as Waits returns them
+	DiskBytes int64         `json:"disk_bytes"`
+}
+
+// Add adds factor × other.
+func (d *Detail) Add(other Detail, factor float64) {
+	d.Kernel += time.Duration(factor * float64(other.Kernel))
+	d.Ready += time.Duration(factor * float64(other.Ready))
+	d.DiskBytes += int64(factor * float64(other.DiskBytes))
+}
+
+// Waits returns for how long the child's threads have been ready to run and had no core, and the bytes that it has had
+// read from or written to a disk. Either is 0 if the kernel doesn't count it. It reads a file for each thread.
+func (c *Child) Waits() (ready time.Duration, diskBytes int64) {
+	c.mu.Lock()
+	pid := c.pid
+	c.mu.Unlock()
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, thread := range threads {
+		times, _ := readFields(pid, "task/"+thread.Name()+"/schedstat", 0, 1)
+		ready += time.Duration(times[1])
+	}
+	disk, _ := readFields(pid, "io", 9, 11) // read_bytes and write_bytes
+	return ready, disk[0] + disk[1]
 }
 
 // readFields reads two numbers from one of a process's files. It counts from after the command's name, if there is

@@ -21,6 +21,15 @@ type Misses struct {
 	Machines    []telemetry.Culprit `json:"machines"`
 	// Hops are timed on one query in 16, missed or not.
 	Hops map[string]telemetry.Percentiles `json:"hops"`
+	// Spent says where the time of those predictions went, by hop. Stock callers' runs have only each hop's longest.
+	Spent map[string]Spent `json:"spent,omitempty"`
+}
+
+// Spent is one hop's part in the latency.
+type Spent struct {
+	Max     float64 `json:"max_ms"`
+	Mean    float64 `json:"mean_ms,omitempty"`
+	Slowest float64 `json:"slowest_mean_ms,omitempty"` // its mean in the 1% of predictions with the longest latency
 }
 
 // CountMisses sets the result's Misses. Call it before CountFrom.
@@ -30,7 +39,19 @@ func (r *Result) CountMisses(seconds misses.Seconds) {
 
 func newMisses(c misses.Counts) *Misses {
 	causes := c.Dispatchers.Causes()
-	return &Misses{causes.Total(), causes, c.Dispatchers.Worst(len(c.Dispatchers)), c.Machines.Worst(maxMachines), telemetry.HopPercentiles(&c.Hops)}
+	return &Misses{causes.Total(), causes, c.Dispatchers.Worst(len(c.Dispatchers)), c.Machines.Worst(maxMachines), telemetry.HopPercentiles(&c.Hops), spent(&c)}
+}
+
+func spent(c *misses.Counts) map[string]Spent {
+	all, slowest, byHop := c.Profile.Slowest(1), c.Profile.Slowest(0.01), map[string]Spent{}
+	for hop := range wire.Hops {
+		s := Spent{Max: c.Hops[hop].QuantileMS(1)}
+		if all != nil {
+			s.Mean, s.Slowest = ms(all[hop]), ms(slowest[hop])
+		}
+		byHop[hop.String()] = s
+	}
+	return byHop
 }
 
 // summary returns the rows that say why, and where. The receiver may be nil.
@@ -73,10 +94,19 @@ func (r *Result) hopTable() [][]string {
 	if r.From != nil {
 		m, title = r.From.Misses, format("hop from %v s, in ms", r.From.At)
 	}
-	rows := [][]string{{title, "p50", "p90", "p99", "p99.9"}}
+	rows := [][]string{{title, "p50", "p90", "p99", "p99.9", "max", "mean", "mean in the slowest 1%"}}
 	for hop := range wire.Hops {
-		p := m.Hops[hop.String()]
-		rows = append(rows, []string{hop.String(), format("%.1f", p.P50), format("%.1f", p.P90), format("%.1f", p.P99), format("%.1f", p.P999)})
+		p, s := m.Hops[hop.String()], m.Spent[hop.String()]
+		row := []string{hop.String()}
+		for _, t := range []float64{p.P50, p.P90, p.P99, p.P999, s.Max, s.Mean, s.Slowest} {
+			row = append(row, format("%.1f", t))
+		}
+		rows = append(rows, row)
+	}
+	if m.Spent[wire.HopModel.String()].Mean == 0 { // no query came with its timing
+		for i, row := range rows {
+			rows[i] = row[:len(row)-2]
+		}
 	}
 	return rows
 }

@@ -124,9 +124,10 @@ type Bench struct {
 	InTimeShareUnstarved *float64 `json:"in_time_share_unstarved"`
 	StarvedLoadShare     float64  `json:"starved_load_share"`
 	// Roles gives every role's use of its hosts, by the role's name.
-	Roles   map[string]Usage `json:"roles,omitempty"`
-	Hosts   []Host           `json:"hosts,omitempty"`
-	Witness *Witness         `json:"witness,omitempty"`
+	Roles    map[string]Usage `json:"roles,omitempty"`
+	Machines []Machines       `json:"machines,omitempty"`
+	Hosts    []Host           `json:"hosts,omitempty"`
+	Witness  *Witness         `json:"witness,omitempty"`
 }
 
 // Host is how one host fared. Busy cores count every process on it, and its kernel.
@@ -151,6 +152,13 @@ type Usage struct {
 	Cores     float64 `json:"cores"`     // all together
 	MemoryMB  float64 `json:"memory_mb"` // of the largest
 	OwnMB     float64 `json:"own_mb"`    // the same, without the binary's pages, which they all share
+	// KernelCores is the part of Cores that was spent in the kernel, which is nearly all on sockets and on waking threads.
+	KernelCores float64 `json:"kernel_cores,omitempty"`
+	// ReadyCores is the mean number of their threads that were waiting for a core. It and DiskBytesPerS aren't read for workers.
+	ReadyCores    float64 `json:"ready_cores,omitempty"`
+	DiskBytesPerS int64   `json:"disk_bytes_per_s,omitempty"`
+	// LoopCores is the seconds a second that their first event loops spent in turns.
+	LoopCores float64 `json:"loop_cores,omitempty"`
 	// TotalMB is the resident memory of them all, at even steps through the run.
 	TotalMB []float64 `json:"total_mb,omitempty"`
 	// Work is what their first event loops did each second, and FrontWork what their gateways' loops did.
@@ -227,6 +235,9 @@ func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 	}
 	if v := verdict.Versions.At(0); v != nil {
 		r.Pool, r.USDPerHour, r.LimitQPS = v.Machines(), v.Price().USD(), plan.Limit(&s.Catalog, &s.Workload, v.Machines())
+		if s.Pipeline() != nil {
+			r.LimitQPS = verdict.PipelineLimit
+		}
 	}
 	return r
 }
@@ -258,8 +269,16 @@ func outcomes(t *check.Totals) map[string]uint64 {
 
 func ms(d time.Duration) float64 { return math.Round(float64(d)/1e3) / 1e3 }
 
-// Err says why the run didn't pass, or is nil.
+// Err says why the run didn't pass, or is nil. For real processes it also says who fell short, and what to try.
 func (r *Result) Err() error {
+	err := r.failure()
+	if err == nil || r.Bench == nil || len(r.Hosts) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w. %s", err, r.blame())
+}
+
+func (r *Result) failure() error {
 	switch n := len(r.Violations); {
 	case !r.Valid:
 		return errors.New("the run is invalid: " + strings.Join(r.InvalidBecause, "; "))

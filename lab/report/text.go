@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/control/plan"
 )
 
@@ -21,7 +22,7 @@ var format = message.NewPrinter(language.English).Sprintf
 func (r *Result) WriteText(w io.Writer) error {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %s\n", r.Scenario, r.setting())
-	for _, table := range [][][]string{r.summary(), r.tenantTable(), r.hopTable(), r.eventTable(), r.roleTable(), r.witnessTable()} {
+	for _, table := range [][][]string{r.summary(), r.tenantTable(), r.hopTable(), r.eventTable(), r.machineTable(), r.roleTable(), r.witnessTable()} {
 		if len(table) < 2 {
 			continue
 		}
@@ -49,7 +50,7 @@ func (r *Result) setting() string {
 }
 
 func (r *Result) verdict() string {
-	if err := r.Err(); err != nil {
+	if err := r.failure(); err != nil {
 		return "FAILED: " + err.Error()
 	}
 	return "Every promise was kept."
@@ -190,11 +191,18 @@ func (r *Result) eventTable() [][]string {
 }
 
 func (r *Result) roleTable() [][]string {
-	rows := [][]string{{"role", "processes", "cores", "largest", "unshared"}}
+	rows := [][]string{{"role", "processes", "cores", "in the kernel", "awaiting a core", "first loop busy", "disk", "largest", "unshared"}}
 	if r.Bench != nil {
 		for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
 			u := r.Roles[role]
-			rows = append(rows, []string{role, format("%d", u.Processes), format("%.2f", u.Cores), format("%.0f MB", u.MemoryMB), format("%.0f MB", u.OwnMB)})
+			ready, disk := format("%.2f", u.ReadyCores), format("%.0f kB/s", float64(u.DiskBytesPerS)/1000)
+			if role == string(node.Worker) {
+				ready, disk = "-", "-"
+			}
+			rows = append(rows, []string{
+				role, format("%d", u.Processes), format("%.2f", u.Cores), format("%.2f", u.KernelCores), ready,
+				format("%.0f%%", 100*u.LoopCores/float64(max(1, u.Processes))), disk, format("%.0f MB", u.MemoryMB), format("%.0f MB", u.OwnMB),
+			})
 		}
 	}
 	for i := range rows {

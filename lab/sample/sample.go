@@ -46,6 +46,19 @@ func (q *Query) Draw(id uint64, s Shape) {
 	q.RequestBytes = drawBytes(q.RequestBytes, id^requestSalt, s.RequestBytes, ^uint64(0), 0)
 }
 
+// Take makes q the query that has those of another's products, in that order. It reuses q's memory.
+func (q *Query) Take(from *Query, places []uint16) {
+	q.Shape, q.RequestBytes, q.Products, q.Features = from.Shape, from.RequestBytes, q.Products[:0], q.Features[:0]
+	q.Shape.Products = len(places)
+	width := featureBytes * q.Shape.Features
+	for _, place := range places {
+		q.Products = binary.LittleEndian.AppendUint32(q.Products, binary.LittleEndian.Uint32(from.Products[idBytes*int(place):]))
+		if width > 0 {
+			q.Features = append(q.Features, from.Features[width*int(place):][:width]...)
+		}
+	}
+}
+
 // AppendScores appends the scores that a simulated model version owes the query. It reads the drawn bytes themselves, so
 // a fault in the code that lays rows out can't hide by spoiling both sides alike.
 func (q *Query) AppendScores(m wire.Model, scores []byte, shopper uint64) []byte {

@@ -15,7 +15,7 @@ func TestOnlySettingsMayListTheirModelsByName(t *testing.T) {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		return read(path, false)
+		return read(path, false, nil)
 	}
 	if s, err := readText(text); err != nil || len(s.FirstModels) != 2 {
 		t.Errorf("the settings gave %+v, %v", s, err)

@@ -83,8 +83,12 @@ func (s *Scenario) ModelCount() int {
 	return s.Models.Count
 }
 
-// ModelID names the model with an index, in the version that it starts with. The first is the catalog's own.
+// ModelID names the model with an index, in the version that it starts with. The first is the catalog's own, unless the
+// file lists its models for a pipeline.
 func (s *Scenario) ModelID(index int) catalog.ModelID {
+	if s.Pipeline() != nil {
+		return s.FirstModels[index].ModelID
+	}
 	id := s.Catalog.First()
 	if index > 0 {
 		id.Model = fmt.Sprintf("model-%d", index+1)

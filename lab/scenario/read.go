@@ -18,32 +18,42 @@ const (
 )
 
 // Read reads and checks a scenario file. A bare name, such as "peak", is a built-in scenario unless a file has it.
-func Read(path string) (*Scenario, error) { return read(path, true) }
+func Read(path string) (*Scenario, error) { return read(path, true, nil) }
 
 // ReadScaled reads a scenario, and scales it as --scale asks.
-func ReadScaled(path string, scale float64) (*Scenario, error) { return readScaled(path, scale, true) }
+func ReadScaled(path string, scale float64) (*Scenario, error) {
+	return readScaled(path, scale, true, nil)
+}
 
 // ReadOrIdle is ReadScaled that also takes a cluster's settings alone, as a scenario without traffic.
-func ReadOrIdle(path string, scale float64) (*Scenario, error) { return readScaled(path, scale, false) }
+func ReadOrIdle(path string, scale float64) (*Scenario, error) {
+	return readScaled(path, scale, false, nil)
+}
 
-func readScaled(path string, scale float64, needLoad bool) (*Scenario, error) {
+func readScaled(path string, scale float64, needLoad bool, traffic *Traffic) (*Scenario, error) {
 	if err := settings.CheckScale(scale); err != nil {
 		return nil, err
 	}
-	s, err := read(path, needLoad)
+	s, err := read(path, needLoad, traffic)
 	if err != nil {
 		return nil, err
 	}
 	return s.Scale(scale), nil
 }
 
-func read(path string, needLoad bool) (*Scenario, error) {
+func read(path string, needLoad bool, traffic *Traffic) (*Scenario, error) {
 	f, err := input.File{}.Find(path, "scenarios")
 	if err != nil {
 		return nil, err
 	}
 	s := new(Scenario)
-	if err := input.ReadYAML(f, func(v input.Value) { s.read(v, needLoad) }); err != nil {
+	err = input.ReadYAML(f, func(v input.Value) {
+		if traffic != nil {
+			traffic.replaceIn(v, needLoad)
+		}
+		s.read(v, needLoad)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -61,13 +71,18 @@ func (s *Scenario) read(v input.Value, needLoad bool) {
 	s.Shoppers = readPopulation(v.Get("shoppers"), "40000000", "1", maxShoppers)
 	models, load, events := v.Get("models"), v.Get("load"), v.Get("events")
 	onlySettings := !needLoad && !load.Given() && !events.Given()
-	if !onlySettings || !models.IsList() { // the settings' own list has been read
+	switch { // the settings' own list has been read
+	case onlySettings && models.IsList():
+	case s.Pipeline() != nil:
+		s.checkPipeline(v)
+	default:
 		s.Models = s.readModels(models)
 	}
 	if onlySettings {
 		s.Load = Load{{At: time.Second}}
 		return
 	}
+	s.readTopK(v.Get("top_k"))
 	s.readTraffic(v.Get("tenants"))
 	s.Load = readLoad(load)
 	if !v.Failed() && events.Given() {
@@ -89,9 +104,12 @@ func (s *Scenario) readActual(actual input.Value) {
 	s.Actual.Types = slices.Clone(s.Catalog.Types)
 	for _, t := range settings.ReadCatalog(actual).Types {
 		known := s.Actual.Type(t.Name)
-		if known == nil || t.Slots != known.Slots || t.Curve.Max() < known.Curve.Max() {
-			actual.Failf("its type %q must be in the catalog too, with as many slots, and take batches as large", t.Name)
+		if known == nil || t.Slots > known.Slots || t.Curve.Max() < known.Curve.Max() {
+			actual.Failf("its type %q must be in the catalog too, with no fewer slots there, and take batches as large", t.Name)
 			return
+		}
+		if t.Slots < known.Slots {
+			known.Calls, known.Slots = known.Slots, t.Slots
 		}
 		known.TakeProfile(&t)
 		known.SpeedSpread = t.SpeedSpread

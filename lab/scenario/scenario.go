@@ -21,6 +21,11 @@ type Scenario struct {
 	Shoppers Population      `json:"shoppers"`
 	// Models is nil for one model.
 	Models *Models `json:"models,omitempty"`
+	// TopK is how many of their best products the callers ask for, or 0 if they don't say.
+	TopK int `json:"top_k,omitempty"`
+	// TimedIDs has the callers send IDs that carry their time. It is off because stock callers' IDs are plain unless they are told otherwise,
+	// and those cost the registrars more. Turn it on to measure callers that use timed ones. See journal/timed-ids.md.
+	TimedIDs bool `json:"timed_ids,omitempty"`
 	// Cloud has the habits of a real cloud, or is nil for a cloud without any.
 	Cloud *cloud.Habits `json:"cloud,omitempty"`
 	// Traffic has the share of the load of each tenant that has some.
@@ -67,6 +72,9 @@ func (s *Scenario) Check() error {
 	count := s.ModelCount()
 	if count < 1 || count > MaxModels {
 		return fmt.Errorf("a run needs 1 to %d models, and this one has %d", MaxModels, count)
+	}
+	if p := s.Pipeline(); p != nil && !s.canRunPipeline() {
+		return fmt.Errorf("no cluster could have had the pipeline %s", p.Name)
 	}
 	for _, e := range s.Events {
 		var named []int

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"larkspur/internal/serve/policy"
+	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/sim"
 )
@@ -80,16 +81,27 @@ func TestOneQuickMachineSpeaksForNoOthers(t *testing.T) {
 	wantNoViolation(t, r)
 }
 
-// Two of those queries that meet are a miss, so the pool is rated for a twentieth of what it was.
+// largerQueries is a small pool, where one of two tenants starts to send so many queries a second, of which two that meet are a miss.
+func largerQueries(qps string) string {
+	return `{name: larger, catalog: larkspur, budget_usd_per_hour: 5, pool: {small: 7}, dispatchers: 2,
+  classes: [{name: all, share: 1, deadline: 60ms, sizes: ` + mixedSizes + `}],
+  tenants: [{name: web, weight: 3, traffic: 1}, {name: bulk, weight: 1, traffic: 0}], load: [{at: 0s, rated: 0.9}, {at: 40s, rated: 0.9}],
+  events: [{at: 3s, flood: {tenant: bulk, qps: ` + qps + `, deadline: 60ms, sizes: [[1990, 1]], for: 35s}}]}`
+}
+
+// They are just over its share at first, and the pool is soon rated for a twentieth of what it was.
 func TestOneTenantsLargerQueriesGetNoOtherTenantsRefused(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	r, _ := playText(t, `{name: larger, catalog: larkspur, budget_usd_per_hour: 5, pool: {small: 7}, dispatchers: 2,
-  classes: [{name: all, share: 1, deadline: 60ms, sizes: `+mixedSizes+`}],
-  tenants: [{name: web, weight: 3, traffic: 1}, {name: bulk, weight: 1, traffic: 0}], load: [{at: 0s, rated: 0.9}, {at: 40s, rated: 0.9}],
-  events: [{at: 3s, flood: {tenant: bulk, qps: 4, deadline: 60ms, sizes: [[1990, 1]], for: 35s}}]}`, 1)
+	r, _ := playText(t, largerQueries("4"), 1)
 	wantNoViolation(t, r)
 	if r.InTimeShare < 0.99 {
 		t.Errorf("%.1f%% of the queries were in time", 100*r.InTimeShare)
 	}
+}
+
+func TestKnownIssueATenantsUndeclaredLargerQueriesAreInTimeWithinItsShare(t *testing.T) {
+	known.Issue(t, "the rating takes some seconds to follow their size, and until then they count as within the tenant's share")
+	r, _ := playText(t, largerQueries("3"), 1)
+	wantNoViolation(t, r)
 }

@@ -24,7 +24,9 @@ func playOnSlowCores(t *testing.T, protocol catalog.Protocol, dispatchers int, l
 	options := play.Options{Scenario: s, Policy: policy.Default, Dispatchers: dispatchers}
 	hosts := sim.Hosts{Costs: cost.Fitted(), DispatcherCores: 1, Speed: 0.5}
 	result := must(sim.Run(t.Context(), sim.Options{Options: options, Hosts: hosts, ScoreEvery: 1000, Threads: 1}))
-	return report.New(result.Run, result.Tally, result.Facts)
+	r := report.New(result.Run, result.Tally, result.Facts)
+	r.Bench = result.Report()
+	return r
 }
 
 func TestAFullLoopKeepsItsGoodputAndIsBackWithinASecond(t *testing.T) {
@@ -50,5 +52,52 @@ func TestCallersFollowTheCPUOfAHostThatTurnsSlow(t *testing.T) {
 		if second.InTimeShare < 0.99 {
 			t.Errorf("at %v s, %.3f were in time", second.At, second.InTimeShare)
 		}
+	}
+}
+
+func TestAGoClientKeepsBackTheRowsOfAFlood(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	const flood, rowBytes = 70_000, 4 * 244
+	r := playOnSlowCores(t, catalog.Native, 1, play.EndAt(scenario.Load{{QPS: flood}}, 2*time.Second))
+	// An answered query's rows pass the dispatcher twice, and so do its scores.
+	answered := float64(r.InTime+r.Late) / 2
+	perRefusal := (r.Roles[string(node.Dispatcher)].Work[cost.Byte] - answered*4*rowBytes) / (flood - answered)
+	if perRefusal > rowBytes*3/4 || answered < 17_000 || r.Overloaded+r.InTime < r.Offered*95/100 {
+		t.Errorf("%.0f a second were answered, and %d of %d refused, for %.0f bytes each", answered, r.Overloaded, r.Offered, perRefusal)
+	}
+}
+
+// The pool is nearly full, so the others need the slow one's machines.
+func TestASlowDispatcherLeavesIfTheOthersHaveRoom(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for _, c := range []struct {
+		protocol catalog.Protocol
+		factor   float64
+	}{{catalog.Native, 8}, {catalog.GRPC, 8}, {catalog.GRPC, 20}} {
+		s := readScaled(t, "peak", 0.05)
+		s.SetProtocol(c.protocol)
+		slow := &scenario.SlowHost{Victims: scenario.Victims{Role: node.Dispatcher, Count: 1}, Factor: c.factor, For: time.Minute}
+		s.Dispatchers, s.Events = 3, []scenario.Event{{At: time.Second, SlowHost: slow}}
+		s.Load = play.EndAt(scenario.Load{{QPS: 13_500}}, 7*time.Second)
+		options := play.Options{Scenario: s, Policy: policy.Default, Dispatchers: 3}
+		result := must(sim.Run(t.Context(), sim.Options{Options: options, Hosts: sim.Hosts{Costs: cost.Fitted(), DispatcherCores: 2}, ScoreEvery: 1000, Threads: 1}))
+		for _, second := range report.New(result.Run, result.Tally, result.Facts).Series[4:] {
+			if second.InTimeShare < 0.99 {
+				t.Errorf("%v, %v times as slow: at %v s, %.3f were in time", c.protocol, c.factor, second.At, second.InTimeShare)
+			}
+		}
+	}
+}
+
+// Two thirds were in time while the gate allowed the flood its least turn. Most of the rest are lost as the flood begins.
+func TestAStockFloodOnASlowHostLeavesAQuietTenantItsAnswers(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	options := play.Options{Scenario: readScaled(t, "testdata/slow-host-stock-flood.yaml", 1), Policy: policy.Default, Dispatchers: 1}
+	result := must(sim.Run(t.Context(), sim.Options{Options: options, Hosts: sim.Hosts{Costs: cost.Fitted(), DispatcherCores: 1}, ScoreEvery: 1000, Threads: 1}))
+	if web := report.New(result.Run, result.Tally, result.Facts).Tenants["web"]; web.InTimeShare < 0.95 {
+		t.Errorf("%.3f of the quiet tenant's queries were in time", web.InTimeShare)
 	}
 }

@@ -47,8 +47,9 @@ func TestKnownIssueAFloodThatParksMachinesCostsAnotherModelNothing(t *testing.T)
 	wantKeptOn(t, readScaled(t, "testdata/shop/parking-flood.yaml", 1), flatPricedHosts(1, 2, 0.25))
 }
 
-func TestKnownIssueManyModelsInOneCellKeepPromise2OnSlowerCores(t *testing.T) {
-	known.Issue(t, "its one dispatcher is planned to be 40% busy, and is nearly full")
+func TestManyModelsKeepPromise2OnSlowerCores(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
 	s := readScaled(t, "many-models", 0.1)
 	s.Load[1].At, s.Events, s.Dispatchers = 4*time.Second, nil, 3
 	wantKeptOn(t, s, flatPricedHosts(1, 32, 0.7))

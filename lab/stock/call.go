@@ -3,6 +3,7 @@ package stock
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,10 +17,11 @@ import (
 	"larkspur/lab/twotower"
 )
 
-// The default model and its output, as the manual names them.
+// The default model and its outputs, as the manual names them.
 const (
-	modelName  = "ranker"
-	scoresName = "scores"
+	modelName     = "ranker"
+	scoresName    = "scores"
+	positionsName = "positions"
 )
 
 // call is one query on its way.
@@ -54,6 +56,20 @@ func (c *call) keep() {
 	}
 }
 
+// idOf spells a query's ID. A timed one is a ULID, whose random part has the key in hexadecimal digits.
+func idOf(q *route.Query) string {
+	const alphabet, timeChars = "0123456789ABCDEFGHJKMNPQRSTVWXYZ", 10
+	key, milliseconds := hex.EncodeToString(binary.BigEndian.AppendUint64(nil, q.Key)), 1000*uint64(q.Digest.Born())
+	if milliseconds == 0 {
+		return key
+	}
+	var born [timeChars]byte
+	for i := range born {
+		born[i] = alphabet[milliseconds>>(5*(timeChars-1-i))%32]
+	}
+	return wire.TimedPrefix + string(born[:]) + key
+}
+
 // newCall turns a query into a request with the datatypes that the model's metadata asks for. It refers to the query's rows.
 func newCall(q *route.Query, model string, giveUp time.Time) *call {
 	rows := &q.Rows
@@ -63,8 +79,9 @@ func newCall(q *route.Query, model string, giveUp time.Time) *call {
 		c.kept = nil // or every pooled call would come to hold the room of the largest query
 	}
 	c.shapes = [4]int64{1, int64(rows.Count)}
-	c.request = oip.Request{Model: model, ID: hex.EncodeToString(binary.BigEndian.AppendUint64(nil, q.Key)), Timeout: q.Deadline}
+	c.request = oip.Request{Model: model, ID: idOf(q), Timeout: q.Deadline}
 	c.request.LeastScored = float64(q.Least) / float64(rows.Count)
+	c.request.Top = q.Top
 	if c.own {
 		part, _ := tensor.ReadPart(rows) // a reference.Set has packed them, and keeps them
 		c.request.Inputs, c.request.Outputs = part.Inputs, part.Outputs
@@ -109,6 +126,9 @@ func (c *call) predicted(id, version string, parameter func(name string) string,
 	if c.request.LeastScored > 0 {
 		rows, _ = strconv.ParseInt(parameter("scored_products"), 10, 64) // 0 if it is missing
 	}
+	if stages := parameter("stages"); stages != "" {
+		r.Ranked, rows, outputs = readRanked(stages, parameter("fallback"), outputs)
+	}
 	if rows != c.shapes[1] {
 		r.Scored = int(rows)
 	}
@@ -133,6 +153,32 @@ func (c *call) predicted(id, version string, parameter func(name string) string,
 		r.Body = []byte("the answer has another ID, or the wrong shape")
 	}
 	return r
+}
+
+// readRanked reads what an answer says of its stages, and takes its positions out of its outputs. rows is 0 if it is malformed.
+func readRanked(stages, fallback string, outputs []oip.Tensor) (r *wire.Ranked, rows int64, rest []oip.Tensor) {
+	r = &wire.Ranked{FellBack: fallback == "true"}
+	for call := range strings.SplitSeq(stages, ",") {
+		id, count, _ := strings.Cut(call, ":")
+		name, version, _ := strings.Cut(id, "/")
+		scored, _ := strconv.Atoi(count) // no stage may score 0 rows
+		r.Stages, rows = append(r.Stages, wire.Scoring{Model: wire.Model{Name: name, Version: version}, Rows: scored}), int64(scored)
+	}
+	const positionBytes = 4
+	for _, output := range outputs {
+		if output.Name != positionsName {
+			rest = append(rest, output)
+			continue
+		}
+		rows = int64(len(output.Raw) / positionBytes)
+		if output.Datatype != tensor.Int32 || !slices.Equal(output.Shape, []int64{rows}) {
+			return r, 0, nil
+		}
+		for b := range slices.Chunk(output.Raw[:positionBytes*rows], positionBytes) {
+			r.Positions = append(r.Positions, uint16(min(binary.LittleEndian.Uint32(b), math.MaxUint16)))
+		}
+	}
+	return r, rows, rest
 }
 
 // failures has the outcome that goes with each way in which a gateway's error text can start.

@@ -23,6 +23,9 @@ func newUnary(c *Caller) (*unary, error) {
 
 func (u *unary) start(c *call) {
 	request := encode(c.proto())
+	if loop, ok := u.caller.env.(interface{ Carry(bytes int) }); ok {
+		loop.Carry(len(request.bytes)) // the library's sockets aren't the loop's
+	}
 	u.caller.workers.run(func() { u.infer(c, request) })
 }
 
@@ -52,6 +55,8 @@ func (c *call) fromProto(p *pb.ModelInferResponse) *route.Result {
 		value := p.GetParameters()[name]
 		if number := value.GetInt64Param(); number != 0 {
 			return strconv.FormatInt(number, 10)
+		} else if value.GetBoolParam() {
+			return "true"
 		}
 		return value.GetStringParam()
 	}

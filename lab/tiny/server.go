@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/worker"
 	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/virtual/bubble"
 )
 
 // server is the type of the machines that AddServer starts. With one slot, queries that come together share a batch.
@@ -39,8 +39,31 @@ func (c *Cluster) AddModel(model *oipbackend.Model) {
 	c.t.Cleanup(model.Close)
 	seat := c.servers
 	c.servers++
-	c.start(node.Worker, seat, func(loop *netloop.Loop) {
+	c.startWorker(seat, func(loop node.Env) (stop func(done func())) {
 		trial := oipbackend.Trial{Features: make([]float64, c.opts.Features)}
-		oipbackend.Serve(loop, model, new(c.opts.server()), trial, worker.Options{Seat: seat, Own: true, Membership: c.snapshot.Membership})
+		return oipbackend.Serve(loop, model, new(c.opts.server()), trial, worker.Options{Seat: seat, Own: true, Membership: c.snapshot.Membership}).Stop
 	})
+}
+
+// startWorker starts a worker that calls model servers. A virtual one is stopped before it is killed, which ends most of its
+// goroutines.
+func (c *Cluster) startWorker(seat int, build func(node.Env) (stop func(done func()))) Node {
+	var stop func(done func())
+	n := c.startAnywhere(node.Worker, seat, func(loop node.Env) {
+		if virtual, ok := loop.(*bubble.Node); ok {
+			loop = bubble.Threaded{Node: virtual}
+		}
+		stop = build(loop)
+	})
+	if bubble.Of(c.t) != nil {
+		c.t.Cleanup(func() {
+			stopped := make(chan struct{})
+			n.Post(func() { stop(func() { close(stopped) }) })
+			select {
+			case <-stopped:
+			case <-time.After(time.Second): // it has a call open that hangs
+			}
+		})
+	}
+	return n
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/uplink"
@@ -27,14 +26,14 @@ func (c *Cluster) AddShared(modelURL string, loadTimeout time.Duration, start ..
 	t, seat := c.opts.server(), c.servers
 	t.ModelURL, t.LoadTimeout, t.Start = modelURL, loadTimeout, start
 	c.servers++
-	return c.start(node.Worker, seat, func(loop *netloop.Loop) {
-		oipbackend.Share(loop, oipbackend.Sharing{
+	return c.startWorker(seat, func(loop node.Env) (stop func(done func())) {
+		return oipbackend.Share(loop, oipbackend.Sharing{
 			Type: &t, Log: io.Discard, Failed: func(err error) { c.t.Error(err) },
 			Worker: worker.Options{Seat: seat, Own: true, Membership: c.snapshot.Membership},
 			Trial: func(m *oipbackend.Model) (oipbackend.Trial, error) {
 				return oipbackend.Trial{Features: make([]float64, max(0, m.Features()))}, nil
 			},
-		})
+		}).Stop
 	}).Self().Name
 }
 

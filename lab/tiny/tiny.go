@@ -1,6 +1,6 @@
 // Package tiny runs a small cluster inside a test's process, on real sockets, with a fixed configuration in place of
-// controllers. It is for testing what clients see. In a test that package bubble has started, it runs in virtual time instead. Real
-// model servers and a proxy's credentials need real time.
+// controllers. It is for testing what clients see. In a test that package bubble has started, it runs in virtual time instead. Its
+// model servers must then listen by bubble.Listen. A proxy's credentials need real time.
 package tiny
 
 import (
@@ -27,6 +27,7 @@ import (
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/policy"
+	"larkspur/internal/serve/predlog"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/loopback"
@@ -51,11 +52,17 @@ type Options struct {
 	ServerSlots int
 	// Models lists three: ranker, whose versions 1 and 2 have equal weights; ads, which needs a feature; and idle, which has no machine.
 	Models bool
+	// Pipelines starts it with these, their models, and no machines. AddMachine or AddServer brings those.
+	Pipelines []config.Pipeline
+	// Curves has the profiles of those models whose own isn't ServerCurve.
+	Curves map[string]catalog.Curve
 	// Credentials is a folder from auth.Generate. With it, dispatchers listen on every interface, and so ask for TLS.
 	Credentials string
 	// NotReadyFor is as in gateway.Options.
 	NotReadyFor time.Duration
 	Tenants     config.Tenants
+	// Log, if set, returns the prediction log of the dispatcher with that name.
+	Log func(dispatcher string) *predlog.Log
 	// Summarized, if set, gets each dispatcher's summaries, on the leader's loop.
 	Summarized func(*config.Summary)
 }
@@ -138,6 +145,7 @@ func Start(t testing.TB, o Options) *Cluster {
 		runs = c.listModels(box)
 	}
 	c.listShared()
+	c.listPipelines()
 	for i := range 3 {
 		c.Registrars = append(c.Registrars, c.startAnywhere(node.Registrar, i, func(loop node.Env) {
 			s, err := registrar.New(loop, registrar.Options{Listen: c.anyPort(), Fresh: true})
@@ -159,7 +167,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	for _, d := range c.Dispatchers {
 		d.await(t, "it accepts queries", d.Gateway.Accepting)
 	}
-	if o.RealModel {
+	if o.RealModel || len(o.Pipelines) > 0 {
 		return c
 	}
 	for seat := range runs {
@@ -245,6 +253,9 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 		c.t.Cleanup(g.Close)
 		role, err := dispatch.New(loop, dispatch.Options{Listen: forNodes, Advertise: onLoopback, Controllers: []string{controller}})
 		c.check(err)
+		if c.opts.Log != nil {
+			role.Ingress().Log = c.opts.Log(loop.Self().Name)
+		}
 		colocate.Serve(loop, g, role, nil)
 		rest, grpc := g.Addrs()
 		d.Role = role
@@ -301,7 +312,7 @@ func (l *leader) Frame(c node.Conn, kind byte, body []byte) {
 		if first {
 			l.snapshot.Catalog.Model = m.Model.Name
 		}
-		if l.saveConfig(m.Config) || first {
+		if l.saveConfig(m.Model, m.Config) || first {
 			l.snapshot.Version++
 			for _, link := range l.links {
 				uplink.SendSnapshot(link, l.snapshot)
@@ -310,13 +321,13 @@ func (l *leader) Frame(c node.Conn, kind byte, body []byte) {
 	}
 }
 
-// saveConfig keeps the first digest of each scope for the first model, and reports whether this is one.
-func (l *leader) saveConfig(c wire.SoleConfig) bool {
+// saveConfig keeps the first digest of each scope for the first version of a model, and reports whether this is one.
+func (l *leader) saveConfig(runs wire.Model, c wire.SoleConfig) bool {
 	if c.Digest == "" {
 		return false
 	}
 	l.snapshot.Models = uplink.ModelsOf(l.snapshot)
-	v := &l.snapshot.Models[0].Versions[0]
+	v := &cmp.Or((&config.Routes{Models: l.snapshot.Models}).RunBy(runs), &l.snapshot.Models[0]).Versions[0]
 	if v.Configs[c.Scope] != "" {
 		return false
 	}

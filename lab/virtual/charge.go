@@ -25,6 +25,8 @@ type cpu struct {
 	prices           *cost.Prices
 	cores            *cores
 	load             turns.Load
+	strain           turns.Strain
+	lending          bool          // the work that is being charged is a helper's
 	used             time.Duration // in all
 	inTurns          time.Duration // used, less the wake-ups
 	forGuests        time.Duration // the sum of their turns
@@ -106,7 +108,7 @@ func (n *Node) chargeBytes(bytes int) {
 		return
 	}
 	hands := 1
-	if bytes >= turns.LeastChore {
+	if bytes >= turns.LeastChore && !c.lending {
 		c.bulk += bytes
 		hands = min(n.Cores(), 1+c.cores.idle, 1+c.bulk/turns.BytesPerHelper)
 	}
@@ -123,6 +125,9 @@ func (n *Node) chargeBackground() {
 		n.busyUntil += c.lastTail
 		c.inBackground += c.lastTail
 		c.livedUntil = n.lane.now
+		if n.self.Role == node.Dispatcher {
+			c.strain.Review(n.busyUntil, c.inTurns, n.Cores())
+		}
 	}
 }
 
@@ -134,7 +139,13 @@ func (n *Node) use(item cost.Item, count float64) time.Duration {
 	return took
 }
 
+// lentDivisor is how many times quicker it is to give a write to a helper than to make it.
+const lentDivisor = 8
+
 func (n *Node) lengthenTurn(d time.Duration) {
+	if n.cpu.lending {
+		d /= lentDivisor
+	}
 	n.busyUntil += d
 	n.cpu.inTurns += d
 	n.cpu.lastTurn += d
@@ -163,16 +174,25 @@ func (c *conn) chargeArrival(kind byte, body []byte) {
 	}
 }
 
-// chargeWrite charges for one write of some frames.
+// chargeWrite charges for one write of some frames. As on netloop, a strained loop leaves the system call to an idle core.
 func (c *conn) chargeWrite(frames []byte) {
 	n := c.node
-	n.Charge(cost.Write, 1)
+	n.lend(func() { n.Charge(cost.Write, 1) })
 	for n.cpu != nil && len(frames) > 0 {
 		kind, body, rest := frame.Cut(frames)
-		n.chargeBytes(c.fullSize(kind, body))
+		n.lend(func() { n.chargeBytes(c.fullSize(kind, body)) })
 		n.lane.frames.Sent(n.self.Role, c.peer.Role, kind, body, n.Charge)
 		frames = rest
 	}
+}
+
+// lend charges for work that a strained loop gives to a helper.
+func (n *Node) lend(charge func()) {
+	if c := n.cpu; c != nil && c.strain.On() && c.cores.idle > 0 {
+		c.lending = true
+		defer func() { c.lending = false }()
+	}
+	charge()
 }
 
 // fullSize returns a frame's bytes, with those that it only stands for.

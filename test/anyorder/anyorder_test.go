@@ -17,20 +17,34 @@ import (
 
 var (
 	schedules = flag.Uint64("schedules", 12, "how many seeds to play")
-	firstSeed = flag.Uint64("first-seed", 0, "the first seed")
-	nodeLogs  = flag.Bool("node-logs", false, "print the nodes' logs")
+	// Full clusters also reach folders, the operator's word, a proxy, pipelines and rations. They are off since one seed spends about a minute
+	// on rehearsals. Play some after a change to any of those. See journal/record-check-of-the-registrars.md.
+	fullSchedules = flag.Uint64("full-schedules", 0, "how many seeds to play with a full cluster")
+	firstSeed     = flag.Uint64("first-seed", 0, "the first seed")
+	nodeLogs      = flag.Bool("node-logs", false, "print the nodes' logs")
 )
 
 // TCP can do all of this, so the answers must be right too.
-func TestNoRolePanicsWhenConnectionsOvertakeEachOther(t *testing.T) { play(t, delaysOnly) }
+func TestNoRolePanicsWhenConnectionsOvertakeEachOther(t *testing.T) { play(t, delaysOnly, false) }
 
-func TestNoRolePanicsWhenMessagesAreShuffledRepeatedOrLost(t *testing.T) { play(t, anyOrder) }
+func TestNoRolePanicsWhenMessagesAreShuffledRepeatedOrLost(t *testing.T) { play(t, anyOrder, false) }
 
-func play(t *testing.T, how disorder) {
+func TestNoIDIsAnsweredTwiceInAFullClusterThatLosesFolders(t *testing.T) { play(t, delaysOnly, true) }
+
+func TestNoRolePanicsInAFullClusterThatLosesFolders(t *testing.T) { play(t, anyOrder, true) }
+
+func play(t *testing.T, how disorder, isFull bool) {
 	t.Helper()
 	long.Test(t)
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
+	seeds := *schedules
+	if isFull {
+		seeds = *fullSchedules
+	}
+	if seeds == 0 {
+		t.Skip("no seeds: see -full-schedules")
+	}
+	for seed := *firstSeed; seed < *firstSeed+seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			defer func() { // so that one run lists every seed that panics
@@ -38,8 +52,11 @@ func play(t *testing.T, how disorder) {
 					t.Errorf("panic: %v\n%s", cause, debug.Stack())
 				}
 			}()
-			c := found(t, seed, how)
+			c := found(t, seed, how, isFull)
 			for range 60 {
+				if isFull && oneIn(c.draw, 5) {
+					pick(c.draw, c.loseFolders, c.starve, c.starve, c.starve)()
+				}
 				pick(c.draw, c.edit, c.edit, c.restart, c.restart, c.pause, c.partition, c.upsetServer, c.upsetServer, c.upsetWorker, c.flood)()
 				c.RunFor(pick(c.draw, 5*time.Millisecond, 100*time.Millisecond, time.Second, 4*time.Second))
 			}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,7 @@ type cluster struct {
 	// tcp carries the stock caller's connections, which only pauses and partitions disturb.
 	tcp *kernel.Network
 
+	isFull                   bool // see ids_test.go
 	first                    store.Settings
 	zones                    []string
 	realModels, oneServer    bool
@@ -74,15 +76,16 @@ type process struct {
 
 	controller    *controller.Controller
 	disk, oldDisk *consensus.MemoryDisk
+	folder        *folder
 	worker        *worker.Worker
 	server        *server
 }
 
-func found(t *testing.T, seed uint64, how disorder) *cluster {
+func found(t *testing.T, seed uint64, how disorder, isFull bool) *cluster {
 	t.Helper()
 	draw := rand.New(rand.NewPCG(seed, uint64(how)))
 	c := &cluster{World: virtual.NewWorld(seed), t: t, draw: draw, net: &network{how: how, draw: draw, heard: map[direction][][]message{}}}
-	c.tcp = new(kernel.Network)
+	c.tcp, c.isFull = new(kernel.Network), isFull
 	t.Cleanup(c.tcp.Close)
 	if *nodeLogs {
 		c.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
@@ -97,6 +100,9 @@ func found(t *testing.T, seed uint64, how disorder) *cluster {
 	}
 	var file settings.Cluster
 	text := fmt.Sprintf(commonSettings, moreKeys) + pick(draw, "", ownMachines, sharedMachines, sharedMachines)
+	if isFull {
+		text = fmt.Sprintf(commonSettings, moreKeys) + strings.ReplaceAll(pick(draw, ownMachines, sharedMachines), "share: 3", "demand_qps: 100") + pipelines
+	}
 	c.must(input.ReadYAML(input.Bytes("shop.yaml", []byte(text)), file.ReadValue))
 	c.controllers, c.dispatchers = numbered("c", pick(draw, 1, 3, 3)), numbered("d", 1+draw.IntN(4))
 	c.first = file.FirstVersion("pack", numbered("r", 3))
@@ -144,10 +150,14 @@ func (c *cluster) add(role node.Role, name string, boot func(*process, node.Env)
 
 func (c *cluster) start(p *process, self node.Peer) {
 	p.Node = c.Start(self)
+	var env node.Env = &disturbedEnv{Env: p.Node, net: c.net, started: p.Now()}
 	if self.Role == node.Dispatcher {
 		p.SetPace(netloop.BusyPace)
+		if c.isFull {
+			env = meter(p.Node, env)
+		}
 	}
-	p.boot(p, &disturbedEnv{Env: p.Node, net: c.net, started: p.Now()})
+	p.boot(p, env)
 }
 
 // zoneOf deals the nodes of a role out over the zones, by the digit that ends each name.
@@ -156,8 +166,12 @@ func (c *cluster) zoneOf(env node.Env) string {
 	return c.zones[int(name[len(name)-1])%len(c.zones)]
 }
 
-func (c *cluster) bootRegistrar(_ *process, env node.Env) {
-	_, err := registrar.New(env, registrar.Options{Listen: env.Self().Name, Zone: c.zoneOf(env), Fresh: c.Now() == 0 && slices.Contains(c.first.Registrars, env.Self().Name), MaxKeys: 1 << 26})
+func (c *cluster) bootRegistrar(p *process, env node.Env) {
+	o := registrar.Options{Listen: env.Self().Name, Zone: c.zoneOf(env), Fresh: c.Now() == 0 && slices.Contains(c.first.Registrars, env.Self().Name), MaxKeys: 1 << 26}
+	if c.isFull {
+		o.Disk, o.Boot = c.mount(p), 1
+	}
+	_, err := registrar.New(env, o)
 	c.must(err)
 }
 

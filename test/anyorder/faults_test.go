@@ -121,6 +121,10 @@ func (c *cluster) edit() {
 		edits.Edit{Members: &members.Edit{Withdraw: true}},
 		edits.Edit{Catalog: &offered},
 		edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Revoke: true}})
+	c.offer(e)
+}
+
+func (c *cluster) offer(e edits.Edit) {
 	for _, p := range c.processes {
 		if target := p.controller; target != nil {
 			p.Post(func() { target.Change(e, false, func(edits.Outcome, error) {}) })

@@ -15,8 +15,8 @@ import (
 func TestTheBudgetHoldsThroughFaultsOfTheLeaderAndTheAPIServer(t *testing.T) {
 	u := newUser(t, "budget")
 	// The judge's hold is shorter, since it may hear of an end later than the leader does.
-	bill, door := u.watchBill(0.3, 2*time.Second), cluster.Door(u.namespace)
-	u.install(slowMachines + " --set settings.demand_qps=max,machines.hold=4s --set-json settings.budget_usd_per_hour=0.3")
+	bill, door := u.watchBill(0.3, 4*time.Second), cluster.Door(u.namespace)
+	u.install(slowMachines + " --set settings.demand_qps=max,machines.hold=8s --set-json settings.budget_usd_per_hour=0.3")
 	awaitPool := func(pods int) status {
 		t.Helper()
 		return u.awaitStatus(fmt.Sprint(pods, " Pods to serve"), func(s status) bool {

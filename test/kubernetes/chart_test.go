@@ -59,7 +59,7 @@ func TestAMistakeInTheValuesIsNamed(t *testing.T) {
 		"registrar.replicas=5":                    "always runs 3",
 		"dispatcher.resources.limits.memory=512M": "under 512Mi",
 		"registrar.resources.limits.memory=64Mi":  "under 128Mi",
-		"settings.demand_qps=300000":              "under 31454Mi",
+		"settings.demand_qps=300000":              "under 11051Mi",
 		"settings.demand_qps=20000":               "under 1200m",
 		"machines.hold=soon":                      "hold",
 		"machines.types.large.args={}":            "no such type",
@@ -131,6 +131,19 @@ func TestOnlyTheExampleCatalogIsSimulatedWithoutARequest(t *testing.T) {
 	}
 	if _, refusal := renderBlind(ownCredentials, "catalog.name=ours"); !strings.Contains(refusal, "set simulate to true") {
 		t.Errorf("a catalog of one's own with no server gave %q", refusal)
+	}
+}
+
+func TestThePredictionLogIsOffUntilItHasAVolume(t *testing.T) {
+	const volume = "dispatcher.predictionLog.volume.persistentVolumeClaim.claimName=ours"
+	for values, want := range map[string]int{ownCredentials: 0, ownCredentials + "," + volume: 1} {
+		objects, refusal := renderBlind(values)
+		set := string(must(json.Marshal(objects["StatefulSet/larkspur-dispatcher"])))
+		for _, part := range []string{"--prediction-log=/var/lib/larkspur/", "--prediction-log-share=0.01", `"mountPath":"/var/lib/larkspur"`, `"claimName":"ours"`} {
+			if refusal != "" || strings.Count(set, part) != want {
+				t.Errorf("with %s, the dispatchers should have %s %d times. %s", values, part, want, refusal)
+			}
+		}
 	}
 }
 

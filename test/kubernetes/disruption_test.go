@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	core "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -14,25 +15,24 @@ import (
 	"larkspur/test/kubernetes/standin"
 )
 
-// The tests at the rated load run alone, since another test's install can take every core.
 func TestTheRatedLoadIsServedThroughARestartAndARotation(t *testing.T) {
-	u := newSoleUser(t, "restarted")
+	u := newUser(t, "restarted")
 	u.watchBill(defaultBudget, 0)
 	u.install(slowMachines)
 	rated := u.awaitReady().Rated
 	caller, pods := u.newCaller(true), u.pods()
-	caller.keepsAnswering("the restart", rated, func() {
+	caller.keepsAnswering("the restart", rated, u.keepingThePool(func() {
 		u.follow("Restart", 0)
 		u.awaitReplaced(pods)
-	})
+	}))
 	caller.keepsAnswering("the rotation", u.awaitReady().Rated, func() { u.rotate(caller) })
 }
 
-// The hold is the chart's default here, so the Pods that go keep their money throughout.
+// The hold is the chart's default here, so the Pods that go keep their money throughout. It runs alone, since it taints a node.
 func TestTheRatedLoadIsServedThroughEvictionsATaintAndADrain(t *testing.T) {
 	u := newSoleUser(t, "evicted")
 	u.watchBill(defaultBudget, 0)
-	// All three events fall within one hold, so the budget must pay for the 16 Pods and for up to 5, 16 and 16 that have left.
+	// All three events fall within one hold, so the budget must pay for the 15 Pods and for up to 5, 15 and 15 that have left.
 	// The Pods that exist at one time must still fit the default budget.
 	u.install(slowMachines + " --set machines.hold=3m,machines.taints.ending=2m --set-json settings.budget_usd_per_hour=3.1")
 	rated := u.awaitReady().Rated
@@ -40,7 +40,7 @@ func TestTheRatedLoadIsServedThroughEvictionsATaintAndADrain(t *testing.T) {
 	if len(spot) < 9 {
 		t.Fatalf("there are only %d spot Pods", len(spot))
 	}
-	caller.keepsAnswering("the eviction of 30% of the spot Pods", rated, func() {
+	caller.keepsAnswering("the eviction of 30% of the spot Pods", rated, u.keepingThePool(func() {
 		evicted := spot[:(3*len(spot)+9)/10]
 		for _, pod := range evicted {
 			u.run(fmt.Sprintf(`kubectl create --raw /api/v1/namespaces/%s/pods/%s/eviction -f - `+
@@ -48,13 +48,13 @@ func TestTheRatedLoadIsServedThroughEvictionsATaintAndADrain(t *testing.T) {
 		}
 		u.awaitReplaced(evicted)
 		u.await("as many Pods to be ready again", func() error {
-			if ready := slices.DeleteFunc(u.machines(), func(pod core.Pod) bool { return !isReady(&pod) }); len(ready) < len(spot) {
-				return fmt.Errorf("%d of %d are", len(ready), len(spot))
+			if ready := slices.DeleteFunc(u.machines(), func(pod core.Pod) bool { return !isReady(&pod) }); len(ready) < slowPool {
+				return fmt.Errorf("%d of %d are", len(ready), slowPool)
 			}
 			return nil
 		})
-	})
-	caller.keepsAnswering("a node's termination taint", u.awaitReady().Rated, func() {
+	}))
+	caller.keepsAnswering("a node's termination taint", u.awaitReady().Rated, u.keepingThePool(func() {
 		doomed := slices.DeleteFunc(u.machines(), func(pod core.Pod) bool { return pod.Spec.NodeName != "node-zone-a" })
 		if len(doomed) == 0 {
 			t.Fatal("the node has no machine")
@@ -64,8 +64,19 @@ func TestTheRatedLoadIsServedThroughEvictionsATaintAndADrain(t *testing.T) {
 			u.awaitReplaced(doomed)
 			u.run("kubectl taint node node-zone-a ending-")
 		})
-	})
+	}))
 	caller.keepsAnswering("a node's drain", u.awaitReady().Rated, u.drain)
+}
+
+// keepingThePool wraps something that replaces Pods of slowMachines, and requires that none stops before its replacement has started.
+func (u *user) keepingThePool(do func()) func() {
+	return func() {
+		began := time.Now()
+		do()
+		if fewest := cluster.FewestRunning(u.namespace, isMachine, began); fewest < slowPool {
+			u.Errorf("at one time only %d of %d Pods ran", fewest, slowPool)
+		}
+	}
 }
 
 func isReady(pod *core.Pod) bool {

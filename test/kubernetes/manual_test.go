@@ -175,11 +175,14 @@ func TestRentedPodsServeAModelOfYourOwn(t *testing.T) {
 		u.run(upgrade + `--set-json 'settings.models=[{"name": "ranker", "version": "8", "canary": 0}]'`)
 		u.awaitReplaced(old)
 	})
-	for _, pod := range u.machines() {
-		if got := pod.Spec.InitContainers[0].Image; got != modelImage+":8" {
-			t.Errorf("after the rollout, a Pod runs %s", got)
+	u.await("every Pod to run the new version", func() error { // a slow host has had more rented for the old one meanwhile
+		for _, pod := range u.machines() {
+			if got := pod.Spec.InitContainers[0].Image; got != modelImage+":8" {
+				return fmt.Errorf("%s runs %s", pod.Name, got)
+			}
 		}
-	}
+		return nil
+	})
 	if out := u.run(upgrade + "--set-string catalog.version=8 || true"); !strings.Contains(out, "must stay ranker/7") {
 		t.Errorf("a change to the first version gave:\n%s", out)
 	}
@@ -231,15 +234,19 @@ func TestAModelOfYourOwn(t *testing.T) {
 	const evict = `evict() {
 		kubectl create --raw "/api/v1/namespaces/own-model/pods/$1/eviction" -f - <<<'{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "'"$1"'"}}'
 	}
+	kubectl wait --timeout 5m --for jsonpath='{.status.disruptionsAllowed}'=1 pdb/larkspur-registrar
+	# The finalizer keeps the first from being replaced until the second has been tried.
+	kubectl patch pod larkspur-registrar-0 --patch '{"metadata": {"finalizers": ["example.com/held"]}}'
 	evict larkspur-registrar-0
-	evict larkspur-registrar-1 || true`
+	evict larkspur-registrar-1 || true
+	kubectl patch pod larkspur-registrar-0 --patch '{"metadata": {"finalizers": null}}'`
 	evicted := slices.DeleteFunc(u.pods(), func(pod core.Pod) bool { return pod.Name != "larkspur-registrar-0" })
 	caller.keepsAnswering("two evictions", qps, func() {
 		if out := u.run(evict); strings.Count(out, "disruption budget") != 1 {
 			t.Errorf("of two registrars, exactly one must be kept from eviction:\n%s", out)
 		}
 		u.awaitReplaced(evicted)
-		u.run("kubectl wait --for=create pod/larkspur-registrar-0 && kubectl wait --for=condition=Ready --timeout=2m pod/larkspur-registrar-0")
+		u.run("kubectl wait --for=create --timeout=5m pod/larkspur-registrar-0 && kubectl wait --for=condition=Ready --timeout=5m pod/larkspur-registrar-0")
 	})
 	caller.keepsAnswering("a node's drain", qps, u.drain)
 	pods := u.pods()

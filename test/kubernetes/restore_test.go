@@ -1,12 +1,8 @@
 package kubernetes
 
 import (
-	"fmt"
-	"net"
-	"net/http"
 	"strings"
 	"testing"
-	"time"
 )
 
 // No Pod can be rented at the backup's price, which is under its template's.
@@ -22,8 +18,7 @@ func TestTheValuesReachARestoredClusterAndOneWithNoMachines(t *testing.T) {
 		kubectl scale statefulset larkspur-controller --replicas 0
 		kubectl delete pvc data-larkspur-controller-{0,1,2}
 		kubectl scale statefulset larkspur-controller --replicas 3
-		kubectl wait --for create --timeout 2m pvc/data-larkspur-controller-0`)
-	u.awaitLive("controller", 3)
+		kubectl wait --for create --timeout 5m pvc/data-larkspur-controller-0`)
 	u.follow("Back up and restore", 1)
 	u.follow("Back up and restore", 2)
 	if s := u.awaitStatus("a leader", func(status) bool { return true }); s.Budget != 1 {
@@ -34,32 +29,9 @@ func TestTheValuesReachARestoredClusterAndOneWithNoMachines(t *testing.T) {
 	}
 
 	u.run("helm upgrade larkspur deploy/helm --reset-then-reuse-values --set settings.budget_usd_per_hour=0")
-	u.run("kubectl wait --for condition=Ready=false --timeout 2m pod -l " + componentLabel + "=dispatcher")
+	u.run("kubectl wait --for condition=Ready=false --timeout 5m pod -l " + componentLabel + "=dispatcher")
 	u.run(upgrade + "--set settings.budget_usd_per_hour=3")
 	if s := u.awaitReady(); s.Budget != 3 {
 		t.Errorf("after a raise from 0, the status is %+v", s)
 	}
-}
-
-// awaitLive waits until that many pods of a role answer their liveness probe. A process that is told to stop before it has set up its
-// signals can't end gracefully, and the stand-in kubelet would call that a mishap.
-func (u *user) awaitLive(role string, want int) {
-	u.Helper()
-	client := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	u.await("the new pods to start", func() error {
-		live := 0
-		for _, pod := range u.pods() {
-			if pod.Labels[componentLabel] != role || pod.DeletionTimestamp != nil || pod.Status.PodIP == "" {
-				continue
-			}
-			response, err := client.Get("http://" + net.JoinHostPort(pod.Status.PodIP, "7900") + "/v2/health/live")
-			if err == nil && response.Body.Close() == nil {
-				live++
-			}
-		}
-		if live < want {
-			return fmt.Errorf("%d are live", live)
-		}
-		return nil
-	})
 }

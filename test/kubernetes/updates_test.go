@@ -26,7 +26,7 @@ func (u *user) setReady(name string, ready core.ConditionStatus) (pod *core.Pod)
 func (u *user) expectSpared(pod *core.Pod, set, command string) {
 	u.Helper()
 	u.run(fmt.Sprintf(`%s statefulset/%s
-		kubectl wait statefulset/%[2]s --timeout 1m --for jsonpath='{.status.observedGeneration}'="$(kubectl get statefulset/%[2]s -o jsonpath='{.metadata.generation}')"`, command, set))
+		kubectl wait statefulset/%[2]s --timeout 5m --for jsonpath='{.status.observedGeneration}'="$(kubectl get statefulset/%[2]s -o jsonpath='{.metadata.generation}')"`, command, set))
 	if now, err := standin.Get[core.Pod](cluster.API, standin.Pods, u.namespace, pod.Name); err != nil || now.UID != pod.UID || now.DeletionTimestamp != nil {
 		u.Fatalf("`%s` stopped %s while another pod was down", command, pod.Name)
 	}
@@ -75,7 +75,7 @@ func TestAnUnguardedStatefulSetsCountHoldsUpNoUpdate(t *testing.T) {
 	u := newUser(t, "unguarded")
 	u.installFakes()
 	const set = "larkspur-registrar"
-	u.run("kubectl wait --timeout 1m --for jsonpath='{.status.replicas}'=3 statefulset/" + set)
+	u.run("kubectl wait --timeout 5m --for jsonpath='{.status.replicas}'=3 statefulset/" + set)
 	for i := range 3 {
 		u.setReady(fmt.Sprint(set, "-", i), core.ConditionTrue)
 	}

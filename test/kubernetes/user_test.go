@@ -23,8 +23,8 @@ import (
 	"larkspur/test/kubernetes/standin"
 )
 
-// patience is how long one step may take.
-const patience = 2 * time.Minute
+// patience only ends a step that hangs. It outlasts Helm's own wait, which then says what wasn't ready.
+const patience = 6 * time.Minute
 
 // user has a namespace that enforces the restricted Pod Security Standard, and one shell in a copy of the release's folder.
 type user struct {
@@ -47,8 +47,7 @@ func newSoleUser(t *testing.T, namespace string) *user {
 	output, w, err := os.Pipe()
 	check(err)
 	defer w.Close()
-	// A user's commands run on a host of their own, so they must not take the cores from a cluster that is under load.
-	shell := exec.Command("nice", "bash", "-e", "-o", "pipefail")
+	shell := exec.Command("bash", "-e", "-o", "pipefail")
 	shell.Dir, shell.Stdout, shell.Stderr = home, w, w
 	shell.Env = []string{
 		"HOME=" + home, "PATH=" + release + ":" + os.Getenv("PATH"), "KUBECONFIG=" + cluster.Kubeconfig(namespace),
@@ -72,11 +71,16 @@ func newSoleUser(t *testing.T, namespace string) *user {
 	return u
 }
 
+// showLogs ends with the controllers', since a long output is often cut to its end.
 func (u *user) showLogs() {
 	logs := cluster.Logs(u.namespace)
-	for _, name := range slices.Sorted(maps.Keys(logs)) {
-		lines := strings.Split(logs[name], "\n")
-		u.Logf("== %s\n%s", name, strings.Join(lines[max(0, len(lines)-12):], "\n"))
+	for _, ofControllers := range []bool{false, true} {
+		for _, name := range slices.Sorted(maps.Keys(logs)) {
+			isSilentSidecar := logs[name] == "" && !strings.HasSuffix(name, ".larkspur")
+			if lines := strings.Split(logs[name], "\n"); strings.Contains(name, "controller") == ofControllers && !isSilentSidecar {
+				u.Logf("== %s\n%s", name, strings.Join(lines[max(0, len(lines)-12):], "\n"))
+			}
+		}
 	}
 }
 
@@ -140,7 +144,7 @@ func (u *user) connect() {
 // install follows the manual with more flags for Helm. The commands then go to the Service, since only one test can forward the ports.
 func (u *user) install(flags string) {
 	u.Helper()
-	u.run(strings.TrimSpace(steps()["Install"][0]) + " " + flags)
+	u.run(strings.TrimSpace(steps()["Install"][0]) + " " + patientClass + " " + flags)
 	u.operate()
 }
 

@@ -3,4 +3,4 @@ name: stalled
 types:
   - name: accel
     usd_per_hour: 0.5
-    curve: [[10, 5000], [4096, 5000]]
+    curve: [[10, 50000], [4096, 50000]]

@@ -10,7 +10,6 @@ import unittest
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -20,26 +19,12 @@ import tritonclient.http as triton_http
 from tritonclient.utils import InferenceServerException
 
 from clients import MODEL, Query, RefusedError, triton_binary, triton_inputs, triton_json, triton_stream, triton_unary
-from test_up import HERE, fresh, larkspur, score
+from test_up import HERE, fresh, larkspur, score, wait_until
 
 BALANCERS = HERE / "../../deploy/balancers"
-DEADLINE = 0.5  # seconds, as in failover.yaml
+DEADLINE = 3  # seconds, as in failover.yaml
 GAP = 0.02  # seconds between queries
 Send = Callable[[Query], list[float]]
-
-
-@dataclass
-class Outcome:
-    sent: float  # seconds after the fault began
-    took: float
-    refusal: str | None
-
-
-def wait_until(ready: Callable[[], bool]) -> None:
-    give_up = time.monotonic() + 20
-    while not ready():
-        assert time.monotonic() < give_up, "gave up waiting"
-        time.sleep(0.05)
 
 
 def is_ready(address: str) -> bool:
@@ -75,8 +60,9 @@ class Failover(unittest.TestCase):
 
     def scoring_dispatcher(self) -> int:
         """The process, among this cluster's, of the dispatcher that holds the machines."""
+        query = fresh()
         with triton_http.InferenceServerClient(self.dispatchers[0]["http"]) as client:
-            result = client.infer(MODEL, triton_inputs(triton_http, fresh()))
+            result = client.infer(MODEL, triton_inputs(triton_http, query), timeout=query.timeout_us)
         return child_named(self.up.pid, result.get_response()["parameters"]["dispatcher"])
 
     def freeze(self, pid: int) -> None:
@@ -88,29 +74,39 @@ class Failover(unittest.TestCase):
         time.sleep(3 * GAP)
         os.kill(pid, signal.SIGKILL)
 
-    def play(self, senders: list[Send], fault: Callable[[int], None]) -> list[Outcome]:
-        """Sends queries open-loop, from a second before the fault until four after, and checks every score."""
-        victim, began = self.scoring_dispatcher(), time.monotonic() + 1
+    def play(self, senders: list[Send], fault: Callable[[int], None]) -> list[str]:
+        """Checks every score, and returns the refusals. Each query must end, though a frozen dispatcher never wakes.
 
-        def one(send: Send) -> Outcome:
-            query, sent, refusal = fresh(timeout_us=int(DEADLINE * 1e6)), time.monotonic(), None
+        All of a second's queries must be answered before the fault, and again after it. The simulator judges how soon.
+        """
+        refusals: list[str] = []
+
+        def one(send: Send) -> str | None:
+            query = fresh(timeout_us=DEADLINE * 1_000_000)
             try:
                 self.assertEqual(send(query), [score(query.shopper, p) for p in query.products])
             except RefusedError as error:
-                refusal = str(error)
-            return Outcome(sent - began, time.monotonic() - sent, refusal)
+                return str(error)
+            return None
 
-        with ThreadPoolExecutor(100) as pool:
+        def is_a_second_answered(halfway: Callable[[], None] = lambda: None) -> bool:
+            began, queries = time.monotonic(), int(1 / GAP)
             futures = []
-            for i in range(int(5 / GAP)):
-                time.sleep(max(0, began - 1 + i * GAP - time.monotonic()))
-                if i == int(1 / GAP):
-                    struck = pool.submit(fault, victim)
-                futures.append(pool.submit(one, senders[i % len(senders)]))
-            struck.result()
-            outcomes = [future.result(timeout=30) for future in futures]
-        self.assertEqual([o for o in outcomes if o.refusal and (o.sent < -2 * DEADLINE or o.sent > 3)], [])
-        return outcomes
+            with ThreadPoolExecutor(queries + 1) as pool:
+                for i in range(queries):
+                    time.sleep(max(0, began + i * GAP - time.monotonic()))
+                    if i == queries // 2:
+                        struck = pool.submit(halfway)
+                    futures.append(pool.submit(one, senders[i % len(senders)]))
+                struck.result()
+                refused = [refusal for future in futures if (refusal := future.result(timeout=30))]
+            refusals.extend(refused)
+            return not refused
+
+        wait_until(is_a_second_answered)
+        is_a_second_answered(halfway=partial(fault, self.scoring_dispatcher()))
+        wait_until(is_a_second_answered)
+        return refusals
 
 
 def each_client(addresses: dict[str, str]) -> list[Send]:
@@ -126,9 +122,8 @@ class Proxy(Failover):
             wait_until(lambda: is_ready(addresses["http"]))
             with triton_http.InferenceServerClient(addresses["http"]) as client:
                 self.assertEqual(client.get_model_metadata(MODEL)["versions"], ["1"])
-            outcomes = self.play(each_client(addresses), fault)
-        self.assertEqual([o for o in outcomes if o.took > 2 * DEADLINE], [])
-        for refusal in filter(None, (o.refusal for o in outcomes)):
+            refusals = self.play(each_client(addresses), fault)
+        for refusal in refusals:
             self.assertRegex(refusal, "(overloaded|deadline exceeded): query")
 
     def test_killed(self) -> None:
@@ -138,13 +133,7 @@ class Proxy(Failover):
         self.ride_out(self.freeze)
 
 
-class Balancer(Failover):
-    def expect_bounded(self, outcomes: list[Outcome]) -> None:
-        """A balancer only starts to give up after two deadlines."""
-        self.assertEqual([o for o in outcomes if o.took > 3 * DEADLINE], [])
-
-
-class HAProxy(Balancer):
+class HAProxy(Failover):
     @contextmanager
     def haproxy(self) -> Iterator[dict[str, str]]:
         addresses = {protocol: self.enterContext(free_address()) for protocol in ("http", "grpc")}
@@ -162,14 +151,14 @@ class HAProxy(Balancer):
 
     def test_killed(self) -> None:
         with self.haproxy() as addresses:
-            self.expect_bounded(self.play(each_client(addresses), self.kill))
+            self.play(each_client(addresses), self.kill)
 
     def test_frozen(self) -> None:
         with self.haproxy() as addresses:
-            self.expect_bounded(self.play(each_client(addresses), self.freeze))
+            self.play(each_client(addresses), self.freeze)
 
 
-class GRPCBalancing(Balancer):
+class GRPCBalancing(Failover):
     def sender(self) -> Send:
         target = "ipv4:" + ",".join(d["grpc"] for d in self.dispatchers)  # in production, a DNS name with these
         options = [
@@ -194,7 +183,7 @@ class GRPCBalancing(Balancer):
         return send
 
     def test_killed(self) -> None:
-        self.expect_bounded(self.play([self.sender()], self.kill))
+        self.play([self.sender()], self.kill)
 
     def test_frozen(self) -> None:
-        self.expect_bounded(self.play([self.sender()], self.freeze))
+        self.play([self.sender()], self.freeze)

@@ -13,8 +13,7 @@ import tritonclient.http as triton_http
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
 from server import Model, Tensors, serve, tensor
-from test_failover import wait_until
-from test_up import HERE, LARKSPUR, Cluster, larkspur, output
+from test_up import HERE, LARKSPUR, Cluster, larkspur, output, wait_until
 
 
 def dawdle(inputs: Tensors) -> Tensors:

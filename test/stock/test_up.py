@@ -6,8 +6,9 @@ import subprocess
 import time
 import unittest
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -19,6 +20,7 @@ from clients import CLIENTS, MODEL, SERVICE, Client, Query, RefusedError
 HERE = Path(__file__).parent
 LARKSPUR = str(HERE / "../../bin/larkspur")
 MASK = 2**64 - 1
+PATIENCE_SECONDS = 300  # for anything, on a starved host
 
 
 def embed(identifier: int, salt: int) -> list[int]:
@@ -35,13 +37,20 @@ def score(shopper: int, product: int) -> float:
     return sum(s * p for s, p in towers) / 4096
 
 
-def fresh(products: int = 3, timeout_us: int = 5_000_000) -> Query:
+def fresh(products: int = 3, timeout_us: int = 10_000_000) -> Query:
     draw = random.Random(products)
     return Query(uuid.uuid4().hex, draw.getrandbits(64), [draw.getrandbits(64) for _ in range(products)], timeout_us)
 
 
 def output(*command: str) -> str:
-    return subprocess.check_output(command, text=True, timeout=30)
+    return subprocess.check_output(command, text=True, timeout=PATIENCE_SECONDS)
+
+
+def wait_until(ready: Callable[[], bool]) -> None:
+    give_up = time.monotonic() + PATIENCE_SECONDS
+    while not ready():
+        assert time.monotonic() < give_up, "gave up waiting"
+        time.sleep(0.05)
 
 
 @contextmanager
@@ -114,7 +123,9 @@ class Serving(Cluster):
         for module, address in ((triton_http, "http"), (triton_grpc, "grpc")):
             as_json = {"as_json": True} if module is triton_grpc else {}
             with self.subTest(address), module.InferenceServerClient(self.first[address]) as client:
-                self.assertTrue(client.is_server_live() and client.is_server_ready() and client.is_model_ready(MODEL))
+                self.assertTrue(client.is_server_live())
+                wait_until(client.is_server_ready)  # which it isn't for a moment after a stall
+                wait_until(partial(client.is_model_ready, MODEL))
                 self.assertFalse(client.is_model_ready("other"))
                 self.assertEqual(client.get_server_metadata(**as_json)["name"], "larkspur")
                 self.assertEqual(client.get_model_metadata(MODEL, **as_json)["outputs"][0]["datatype"], "FP32")
@@ -127,7 +138,7 @@ class Serving(Cluster):
     def test_query_and_explain_commands(self) -> None:
         flags = ["--json", "--admin", ",".join(self.cluster["controllers"])]
         flags += ["--credentials", self.cluster["credentials"]]
-        result = json.loads(output(LARKSPUR, "query", *flags, "--deadline=5s", "--shopper=7", "8", "9"))
+        result = json.loads(output(LARKSPUR, "query", *flags, "--deadline=10s", "--shopper=7", "8", "9"))
         self.assertEqual(result["scores"], [score(7, 8), score(7, 9)])
         (explanation,) = json.loads(output(LARKSPUR, "explain", *flags, result["id"]))
         self.assertEqual((explanation["dispatcher"], explanation["products"]), (result["dispatcher"], 2))
@@ -150,15 +161,12 @@ class WithoutMachines(Cluster):
             # A new machine each time, since the dispatcher learns how slow it is.
             with self.subTest(client.__name__), larkspur(*worker) as machine:
                 self.wait_until_ready(True)
-                query = fresh(timeout_us=200_000)
+                query = fresh(timeout_us=2_000_000)
                 text = self.refusal(client, query)
                 machine.kill()
                 self.wait_until_ready(False)
                 self.expect(client, query, "deadline exceeded", text)
 
     def wait_until_ready(self, ready: bool) -> None:
-        give_up = time.monotonic() + 10
         with triton_http.InferenceServerClient(self.first["http"]) as client:
-            while client.is_server_ready() != ready:
-                self.assertLess(time.monotonic(), give_up)
-                time.sleep(0.02)
+            wait_until(lambda: client.is_server_ready() == ready)

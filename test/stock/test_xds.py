@@ -3,23 +3,31 @@
 import json
 import os
 import signal
-import sys
 import time
 import unittest
 import uuid
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import repeat, takewhile
 from unittest.mock import patch
 
 import tritonclient.grpc as triton_grpc
 from tritonclient.utils import InferenceServerException
 
-from clients import MODEL, triton_inputs
-from test_failover import child_named, wait_until
-from test_up import HERE, LARKSPUR, fresh, larkspur, output, score
+from clients import MODEL, Query, RefusedError, resend, triton_inputs
+from test_failover import child_named
+from test_up import HERE, LARKSPUR, fresh, larkspur, output, score, wait_until
 
 GAP = 0.01  # seconds between queries
+EACH_SECOND = round(1 / GAP)
 TIMEOUT = 0.2  # seconds: two of steered.yaml's deadlines
-PATIENT_TIMEOUT = 4  # seconds: no stall of the host fails such a call, but a frozen gateway still does
+PATIENT_TIMEOUT = 4.0  # seconds: a stall of the host seldom fails such a call, but a frozen gateway still does
+LONG_TIMEOUT = 20.0  # seconds: no stall does
+
+
+def has_ended(pid: int) -> bool:
+    return not os.path.exists(f"/proc/{pid}")
 
 
 class XDS(unittest.TestCase):
@@ -36,53 +44,64 @@ class XDS(unittest.TestCase):
         # The library reads the variable again for each new target.
         self.client = self.enterContext(triton_grpc.InferenceServerClient(f"xds:///{uuid.uuid4().hex}"))
 
-    def failures(self, seconds: float, first_timeout: float, later_timeout: float) -> list[tuple[float, str]]:
-        """Sends queries open-loop, checks every score, and returns when each query that failed was sent, and why.
+    def send(self, query: Query, timeout: float) -> list[float]:
+        inputs = triton_inputs(triton_grpc, query)
+        try:
+            result = self.client.infer(
+                MODEL, inputs, request_id=query.id, timeout=query.timeout_us, client_timeout=timeout
+            )
+        except InferenceServerException as error:
+            raise RefusedError(error.message()) from error
+        return list(result.as_numpy("scores").tolist())
 
-        The timeout changes after one second.
-        """
-        began = time.monotonic()
+    def failures(self, timeouts: Iterable[float]) -> list[tuple[float, str]]:
+        """Sends a query for each timeout, open-loop, and checks its scores. Returns each failure's timeout and text."""
 
-        def one() -> tuple[float, str] | None:
-            sent = time.monotonic() - began
-            timeout = first_timeout if sent < 1 else later_timeout
+        def one(timeout: float) -> tuple[float, str] | None:
             query = fresh(timeout_us=int(timeout / 2 * 1e6))
-            inputs = triton_inputs(triton_grpc, query)
             try:
-                result = self.client.infer(
-                    MODEL, inputs, request_id=query.id, timeout=query.timeout_us, client_timeout=timeout
-                )
-            except InferenceServerException as error:
-                return sent, error.message()
-            self.assertEqual(result.as_numpy("scores").tolist(), [score(query.shopper, p) for p in query.products])
+                scores = resend(lambda: self.send(query, timeout))
+            except RefusedError as refusal:
+                return timeout, str(refusal)
+            self.assertEqual(scores, [score(query.shopper, p) for p in query.products])
             return None
 
+        began, futures = time.monotonic(), []
         with ThreadPoolExecutor(100) as pool:
-            futures = []
-            for i in range(int(seconds / GAP)):
+            for i, timeout in enumerate(timeouts):
                 time.sleep(max(0, began + i * GAP - time.monotonic()))
-                futures.append(pool.submit(one))
-            return [failure for future in futures if (failure := future.result(timeout=30))]
+                futures.append(pool.submit(one, timeout))
+        return [failure for future in futures if (failure := future.result())]
 
-    def test_a_frozen_dispatcher_costs_its_share_for_under_a_second(self) -> None:
-        for index, pid in enumerate(self.pids):
-            wait_until(lambda: not self.failures(2, TIMEOUT, PATIENT_TIMEOUT))
+    def is_a_second_answered(self) -> bool:
+        return not self.failures([PATIENT_TIMEOUT] * EACH_SECOND)
+
+    def has_left(self) -> bool:
+        """A second of calls that fail quickly gives the library its cause. The calls after them must be answered."""
+        failures = self.failures([TIMEOUT] * EACH_SECOND + [PATIENT_TIMEOUT] * 2 * EACH_SECOND)
+        return all(timeout == TIMEOUT for timeout, _ in failures)
+
+    def test_a_frozen_dispatcher_is_left(self) -> None:
+        """The tests in virtual time judge how soon."""
+        for pid in self.pids:
+            wait_until(self.is_a_second_answered)
             os.kill(pid, signal.SIGSTOP)
             try:
-                failures = self.failures(3, TIMEOUT, PATIENT_TIMEOUT)
+                wait_until(self.has_left)
             finally:
                 os.kill(pid, signal.SIGCONT)
-            self.assertTrue(failures, "the frozen dispatcher had no share")
-            print(f"dispatcher {index}: {len(failures)} failed; the last was {failures[-1]}", file=sys.stderr)
-            self.assertLess(failures[-1][0], 1)
 
     def test_graceful_stops_lose_nothing(self) -> None:
-        wait_until(lambda: not self.failures(1, TIMEOUT, PATIENT_TIMEOUT))
-        with ThreadPoolExecutor(1) as pool:
-            failures = pool.submit(self.failures, 8, first_timeout=2, later_timeout=2)
+        def stop_in_turn() -> None:
             for pid in self.pids[:-1]:
                 time.sleep(0.5)
                 os.kill(pid, signal.SIGTERM)
-                time.sleep(3)
-            self.assertEqual(failures.result(), [])
-        self.assertEqual([pid for pid in self.pids if os.path.exists(f"/proc/{pid}")], self.pids[-1:])
+                wait_until(partial(has_ended, pid))
+            time.sleep(1)
+
+        wait_until(self.is_a_second_answered)
+        with ThreadPoolExecutor(1) as pool:
+            stops = pool.submit(stop_in_turn)
+            self.assertEqual(self.failures(takewhile(lambda _: not stops.done(), repeat(LONG_TIMEOUT))), [])
+            stops.result()
+        self.assertFalse(has_ended(self.pids[-1]))

@@ -13,43 +13,68 @@ import (
 	"time"
 
 	"larkspur/internal/control/admin"
+	tuned "larkspur/tools/internal/haproxy"
 )
+
+// usualLoad is the share of the servers' limit at which the search for a peer's rate starts.
+const usualLoad = 0.85
+
+// direct is no balancer: the callers call the only server, which may have a batcher of its own.
+type direct struct{ *rig }
+
+func (direct) String() string { return "direct calls" }
+func (direct) view() string   { return "" }
+func (direct) stop()          {}
+
+func (d direct) start(sizes *mix) (modelURL string, expected float64, err error) {
+	return d.machines[0].url, usualLoad * d.catalog.Types[0].Limit(d.Deadline, sizes.MeanSize()) / sizes.MeanSize(), nil
+}
 
 // haproxy balances by least connections, weighted by the speeds that were profiled. With a limit on a server's open
 // requests, the rest wait in one queue for all servers. Connections to the servers stay open.
 type haproxy struct {
 	*rig
 	maxconn int
+	// slowest is the least speed of the machines that it uses. A slow one may be late with every large query.
+	slowest float64
 	process *process
 }
 
 const haproxyConfig = `global
   maxconn 4096
   nbthread %d
+  tune.bufsize 262144
 defaults
   mode http
   timeout connect 5s
   timeout client 60s
   timeout server 60s
 listen model
-  bind %s
+  bind %s %s
   balance leastconn
   http-reuse always
 `
 
-func (h *haproxy) String() string { return fmt.Sprintf("HAProxy with maxconn %d", h.maxconn) }
+func (h *haproxy) String() string {
+	return fmt.Sprintf("HAProxy with maxconn %d on speeds from %v", h.maxconn, h.slowest)
+}
 
-func (h *haproxy) start(products int) (modelURL string, expected float64, err error) {
+func (h *haproxy) start(sizes *mix) (modelURL string, expected float64, err error) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", 0, err
 	}
 	_ = free.Close()
-	const usualLoad = 0.9 // of the servers' limit. It is only where the search starts.
-	config := fmt.Sprintf(haproxyConfig, len(h.balancerCores), free.Addr())
+	proto := ""
+	if h.byGRPC() {
+		proto = "proto h2"
+	}
+	config := fmt.Sprintf(haproxyConfig, len(h.balancerCores), free.Addr(), proto)
 	rates := make([]float64, len(h.machines))
 	for i, m := range h.machines {
-		rates[i] = 1 / h.catalog.Type(m.typeName).Curve.Time(products).Seconds()
+		if t := h.catalog.Type(m.typeName); h.Speeds[i] >= h.slowest {
+			rates[i] = float64(t.Slots) / sizes.meanTime(t).Seconds()
+		}
 		expected += usualLoad * rates[i]
 	}
 	var server *url.URL
@@ -58,12 +83,12 @@ func (h *haproxy) start(products int) (modelURL string, expected float64, err er
 		if err != nil {
 			return "", 0, err
 		}
-		config += fmt.Sprintf("  server m%d %s weight %.0f maxconn %d\n", i, server.Host, 100*rates[i]/slices.Max(rates), h.maxconn)
+		config += fmt.Sprintf("  server m%d %s weight %.0f maxconn %d %s\n", i, server.Host, 100*rates[i]/slices.Max(rates), h.maxconn, proto)
 	}
 	if err := os.WriteFile(h.path("haproxy.cfg"), []byte(config), 0o644); err != nil {
 		return "", 0, err
 	}
-	h.process = h.rig.start("haproxy", append(on(h.balancerCores...), "haproxy", "-db", "-f", h.path("haproxy.cfg"))...)
+	h.process = h.rig.start("haproxy", append(on(h.balancerCores...), "env", tuned.KeepHeap, "haproxy", "-db", "-f", h.path("haproxy.cfg"))...)
 	server.Host = free.Addr().String()
 	return server.String(), expected, nil
 }
@@ -73,7 +98,7 @@ func (*haproxy) view() string { return "" }
 func (h *haproxy) stop() { h.process.stop() }
 
 // larkspur is a cluster with one dispatcher, as HAProxy is one process. Its controllers and registrars share the balancer's
-// cores, and each worker shares its server's core.
+// cores, and each worker shares its server's unless it is kept apart.
 type larkspur struct {
 	*rig
 	up    *process
@@ -84,20 +109,24 @@ const settings = `name: leastconn
 catalog: catalog.yaml
 budget_usd_per_hour: 1000
 dispatchers: 1
-protocol: rest-binary
+protocol: %s
 pool: %s
-classes: [{name: ranking, share: 1, deadline: %v, sizes: [[%d, 1]]}]
+classes: [{name: ranking, share: 1, deadline: %v, sizes: %s}]
 `
 
 func (*larkspur) String() string { return "larkspur" }
 
-func (l *larkspur) start(products int) (modelURL string, rated float64, err error) {
+func (l *larkspur) start(sizes *mix) (modelURL string, rated float64, err error) {
 	pool, path := map[string]int{}, l.path("settings.yaml")
 	for _, m := range l.machines {
 		pool[m.typeName]++
 	}
 	counts, _ := json.Marshal(pool) // it holds only strings and integers
-	if err := os.WriteFile(path, fmt.Appendf(nil, settings, counts, l.Deadline, products), 0o644); err != nil {
+	protocol := "rest-binary"
+	if l.byGRPC() {
+		protocol = "grpc"
+	}
+	if err := os.WriteFile(path, fmt.Appendf(nil, settings, protocol, counts, l.Deadline, sizes.yaml), 0o644); err != nil {
 		return "", 0, err
 	}
 	var plan struct {
@@ -125,8 +154,11 @@ func (l *larkspur) start(products int) (modelURL string, rated float64, err erro
 	if err := l.awaitMachines(); err != nil {
 		return "", 0, err
 	}
-	first := l.machines[0].url
-	return "http://" + cluster.Dispatchers[0].HTTP + first[strings.LastIndex(first, "/v2/models/"):], plan.RatedQPS, nil
+	first, origin := l.machines[0].url, "http://"+cluster.Dispatchers[0].HTTP
+	if l.byGRPC() {
+		origin = "grpc://" + cluster.Dispatchers[0].GRPC
+	}
+	return origin + first[strings.LastIndex(first, "/v2/models/"):], plan.RatedQPS, nil
 }
 
 // awaitMachines waits until every worker has joined, as HAProxy has all its servers from the start.

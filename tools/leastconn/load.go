@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +18,8 @@ import (
 )
 
 const (
-	distinctQueries = 256
+	// Callers take turns on so many clients, since one gRPC connection has one writer.
+	clients = 8
 	// Each trial begins with warmUp at its rate that doesn't count. It opens connections, and fills the queues.
 	warmUp = time.Second
 	// settle is the wait after a balancer's first answer.
@@ -32,80 +32,51 @@ const (
 	missShare = 0.01
 )
 
-// query is a request's inputs, and the scores that the server gave when it was called directly.
-type query struct {
-	inputs []oip.Tensor
-	scores []byte
-}
-
-func drawQueries(modelURL string, products int, seed uint64) ([]query, error) {
-	client, err := modelclient.Open(modelURL)
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
-	ctx := context.Background()
-	metadata, err := client.Describe(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := client.Negotiate(ctx); err != nil {
-		return nil, err
-	}
-	if len(metadata.Inputs) != 1 || len(metadata.Inputs[0].Shape) != 2 {
-		return nil, errors.New("the model must declare one input, of shape [-1, F]")
-	}
-	in, random, queries := metadata.Inputs[0], rand.New(rand.NewPCG(seed, 0)), make([]query, distinctQueries)
-	for i := range queries {
-		features := oip.Tensor{Name: in.Name, Datatype: in.Datatype, Shape: []int64{int64(products), in.Shape[1]}}
-		precision, err := features.Precision()
-		if err != nil {
-			return nil, err
-		}
-		for range int64(products) * in.Shape[1] {
-			features.Raw = precision.Append(features.Raw, random.NormFloat64())
-		}
-		answer, err := client.Infer(ctx, &oip.Request{Inputs: []oip.Tensor{features}}, wire.Trace{})
-		if err != nil {
-			return nil, err
-		}
-		queries[i] = query{[]oip.Tensor{features}, answer.Outputs[0].Raw}
-	}
-	return queries, nil
-}
-
-// load sends Poisson arrivals, open-loop, by REST with raw tensors. Only the address differs between balancers.
+// load sends Poisson arrivals, open-loop, with raw tensors. Only the address differs between balancers.
 type load struct {
-	client   *modelclient.Client
-	queries  []query
-	deadline time.Duration
-	random   *rand.Rand
+	*options
+	clients []*modelclient.Client
+	queries []query
+	random  *rand.Rand
 }
 
 // newLoad returns once the balancer answers.
-func newLoad(modelURL string, queries []query, deadline time.Duration, seed uint64) (*load, error) {
-	client, err := modelclient.Open(modelURL)
-	if err != nil {
-		return nil, err
-	}
-	l := &load{client, queries, deadline, rand.New(rand.NewPCG(seed, 1))}
-	for giveUp := time.Now().Add(startPatience); time.Now().Before(giveUp); time.Sleep(settle / 20) {
-		_, err = client.Negotiate(context.Background())
+func newLoad(modelURL string, queries []query, o *options, seed uint64) (*load, error) {
+	l, giveUp := &load{options: o, queries: queries, random: rand.New(rand.NewPCG(seed, 1))}, time.Now().Add(startPatience)
+	for range clients {
+		client, err := modelclient.Open(modelURL)
 		if err != nil {
-			continue
+			return nil, err
 		}
-		_, err = l.ask(&queries[0])
-		if err == nil {
-			time.Sleep(settle)
-			return l, nil
+		l.clients = append(l.clients, client)
+		for err = l.greet(client); err != nil; err = l.greet(client) {
+			if time.Now().After(giveUp) {
+				return nil, err
+			}
+			time.Sleep(settle / 20)
 		}
 	}
-	return nil, err
+	time.Sleep(settle)
+	return l, nil
 }
 
-func (l *load) ask(q *query) (right bool, err error) {
-	answer, err := l.client.Infer(context.Background(), &oip.Request{Inputs: q.inputs, Timeout: l.deadline}, wire.Trace{})
-	return err == nil && len(answer.Outputs) == 1 && bytes.Equal(answer.Outputs[0].Raw, q.scores), err
+func (l *load) greet(client *modelclient.Client) error {
+	if _, err := client.Negotiate(context.Background()); err != nil {
+		return err
+	}
+	_, err := l.ask(client, &l.queries[0])
+	return err
+}
+
+func (l *load) close() {
+	for _, client := range l.clients {
+		client.Close()
+	}
+}
+
+func (l *load) ask(client *modelclient.Client, q *query) (right bool, err error) {
+	answer, err := client.Infer(context.Background(), &oip.Request{Inputs: q.inputs, Timeout: l.Deadline}, wire.Trace{})
+	return err == nil && len(answer.Outputs) == 1 && q.answeredBy(&answer.Outputs[0], l.Within), err
 }
 
 // trial is what became of the queries at one rate.
@@ -159,7 +130,7 @@ func (l *load) offer(rate float64, length time.Duration) (t trial) {
 		case err != nil:
 			t.failed++
 			t.causes[err.Error()[strings.LastIndex(err.Error(), ":")+1:]]++
-		case took > l.deadline:
+		case took > l.Deadline:
 			t.late++
 		}
 		t.times = append(t.times, took)
@@ -176,10 +147,11 @@ func (l *load) offer(rate float64, length time.Duration) (t trial) {
 				note(due, false, errors.New("too many are open"))
 				continue
 			}
+			client := l.clients[started%clients]
 			started++
 			callers.Go(func() {
 				for c, more := next, true; more; c, more = <-calls {
-					right, err := l.ask(c.query)
+					right, err := l.ask(client, c.query)
 					note(c.due, right, err)
 				}
 			})

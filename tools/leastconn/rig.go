@@ -22,7 +22,7 @@ import (
 	"larkspur/lab/proc"
 )
 
-// rig divides this host's cores: one for each machine, and of the rest, half for the balancer and half for the load.
+// rig divides this host's cores: some for each machine, and of the rest, half for the balancer and half for the load.
 type rig struct {
 	*options
 	machines      []*machine
@@ -32,7 +32,7 @@ type rig struct {
 
 type machine struct {
 	typeName       string
-	prefix         []string // of a command that runs on it
+	prefix         []string // of its worker's command
 	url            string
 	server, worker *process
 }
@@ -42,9 +42,9 @@ func newRig(o *options) (*rig, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := len(o.Speeds)
+	n := o.Cores * len(o.Speeds)
 	if len(cores) < n+2 {
-		return nil, fmt.Errorf("%d machines need %d cores, and this process has %d", n, n+2, len(cores))
+		return nil, fmt.Errorf("%d machines need %d cores, and this process has %d", len(o.Speeds), n+2, len(cores))
 	}
 	self, err := os.Executable()
 	err = cmp.Or(err, os.MkdirAll(o.Dir, 0o755))
@@ -54,12 +54,15 @@ func newRig(o *options) (*rig, error) {
 	loadFrom := (n + len(cores)) / 2
 	r := &rig{options: o, balancerCores: cores[n:loadFrom]}
 	for i, speed := range o.Speeds {
-		m := &machine{typeName: fmt.Sprintf("m%d-speed-%v", i, speed), prefix: on(cores[i])}
+		m := &machine{typeName: fmt.Sprintf("m%d-speed-%v", i, speed), prefix: on(cores[i*o.Cores:][:o.Cores]...)}
 		if speed < 1 {
 			r.start("steal", append(on(cores[i]), self, stealCommand, fmt.Sprint(1-speed))...)
 			m.prefix = append(m.prefix, "chrt", "--idle", "0")
 		}
 		m.server = r.start("server", slices.Concat(m.prefix, o.Server)...)
+		if o.Apart {
+			m.prefix = on(r.balancerCores...)
+		}
 		r.machines = append(r.machines, m)
 	}
 	for _, m := range r.machines {
@@ -81,21 +84,19 @@ func list(cores []int) string {
 
 func on(cores ...int) []string { return []string{"taskset", "--cpu-list", list(cores)} }
 
+func (r *rig) byGRPC() bool { return strings.HasPrefix(r.machines[0].url, "grpc") }
+
 func (r *rig) path(name string) string { return filepath.Join(r.Dir, name) }
 
-// profile measures every machine as a type of its own. They are all busy meanwhile, and for about as long, since cores that
-// share a cache or a physical core slow each other down.
+// profile measures every machine as a type of its own. They are all busy meanwhile, since cores that share a cache or a
+// physical core slow each other down. None has a knee.
 func (r *rig) profile() (err error) {
-	const repeats = 50 // on a whole core
 	var group errgroup.Group
 	path, profiles := r.path("catalog.yaml"), make([]catalog.Catalog, len(r.machines))
 	for i, m := range r.machines {
 		group.Go(func() error {
-			flags := []string{
-				r.Bin, "profile", m.url, "--type", m.typeName, "--usd-per-hour=0.05", "--soak=0", "--duty=1", "--slots=1", "--json",
-				fmt.Sprintf("--repeats=%.0f", repeats*r.Speeds[i]),
-			}
-			text, err := r.start("profile", slices.Concat(m.prefix, flags)...).output()
+			flags := []string{r.Bin, "profile", m.url, "--type", m.typeName, "--usd-per-hour=0.05", "--soak=0", "--duty=1", "--json"}
+			text, err := r.start("profile", slices.Concat(m.prefix, flags, r.Profile)...).output()
 			return cmp.Or(err, json.Unmarshal([]byte(text), &profiles[i]))
 		})
 	}
@@ -107,8 +108,8 @@ func (r *rig) profile() (err error) {
 		head, entry, _ := strings.Cut(profile.YAML(&c), "types:\n")
 		joined = cmp.Or(joined, head+"types:\n") + entry
 		curve := c.Types[0].Curve
-		fmt.Printf("%s: %v for 1 product, %v for %d, ±%.0f%%\n",
-			c.Name, curve.Time(1).Round(time.Microsecond), curve.Time(curve.Max()).Round(time.Microsecond), curve.Max(), 100*c.Types[0].SpeedSpread)
+		fmt.Printf("%s: %d slots, %v for 1 product, %v for %d, ±%.0f%%\n",
+			c.Name, c.Types[0].Slots, curve.Time(1).Round(time.Microsecond), curve.Time(curve.Max()).Round(time.Microsecond), curve.Max(), 100*c.Types[0].SpeedSpread)
 	}
 	if err := os.WriteFile(path, []byte(joined), 0o644); err != nil {
 		return err

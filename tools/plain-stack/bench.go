@@ -30,7 +30,7 @@ type benchCmd struct {
 	QPS         float64       `name:"qps" placeholder:"Q" help:"Offer this steady rate, whatever the scenario and the scale."`
 	Dispatchers int           `placeholder:"N" help:"Run this many HAProxy processes. Default: as many as the planner picks dispatchers."`
 	Generators  int           `placeholder:"N" help:"Run this many load generators. Default: as many as larkspur's bench would."`
-	Threads     int           `default:"2" placeholder:"N" help:"The threads of each HAProxy. Default: 2."`
+	Threads     int           `default:"3" placeholder:"N" help:"The threads of each HAProxy. Default: 3, about the cores that are planned for a dispatcher."`
 	ServiceTime time.Duration `default:"30ms" placeholder:"D" help:"How long a server takes for each call. Default: 30ms, about as long as larkspur's batches."`
 	From        time.Duration `placeholder:"D" help:"Also give the share in time and the latency from this time on."`
 	JSON        bool          `help:"Print the result as one JSON object, whose fields are named as a bench's are."`

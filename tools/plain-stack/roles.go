@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -24,6 +25,10 @@ import (
 
 // openCalls is about the most that a server or a connection has open at once: 30 ms of 68,000 queries a second.
 const openCalls = 2048
+
+// serverThreads leaves the kernel one of the four cores that a server is given. With a thread for each of its host's cores, a server
+// spent half as much again on waking them, and the stack had 55% in time in place of 93% (journal/beside-the-control.md).
+const serverThreads = 3
 
 // roleFlags are what an agent gives to a server or a balancer.
 type roleFlags struct {
@@ -58,6 +63,7 @@ type serverCmd struct {
 }
 
 func (c *serverCmd) Run(ctx context.Context) error {
+	runtime.GOMAXPROCS(min(serverThreads, runtime.GOMAXPROCS(0)))
 	var s scenario.Scenario
 	text, err := os.ReadFile(c.ScenarioJSON)
 	if err := cmp.Or(err, json.Unmarshal(text, &s)); err != nil {

@@ -13,11 +13,18 @@
 {{- $args := list
   (print "--controllers=" (include "larkspur.addresses" (list $ "controller" .Values.controller.replicas 7000)))
   "--listen=:7100" "--http=:8000" "--grpc=:8001" "--advertise=$(POD_IP)" "--zone=$(POD_ZONE)" }}
+{{- $values := deepCopy .Values.dispatcher }}
+{{- $log := $values.predictionLog | default dict }}
+{{- with $log.volume }}
+  {{- $args = concat $args (list "--prediction-log=/var/lib/larkspur/predictions" (print "--prediction-log-share=" ($log.share | default 0.01)) (print "--prediction-log-gb=" ($log.gb | default 10))) }}
+  {{- $_ := set $values "volumes" (append ($values.volumes | default list) (merge (dict "name" "prediction-log") .)) }}
+  {{- $_ := set $values "volumeMounts" (append ($values.volumeMounts | default list) (dict "name" "prediction-log" "mountPath" "/var/lib/larkspur")) }}
+{{- end }}
 {{- $ports := dict "nodes" 7100 "rest" 8000 "grpc" 8001 }}
 {{ include "larkspur.statefulSet" (list $ "dispatcher" (ternary 0 .Values.dispatcher.replicas .Values.dispatcher.autoscaled)) }}
   # Its machines return to it within this time.
   minReadySeconds: 3
-  {{- include "larkspur.pods" (dict "root" $ "role" "dispatcher" "values" .Values.dispatcher "args" $args "ports" $ports "grace" 180) | nindent 2 }}
+  {{- include "larkspur.pods" (dict "root" $ "role" "dispatcher" "values" $values "args" $args "ports" $ports "grace" 180) | nindent 2 }}
 ---
 {{ include "larkspur.disruptionBudget" (list $ "dispatcher") }}
 ---

@@ -1,8 +1,8 @@
 {{- if ne (toString (dig "replicas" 3 .Values.registrar)) "3" }}
   {{- fail "the chart always runs 3 registrars, and more would carry no more load, since each holds every ID: leave registrar.replicas out" }}
 {{- end }}
-{{- /* As `larkspur plan` has it: 64 MiB, and 110 KB for each ID a second. A demand that isn't a number counts as 0. */}}
-{{- $needed := mulf (float64 .Values.settings.demand_qps) 109715 | addf 67108864 }}
+{{- /* As `larkspur plan` has it: 64 MiB, and 38 KB for each ID a second. A demand that isn't a number counts as 0. */}}
+{{- $needed := mulf (float64 .Values.settings.demand_qps) 38401 | addf 67108864 }}
 {{- with dig "limits" "memory" "" (.Values.registrar.resources | default dict) }}
   {{- if lt (include "larkspur.bytes" . | float64) $needed }}
     {{- fail (printf "a registrar's memory limit of %v is under %dMi, which settings.demand_qps needs" . (max 128 (divf $needed 1048576 | ceil))) }}

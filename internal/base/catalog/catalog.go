@@ -71,6 +71,9 @@ type Type struct {
 	Burst       *Burst        `json:"burst,omitempty"`
 	// Learned says that Curve and QueryTime are a Correction's. Only planners and dispatchers see such a type, and no file has one.
 	Learned bool `json:"learned,omitempty"`
+	// Calls is set only for a simulated machine that is listed with more slots than it has. It takes in that many batches, and
+	// those that find no slot wait inside it, as in a server with fewer instances.
+	Calls int `json:"calls,omitempty"`
 	// MemoryGB is its room for models. With 0 it holds one version of one model, of any size.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
 	// Network is what it can receive for good. 0 means no limit.

@@ -19,7 +19,7 @@ type Correction struct {
 	QueryTime time.Duration `json:"query_time,omitempty"`
 	// Seen is the largest batch that it rests on. Past that its curve is a guess.
 	Seen int `json:"seen"`
-	// Light says that it was made under a load whose batches were far smaller than that.
+	// Light says that it only infers what a full load would take: the batches were far smaller than that, left slots idle, or waited for each other.
 	Light bool `json:"light,omitempty"`
 }
 

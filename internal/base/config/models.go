@@ -29,7 +29,13 @@ type Model struct {
 	Salt uint64 `json:"salt,omitempty"`
 	// Unnamed says that the model is open, and has its catalog's name only until a machine has run a real one.
 	Unnamed bool `json:"unnamed,omitempty"`
+	// HadOthers says that a real model has had a version that is no longer listed. Read it with TakesOthersInputs.
+	HadOthers bool `json:"had_others,omitempty"`
 }
+
+// TakesOthersInputs reports whether callers may send inputs that a version doesn't declare, which it then doesn't get. That never
+// ends once a model has had a second version, so no rollback or retirement makes a caller's queries invalid.
+func (m *Model) TakesOthersInputs() bool { return len(m.Versions) > 1 || m.HadOthers }
 
 // OpenModel returns a default model whose one version is open. With no name, it is Unnamed.
 func OpenModel(name string, c *catalog.Catalog) Model {
@@ -67,6 +73,12 @@ type ModelVersion struct {
 	Tag string `json:"tag,omitempty"`
 	// Dormant says that it has no machines, and needs none. It is kept for a rollback.
 	Dormant bool `json:"dormant,omitempty"`
+	// Shadow, if over 0, is the share of its model's queries that it gets a copy of. It is then Apart.
+	Shadow float64 `json:"shadow,omitempty"`
+	// Apart says that it is a shadow, or has had no weight since it was one. It answers only the queries that name it.
+	Apart bool `json:"apart,omitempty"`
+	// Unrated says that no version of its model is rated for any load, though other models are. Clients aren't sent it.
+	Unrated bool `json:"unrated,omitempty"`
 	// RatedPart is as in a Snapshot, for its machines. Clients aren't sent it.
 	RatedPart float64 `json:"rated_part,omitempty"`
 	// MemoryGB is its size on shared machines. Dispatchers only hand it back, and clients aren't sent it.
@@ -98,6 +110,8 @@ type VersionUsage struct {
 	Flawed  [tensor.NumFlaws]uint64 `json:"flawed,omitzero"`
 	// FlawedShare sums, over those queries, the share of each one's output values that had the flaw.
 	FlawedShare [tensor.NumFlaws]float64 `json:"flawed_share,omitzero"`
+	// Shadow counts the copies of other versions' queries. They are in none of the counts above.
+	Shadow ShadowUsage `json:"shadow,omitzero"`
 }
 
 // Add adds the counts of another.
@@ -108,6 +122,7 @@ func (u *VersionUsage) Add(other *VersionUsage) {
 	u.Diverted += other.Diverted
 	u.Latency.Add(other.Latency)
 	u.Scanned += other.Scanned
+	u.Shadow.Add(&other.Shadow)
 	for flaw, n := range other.Flawed {
 		u.Flawed[flaw] += n
 		u.FlawedShare[flaw] += other.FlawedShare[flaw]
@@ -120,17 +135,19 @@ type Routes struct {
 	Version uint64  `json:"version"`
 	Cluster string  `json:"cluster,omitempty"`
 	Models  []Model `json:"models"`
+	// Pipelines are as in a Snapshot.
+	Pipelines []Pipeline `json:"pipelines,omitempty"`
 }
 
 // Routes returns what clients are told of the snapshot's models.
 func (s *Snapshot) Routes() Routes {
-	r := Routes{Version: s.Version, Cluster: s.Cluster, Models: slices.Clone(s.Models)}
+	r := Routes{Version: s.Version, Cluster: s.Cluster, Models: slices.Clone(s.Models), Pipelines: s.Pipelines}
 	for i := range r.Models {
 		m := &r.Models[i]
 		m.Workload, m.Versions = nil, slices.Clone(m.Versions)
 		for j := range m.Versions {
 			m.Versions[j].RatedPart, m.Versions[j].MemoryGB, m.Versions[j].Configs = 0, 0, nil
-			m.Versions[j].Settings = wire.ModelSettings{}
+			m.Versions[j].Settings, m.Versions[j].Unrated = wire.ModelSettings{}, false
 		}
 	}
 	return r
@@ -158,6 +175,8 @@ func (r *Routes) RunBy(machine wire.Model) *Model {
 func (r *Routes) Answers(target uint64, m wire.Model) bool {
 	names, listed := []string{m.Name}, r.RunBy(m)
 	switch {
+	case slices.ContainsFunc(r.Pipelines, func(p Pipeline) bool { return target == p.Target() }):
+		return true // the dispatcher that runs it has checked each of its calls
 	case listed != nil:
 		names = append([]string{m.Name, listed.Name}, listed.Aliases...)
 		if listed == &r.Models[0] {
@@ -237,7 +256,7 @@ type Table[T any] struct {
 
 // choice has the versions that may score the queries with one target.
 type choice[T any] struct {
-	named    bool // the target names a version
+	named    bool // the target names a version or a pipeline
 	salt     uint64
 	versions []T
 	holders  *[WholeWeight]uint8 // the index in versions for each place; nil if there is only one
@@ -283,10 +302,15 @@ func NewTable[T any](r *Routes, of func(*Model, *ModelVersion) T) *Table[T] {
 			}
 		}
 	}
+	for i := range r.Pipelines { // its queries go to where their first stage is scored, and keep their target
+		if first := t.choices[wire.Target(r.Pipelines[i].Stages[0].Model, "")]; first != nil {
+			t.choices[r.Pipelines[i].Target()] = &choice[T]{named: true, salt: first.salt, versions: first.versions, holders: first.holders}
+		}
+	}
 	return t
 }
 
-// Named is what Find returns in place of a shopper's place, for a query that names its version.
+// Named is what Find returns in place of a shopper's place, for a query that names its version or a pipeline.
 const Named = -1
 
 // Find returns the version for a query's target and shopper, and the shopper's place. It is not ok if the cluster has no
@@ -296,8 +320,10 @@ func (t *Table[T]) Find(target, shopper uint64) (version T, place int, ok bool) 
 	switch {
 	case c == nil:
 		return version, 0, false
-	case c.named:
+	case c.named && c.holders == nil:
 		return c.versions[0], Named, true
+	case c.named:
+		return c.versions[c.holders[shoppers.Place(shopper, c.salt)]], Named, true
 	}
 	place = shoppers.Place(shopper, c.salt)
 	if c.holders == nil {

@@ -39,11 +39,10 @@ type Snapshot struct {
 	Tenants   Tenants `json:"tenants,omitempty"`
 	// RatedPart is the rating as a part of its machines' capacity, from 0 to 1. It is set only with Tenants.
 	RatedPart float64 `json:"rated_part,omitempty"`
-	// CarriedPart is the part of their present capacity that shared machines can be sent. RatedPart is less, since it also allows
-	// for what loading takes off that capacity.
-	CarriedPart float64 `json:"carried_part,omitempty"`
 	// Models is never empty. The first is the default one, and the one that Workload describes.
 	Models []Model `json:"models,omitempty"`
+	// Pipelines use the Models.
+	Pipelines []Pipeline `json:"pipelines,omitempty"`
 	// Draining names the machines that must get no more batches.
 	Draining []string `json:"draining,omitempty"`
 	// Returning names the rented machines that were draining, and are to serve again.

@@ -33,6 +33,8 @@ type Summary struct {
 	Lent     Lent           `json:"lent,omitzero"`
 	Tenants  []TenantUsage  `json:"tenants,omitempty"`
 	Versions []VersionUsage `json:"versions,omitempty"`
+	// Pipelines has those that were named. The counts above and below are of calls to models, of which a pipeline's query makes several.
+	Pipelines []PipelineUsage `json:"pipelines,omitempty"`
 	// Zones counts the queries that arrived, by their origin.
 	Zones []ZoneLoad `json:"zones,omitempty"`
 	// Places has, by model, the products offered at each shopper's place. It is sent while machines run several versions.
@@ -65,6 +67,8 @@ type Summary struct {
 	// Hedged counts the products that were sent a second time because a batch was overdue. Ejections counts machines.
 	Hedged    uint64 `json:"hedged,omitempty"`
 	Ejections uint64 `json:"ejections,omitempty"`
+	// Logged counts the rows of the prediction log.
+	Logged Logged `json:"logged,omitzero"`
 	// BatchLimit is the cell's concurrency limit: the share of its machines that may work now.
 	BatchLimit float64 `json:"call_limit,omitempty"`
 	// Busy is how near the process came to running out of CPU, from 0 to 1: see node.BusyMeter.

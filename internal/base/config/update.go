@@ -18,6 +18,7 @@ type Update struct {
 	Base      uint64                       `json:"base,omitempty"`
 	Types     catalog.Changes              `json:"type_changes,omitzero"`
 	Listed    delta.List[Model]            `json:"model_changes,omitzero"` // without their workloads
+	Piped     delta.List[Pipeline]         `json:"pipeline_changes,omitzero"`
 	Workloads delta.Map[*catalog.Workload] `json:"workload_changes,omitzero"`
 	Layouts   delta.Map[Layout]            `json:"layout_changes,omitzero"`
 }
@@ -30,9 +31,9 @@ func (s *Snapshot) Since(base *Snapshot) *Update {
 	u := &Update{
 		Snapshot: *s, Base: base.Version, Types: catalog.Compare(base.Catalog.Types, s.Catalog.Types),
 		Listed: delta.OfLists(was, is, modelName), Workloads: delta.OfMaps(wasWorkloads, isWorkloads),
-		Layouts: delta.OfMaps(base.Membership.Layouts, s.Membership.Layouts),
+		Layouts: delta.OfMaps(base.Membership.Layouts, s.Membership.Layouts), Piped: delta.OfLists(base.Pipelines, s.Pipelines, pipelineName),
 	}
-	u.Catalog.Types, u.Models, u.Membership.Layouts = nil, nil, nil
+	u.Catalog.Types, u.Models, u.Pipelines, u.Membership.Layouts = nil, nil, nil, nil
 	return u
 }
 
@@ -46,6 +47,7 @@ func (u *Update) Apply(base *Snapshot) (*Snapshot, error) {
 	}
 	s := u.Snapshot
 	s.Catalog.Types, s.Membership.Layouts = u.Types.Apply(base.Catalog.Types), u.Layouts.Apply(base.Membership.Layouts)
+	s.Pipelines = u.Piped.Apply(base.Pipelines, pipelineName)
 	models, workloads := withoutWorkloads(base.Models)
 	s.Models, workloads = u.Listed.Apply(models, modelName), u.Workloads.Apply(workloads)
 	for i := range s.Models {
@@ -55,6 +57,8 @@ func (u *Update) Apply(base *Snapshot) (*Snapshot, error) {
 }
 
 func modelName(m *Model) string { return m.Name }
+
+func pipelineName(p *Pipeline) string { return p.Name }
 
 // withoutWorkloads takes out the largest part of each model, which many have in common, and which stays while its weights move.
 func withoutWorkloads(models []Model) ([]Model, map[string]*catalog.Workload) {

@@ -103,7 +103,7 @@ func lock(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := lockFile(f); err != nil {
+	if err := Lock(f); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil

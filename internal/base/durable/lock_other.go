@@ -7,5 +7,5 @@ import (
 	"os"
 )
 
-// lockFile always fails. Only the Go client runs on these systems, and it keeps no files.
-func lockFile(*os.File) error { return errors.ErrUnsupported }
+// Lock always fails. Only the Go client runs on these systems, and it keeps no files.
+func Lock(*os.File) error { return errors.ErrUnsupported }

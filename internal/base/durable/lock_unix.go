@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lockFile keeps other processes from locking f until it is closed.
-func lockFile(f *os.File) error {
+// Lock keeps other processes from locking f until it is closed.
+func Lock(f *os.File) error {
 	err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return fmt.Errorf("%s is %w by another process", f.Name(), ErrInUse)

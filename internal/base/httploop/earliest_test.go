@@ -195,7 +195,7 @@ func TestASilentHTTP1ClientKeepsItsConnectionForTheLimit(t *testing.T) {
 // On a close, curl would send the request again, and it would pass for new.
 func TestARequestThatWaitedOutOurPauseIsReadThoughItsConnectionHasExpired(t *testing.T) {
 	t.Parallel()
-	const limit, pause = 400 * time.Millisecond, time.Second
+	const limit, pause = 2 * time.Second, 5 * time.Second
 	e := startWith(t, false, time.Minute, limit)
 	conn := e.dial(t)
 	await(t, "connections are open", &e.conns, 1)

@@ -59,6 +59,14 @@ func (x *ending) Left() {
 	}
 }
 
+// Reuse says that nothing refers to the exchange any more. Only Receiver.Done may call it.
+func (x *Exchange) Reuse() {
+	// The parser may be in the middle of a frame of one that hasn't been received.
+	if h, ok := x.conn.protocol.(*http2Conn); ok && x.received && !x.blocked && h.lone != x {
+		h.server.spareExchanges.Put(x)
+	}
+}
+
 // open reports whether the receiver should hear of the body.
 func (x *Exchange) open() bool { return !x.answered && !x.declined && x.receiver != nil }
 

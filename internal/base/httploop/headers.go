@@ -5,41 +5,67 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 )
 
 // maxBlockFactor times Limits.HeaderBytes is the most that the frames of one block may take. A smaller excess ends only its stream.
 const maxBlockFactor = 4
 
-var pseudoHeaders = []string{":method", ":scheme", ":path", ":authority"}
-
 // block is a request's headers, or its trailers. A server decodes every one into the same block. HTTP/2's Framer could
 // decode them, but would allocate a kilobyte for each, which was a third of a refusal's cost.
 type block struct {
 	fields []Field
 	room   int // bytes; it is negative if fields have been left out
+	form
 }
 
-func (b *block) add(f Field) {
-	b.room -= int(f.Size())
-	if b.room >= 0 {
-		b.fields = append(b.fields, f)
+// form is what the fields of an HTTP/2 block have shown so far.
+type form struct {
+	length      int64 // of the body, or -1
+	seen, given uint8 // a bit for each of pseudoHeaders that has come, and for each that isn't empty
+	hasPseudo   bool  // so it is no trailers
+	hasRegular  bool
+	malformed   bool
+}
+
+func (b *block) add(f *classed) {
+	b.room -= f.size()
+	if b.room < 0 {
+		return
+	}
+	b.fields = append(b.fields, Field{Name: f.name, Value: f.value})
+	switch f.class {
+	case regular:
+		b.hasRegular = true
+	case contentLength:
+		n, err := strconv.ParseUint(f.value, 10, 63)
+		b.malformed = b.malformed || err != nil || b.length >= 0
+		b.length, b.hasRegular = int64(n), true
+	case forbidden:
+		b.malformed = true
+	case unknownPseudo:
+		b.hasPseudo, b.malformed = true, true
+	default:
+		bit := uint8(1) << f.class
+		b.malformed = b.malformed || b.hasRegular || b.seen&bit != 0
+		b.hasPseudo, b.seen = true, b.seen|bit
+		if f.value != "" {
+			b.given |= bit
+		}
 	}
 }
 
 // readBlock decodes the block that a frame begins, which may wait for more frames.
-func (h *http2Conn) readBlock(f *http2.HeadersFrame) (*block, error) {
-	encoded, limit := f.HeaderBlockFragment(), h.server.limits.HeaderBytes
-	if !f.HeadersEnded() {
+func (h *http2Conn) readBlock(encoded []byte, ended bool) (*block, error) {
+	limit := h.server.limits.HeaderBytes
+	if !ended {
 		encoded, h.due = slices.Clone(encoded), h.server.now+h.server.limits.Transfer
 		defer func() { h.gathering, h.due = false, 0 }()
 	}
 	const frameHeaderBytes = 9
-	for ended, taken := f.HeadersEnded(), len(encoded); !ended; {
+	for taken := len(encoded); !ended; {
 		h.gathering = taken > lightBytes
 		header, err := h.framer.ReadFrameHeader()
 		if err != nil {
@@ -57,58 +83,18 @@ func (h *http2Conn) readBlock(f *http2.HeadersFrame) (*block, error) {
 		encoded, ended = append(encoded, next.HeaderBlockFragment()...), next.HeadersEnded()
 	}
 	b := &h.server.block
-	b.fields, b.room = b.fields[:0], limit
-	if _, err := h.decoder.Write(encoded); err != nil || h.decoder.Close() != nil {
+	b.fields, b.room, b.form = b.fields[:0], limit, form{length: -1}
+	if !h.table.decode(encoded, limit, b) {
 		return nil, http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	h.work += time.Duration(len(encoded)+limit-max(b.room, 0)) * headerByteWork
 	return b, nil
 }
 
-// isTrailers reports whether the block has no pseudo-header.
-func (b *block) isTrailers() bool { return !slices.ContainsFunc(b.fields, Field.IsPseudo) }
-
 // check reports whether the block is well formed, and returns the body's declared length, or -1.
 func (b *block) check() (length int64, ok bool) {
 	const needed = 0b111 // the first three pseudoHeaders
-	length = -1
-	regular, seen, given := false, 0, 0
-	for _, f := range b.fields {
-		if !httpguts.ValidHeaderFieldValue(f.Value) {
-			return 0, false
-		}
-		if f.IsPseudo() {
-			i := slices.Index(pseudoHeaders, f.Name)
-			if regular || i < 0 || seen&(1<<i) != 0 {
-				return 0, false
-			}
-			seen |= 1 << i
-			if f.Value != "" {
-				given |= 1 << i
-			}
-			continue
-		}
-		regular = true
-		switch f.Name {
-		case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
-			return 0, false
-		case "te":
-			if f.Value != "trailers" {
-				return 0, false
-			}
-		case "content-length":
-			n, err := strconv.ParseUint(f.Value, 10, 63)
-			if err != nil || length >= 0 {
-				return 0, false
-			}
-			length = int64(n)
-		default:
-			if !httpguts.ValidHeaderFieldName(f.Name) || f.Name != strings.ToLower(f.Name) {
-				return 0, false
-			}
-		}
-	}
-	return length, seen == 0 || given&needed == needed
+	return b.length, !b.malformed && (b.seen == 0 || b.given&needed == needed)
 }
 
 // indexed is a block of an answer whose fields were all in HPACK's tables. Until those change, the same fields have the same

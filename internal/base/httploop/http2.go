@@ -27,7 +27,7 @@ type http2Conn struct {
 	*Conn
 	framer  *http2.Framer
 	encoder *hpack.Encoder
-	decoder *hpack.Decoder
+	table   headerTable
 	indexed []indexed
 
 	streams map[uint32]*Exchange
@@ -67,8 +67,7 @@ func newHTTP2(c *Conn) *http2Conn {
 	h.mostFirstRoom, h.known.free = h.firstRoom, int64(limits.Streams)
 	h.resume = c.server.loop.NewTimer(h.sendBlocked)
 	h.encoder = hpack.NewEncoder(&c.server.head)
-	h.decoder = hpack.NewDecoder(tableBytes, c.server.block.add)
-	h.decoder.SetMaxStringLength(limits.HeaderBytes)
+	h.table.most = tableBytes
 	h.framer.SetMaxReadFrameSize(maxDataBytes)
 	h.framer.SetReuseFrames()
 	c.due = c.server.now + limits.Transfer
@@ -167,11 +166,20 @@ func (h *http2Conn) read(header http2.FrameHeader) error {
 	if header.Type == http2.FrameData {
 		return h.data(header)
 	}
+	if h.isUsualHeaders(header) {
+		return h.headers(header, h.take(int64(header.Length)), false)
+	}
 	frame, err := h.readWhole(header)
 	if err != nil {
 		return err
 	}
 	return h.frame(frame)
+}
+
+// isUsualHeaders reports whether a frame is a whole block and nothing else, and has all come. The Framer would copy it, and leave garbage.
+func (h *http2Conn) isUsualHeaders(header http2.FrameHeader) bool {
+	plain := header.Type == http2.FrameHeaders && header.Flags&^http2.FlagHeadersEndStream == http2.FlagHeadersEndHeaders
+	return plain && header.StreamID != 0 && int(header.Length) <= min(len(h.in), frameBytes)
 }
 
 // readWhole gathers a frame other than DATA. A Framer keeps its largest buffer, so a large frame gets a Framer of its own.
@@ -211,7 +219,7 @@ func streamError(id uint32, code http2.ErrCode) error {
 func (h *http2Conn) frame(frame http2.Frame) error {
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
-		return h.headers(f)
+		return h.headers(f.FrameHeader, f.HeaderBlockFragment(), f.HasPriority() && f.Priority.StreamDep == f.StreamID)
 	case *http2.WindowUpdateFrame:
 		return h.widen(f)
 	case *http2.SettingsFrame:
@@ -305,14 +313,15 @@ func (h *http2Conn) widen(f *http2.WindowUpdateFrame) error {
 	return err
 }
 
-func (h *http2Conn) headers(f *http2.HeadersFrame) error {
-	id, last, circular := f.StreamID, f.StreamEnded(), f.HasPriority() && f.Priority.StreamDep == f.StreamID
+// headers takes a HEADERS frame, and its part of the block. It is circular if its stream depends on itself.
+func (h *http2Conn) headers(f http2.FrameHeader, fragment []byte, circular bool) error {
+	id, last := f.StreamID, f.Flags.Has(http2.FlagHeadersEndStream)
 	h.brought.requests++
-	b, err := h.readBlock(f)
+	b, err := h.readBlock(fragment, f.Flags.Has(http2.FlagHeadersEndHeaders))
 	if err != nil {
 		return err
 	}
-	trailers := b.isTrailers()
+	trailers := !b.hasPseudo
 	length, ok := b.check()
 	switch x := h.streams[id]; {
 	case x != nil && x.received:
@@ -333,7 +342,8 @@ func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 		return streamError(id, http2.ErrCodeRefusedStream)
 	}
 	h.endLone()
-	x := &Exchange{conn: h.Conn, length: length, stream: stream{id: id}, inflow: h.newInflow(!last)}
+	x := h.server.spareExchanges.Get()
+	x.conn, x.length, x.id, x.inflow = h.Conn, length, id, h.newInflow(!last)
 	h.streams[id], h.lastID, h.used = x, id, h.server.now
 	x.queuedSince = h.queuedSince()
 	x.Expect(true)

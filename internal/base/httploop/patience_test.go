@@ -95,20 +95,19 @@ func TestAnIdleHTTP2ConnectionStillTakesARequestThatWasOnItsWay(t *testing.T) {
 
 // unacknowledged returns a connection whose client is cut off from its answer.
 func unacknowledged(t *testing.T, unattended time.Duration) (e *echo, conn *net.TCPConn, heal func()) {
-	e = startWith(t, false, time.Second/2, time.Second)
+	e = startWith(t, false, 3*time.Second/2, 3*time.Second)
 	e.unattended.Store(int64(unattended))
 	conn = e.dial(t)
 	heal = cutOff(t, conn)
 	_, _ = io.WriteString(conn, request("/slow", "first"))
-	await(t, "exchanges are open", &e.open, 1)
-	await(t, "exchanges are open", &e.open, 0)
+	await(t, "exchanges have ended", &e.ended, 1)
 	return e, conn, heal
 }
 
 func TestAnUnacknowledgedAnswerOutlastsAPartitionOnlyWhileTheServerRuns(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	const unattended = 3 * time.Second
+	const unattended = 9 * time.Second // the server looks only once a second, and its host may stall
 	for name, runs := range map[string]bool{"it runs": true, "it stands still": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -146,7 +145,7 @@ func TestAFewFullHTTP2ConnectionsAreKeptWithoutTheirExchanges(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	const conns, kept, frameBytes = 40, 32, 16 << 10
-	e := start(t, true, time.Second)
+	e := start(t, true, 3*time.Second)
 	e.socketBytes.Store(frameBytes)
 	var clients []*pinged
 	for range conns {

@@ -3,7 +3,7 @@
 //
 // net/http and grpc-go hand each request from thread to thread several times, and those wake-ups cost more than the
 // request does. Here one goroutine reads every ready socket, and writes each at most once in a turn. The bytes are still
-// parsed by the libraries, but for the usual HTTP/1.1 head: http.ReadRequest, and x/net's HTTP/2 Framer and HPACK. This package has the connections'
+// parsed by the libraries, but for the usual HTTP/1.1 head and HPACK's table: http.ReadRequest, and x/net's HTTP/2 Framer. This package has the connections'
 // states, flow control and timeouts. journal/stock-path.md compares the two designs.
 //
 // Everything in it belongs to the loop's goroutine.
@@ -16,6 +16,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/sets"
+	"larkspur/internal/base/spares"
 )
 
 // sweepEvery is how often timeouts are checked, and so how late they may be.
@@ -65,11 +66,13 @@ type Server struct {
 	arrears    arrears
 	warnedUsed time.Duration // when an HTTP/1.1 connection that Warn has warned was last used
 
-	block block
+	block          block
+	spareExchanges spares.List[Exchange]
 
-	date string // for the Date header
-	head bytes.Buffer
-	body [32 << 10]byte // a piece of an HTTP/1.1 body
+	date  string // for the Date header
+	head  bytes.Buffer
+	frame []byte         // of HTTP/2, as it is written
+	body  [32 << 10]byte // a piece of an HTTP/1.1 body
 }
 
 // pause is the last time that the loop has missed its sweeps for slowSpan.

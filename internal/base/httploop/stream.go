@@ -135,15 +135,27 @@ func (x *Exchange) endNow(trailers []Field) {
 func (x *Exchange) sendHeaders(fields []Field, last bool) {
 	h := x.http2()
 	block := h.encode(fields)
-	fragment := block.Next(frameBytes)
-	_ = h.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: x.id, BlockFragment: fragment, EndStream: last, EndHeaders: block.Len() == 0})
-	for block.Len() > 0 {
-		fragment = block.Next(frameBytes)
-		_ = h.framer.WriteContinuation(x.id, block.Len() == 0, fragment)
+	kind, flags := http2.FrameHeaders, http2.Flags(0)
+	if last {
+		flags = http2.FlagHeadersEndStream
+	}
+	for ended := false; !ended; kind, flags = http2.FrameContinuation, 0 {
+		fragment := block.Next(frameBytes)
+		ended = block.Len() == 0
+		if ended {
+			flags |= http2.FlagHeadersEndHeaders
+		}
+		h.server.frame = append(x.appendFrameHeader(h.server.frame[:0], kind, flags, len(fragment)), fragment...)
+		_, _ = h.Write(h.server.frame)
 	}
 }
 
-// send writes as much of a piece as the windows and maxUnsent allow. The Framer would copy it, so it is framed here.
+// appendFrameHeader is for the frames of every answer. The Framer would check them, and copy them once more.
+func (x *Exchange) appendFrameHeader(b []byte, kind http2.FrameType, flags http2.Flags, size int) []byte {
+	return binary.BigEndian.AppendUint32(append(b, byte(size>>16), byte(size>>8), byte(size), byte(kind), byte(flags)), x.id)
+}
+
+// send writes as much of a piece as the windows and maxUnsent allow.
 func (x *Exchange) send(p *piece) {
 	for h := x.http2(); p.advance(); {
 		n := min(int64(len(p.data)), h.largestFrame, h.sendWindow, h.streamWindow+x.credit)
@@ -151,8 +163,8 @@ func (x *Exchange) send(p *piece) {
 			return
 		}
 		x.moved, h.sentAt, p.started = h.server.now, h.server.now, true
-		header := append(h.server.head.AvailableBuffer(), byte(n>>16), byte(n>>8), byte(n), byte(http2.FrameData), 0)
-		_, _ = h.Write(binary.BigEndian.AppendUint32(header, x.id))
+		h.server.frame = x.appendFrameHeader(h.server.frame[:0], http2.FrameData, 0, int(n))
+		_, _ = h.Write(h.server.frame)
 		h.writeFrom(p.buffer, p.data[:n])
 		p.data, h.sendWindow, x.credit = p.data[n:], h.sendWindow-n, x.credit-n
 	}

@@ -12,6 +12,10 @@ const (
 	bytesPerHelper, leastChore = turns.BytesPerHelper, turns.LeastChore
 	// tlsWeight is how many bytes in the clear cost as much as one under TLS.
 	tlsWeight = 2
+	// writeCost is the least that a write costs, in bytes.
+	writeCost = 16 << 10
+	// A strained loop wakes its first helper for firstHelperCost, which is a few small writes.
+	firstHelperCost = 4 * writeCost
 )
 
 // chore is the reading or the writing of one connection. It calls no handler.
@@ -24,7 +28,8 @@ type chore struct {
 	lent bool // only the loop changes it
 
 	stage stage
-	cost  int // of the work that nobody has begun
+	cost  int    // of the work that nobody has begun
+	round uint64 // the crew's, when it last began to wait
 }
 
 // outcome is what one call of a chore has left to do.
@@ -52,9 +57,10 @@ func costOf(k *link, bytes int) int {
 // crew does a loop's chores on the process's other cores. Helpers start only when enough work waits, and end when none does.
 // The loop does chores too, when it needs one or has nothing else to do. So it never depends on a helper getting a core.
 type crew struct {
-	cores int       // that the process could use at the start of this turn
-	wake  func()    // wakes the loop
-	own   workspace // for the chores that the loop does, which may be in the middle of another connection's read
+	cores    int       // that the process could use at the start of this turn
+	strained bool      // as the loop's turns.Strain last said
+	wake     func()    // wakes the loop
+	own      workspace // for the chores that the loop does, which may be in the middle of another connection's read
 	// spared is as takeSpared returns it.
 	spared time.Duration
 	// helped is as in Stats.
@@ -66,7 +72,8 @@ type crew struct {
 	finished sync.Cond  // a helper has returned from a chore
 	queue    []*chore   // from next on. It may also list chores that the loop has taken out of turn
 	next     int
-	backlog  int // the sum of the chores' costs
+	round    uint64 // counts the calls of catchUp
+	backlog  int    // the sum of the chores' costs
 	// undone counts the chores that wait or have been begun, and helpers the goroutines at work on them.
 	undone  int
 	helpers int
@@ -82,16 +89,35 @@ func (c *crew) lend(ch *chore, cost int, awaited bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if ch.stage == done {
-		ch.stage, c.queue = waiting, append(c.queue, ch)
+		c.enqueue(ch)
 		c.undone++
 	}
 	ch.cost += cost
 	c.backlog += cost
-	wanted := min(c.cores-1, c.undone, c.helpers+1, c.backlog/bytesPerHelper)
+	worth := c.backlog / bytesPerHelper
+	if c.strained && c.backlog >= firstHelperCost {
+		worth = max(worth, 1)
+	}
+	wanted := min(c.cores-1, c.undone, c.helpers+1, worth)
 	if wanted > c.helpers && (wanted < c.undone || !awaited) {
 		c.helpers++
 		c.running.Go(c.work)
 	}
+}
+
+func (c *crew) enqueue(ch *chore) {
+	ch.stage, ch.round, c.queue = waiting, c.round, append(c.queue, ch)
+}
+
+// catchUp does the chores that have waited since before its last call. Their helpers may have no core. More of them would then save
+// nothing, so this time counts as the loop's own.
+func (c *crew) catchUp() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for ch := c.first(); ch != nil && ch.round < c.round; ch = c.first() {
+		c.run(ch, &c.own)
+	}
+	c.round++
 }
 
 // work is a helper's life.
@@ -138,7 +164,7 @@ func (c *crew) run(ch *chore, space *workspace) {
 	ch.cost += left.cost
 	c.backlog += left.cost
 	if ch.cost > 0 {
-		ch.stage, c.queue = waiting, append(c.queue, ch)
+		c.enqueue(ch)
 		return
 	}
 	ch.stage = done

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -161,4 +162,51 @@ func awaitDelivery(l testLoop, conns []node.Conn) {
 			}
 		})
 	}
+}
+
+// The relay's turns are kept long, as a full dispatcher's are. Its helpers then write even the smallest frames.
+func TestAStrainedLoopsSmallFramesLeaveWholeAndInOrder(t *testing.T) {
+	const conns, helpedEnough = 24, 200
+	inClearAndUnderTLS(t, func(t *testing.T, server, client netloop.Options) {
+		relay, peers := start(t, node.Dispatcher, server), start(t, node.Worker, client)
+		var enough atomic.Bool
+		addr := relay.listen(t, frames(func(c node.Conn, kind byte, body []byte) {
+			forward(c, c, kind, body)
+			node.Flush(c)
+			enough.Store(relay.Stats().Helped >= helpedEnough)
+		}))
+		relay.do(func() {
+			var again node.Timer
+			again = relay.NewTimer(func() {
+				time.Sleep(2 * time.Millisecond)
+				again.Set(0)
+			})
+			again.Set(0)
+		})
+		finished, heard := make(chan struct{}, conns), map[byte]int{}
+		peers.do(func() {
+			for kind := range byte(conns) {
+				const underWay = 3
+				sent := underWay
+				c := peers.Dial(addr, node.Dispatcher, frames(func(c node.Conn, kind byte, body []byte) {
+					if offset, intact := readNoise(body); !intact || offset != heard[kind] {
+						t.Errorf("frame %d of connection %d came as frame %d, and intact is %v", heard[kind], kind, offset, intact)
+					}
+					heard[kind]++
+					if !enough.Load() {
+						sendNoise(c, kind, sent, sent%900)
+						sent++
+					} else if heard[kind] == sent {
+						finished <- struct{}{}
+					}
+				}))
+				for i := range underWay {
+					sendNoise(c, kind+1, i, i)
+				}
+			}
+		})
+		for range conns {
+			next(t, finished)
+		}
+	})
 }

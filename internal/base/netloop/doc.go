@@ -16,7 +16,8 @@
 //
 // Small frames cost one read and one write for each ready connection in a turn, on the loop's goroutine. Large ones
 // land in buffers of their own and leave by reference, and the loop shares their reads, writes and TLS with its crew,
-// on the process's other cores (crew.go). Dials and handshakes run on goroutines of their own, which hand the finished
+// on the process's other cores (crew.go). A dispatcher's loop that is short of time gives the crew its small writes too
+// (turns.Strain). Dials and handshakes run on goroutines of their own, which hand the finished
 // socket to the loop (connect.go, link.go).
 //
 // journal/transport.md has the designs that were tried.

@@ -104,6 +104,7 @@ type Loop struct {
 	dozers []*conn           // those that have ever dozed
 	stats  Stats
 	space  workspace // for the reads and writes that aren't chores
+	strain turns.Strain
 	crew   crew
 	walker frame.Walker
 	// unfinished counts the bytes of the frames that have only begun to arrive. See partial.go.
@@ -277,6 +278,10 @@ func (l *Loop) turn(polled time.Duration, events []unix.EpollEvent) (began time.
 	l.polled = polled
 	ended := l.Now()
 	inTurns := l.inTurns.Add(int64(ended - l.crew.takeSpared()))
+	if l.opts.Self.Role == node.Dispatcher {
+		l.strain.Review(ended, time.Duration(inTurns), l.crew.cores)
+		l.crew.strained = l.strain.On()
+	}
 	if l.meter != nil {
 		l.meter.Turn(ended, time.Duration(inTurns), &l.stats)
 	}

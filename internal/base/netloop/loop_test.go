@@ -325,7 +325,8 @@ func TestBadPeersAreDisconnected(t *testing.T) {
 	const preface = "larkspur" + string(rune(netloop.Version)) + "\x00"
 	const greeting = preface + "\x11\x00\x00\x00\x00" + `{"role":"client"}`
 	heard := newProbe()
-	addr := start(t, node.Dispatcher, netloop.Options{HandshakeTimeout: 500 * time.Millisecond}).listen(t, heard)
+	patient := start(t, node.Dispatcher, netloop.Options{HandshakeTimeout: time.Hour}).listen(t, heard)
+	hasty := start(t, node.Dispatcher, netloop.Options{HandshakeTimeout: 500 * time.Millisecond}).listen(t, heard)
 	for name, text := range map[string]string{
 		"silent":          "",
 		"HTTP":            "GET / HTTP/1.1\r\n\r\n",
@@ -333,6 +334,10 @@ func TestBadPeersAreDisconnected(t *testing.T) {
 		"huge hello":      preface + "\xff\xff\xff\xff\x00",
 		"huge frame":      greeting + "\xff\xff\xff\xff\x01",
 	} {
+		addr := patient
+		if text == "" {
+			addr = hasty
+		}
 		socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
 		if err != nil {
 			t.Fatal(err)

@@ -5,6 +5,9 @@ import "time"
 // Pace implements node.Pacer.
 func (l *Loop) Pace(least time.Duration) { l.pace = least }
 
+// Carry counts bytes that the role moves on sockets of its own towards the load that sets the pace.
+func (l *Loop) Carry(bytes int) { l.load.Bytes += bytes }
+
 // Hurry has the next turn begin without waiting for the pace. It is for a role that has put work off to keep a turn short.
 func (l *Loop) Hurry() { l.hurried = true }
 

@@ -26,9 +26,10 @@ type readyConn struct {
 // readAll serves a turn's events. The crew begins on the connections that bring large frames, while the loop reads the others.
 func (l *Loop) readAll(events []unix.EpollEvent) {
 	for _, e := range events {
-		l.ready = append(l.ready, l.conns.at(e.Fd))
+		c := l.conns.at(e.Fd)
+		prefetch.Value(c)
+		l.ready = append(l.ready, c)
 	}
-	l.expect()
 	l.spare = spareBytes
 	for i, c := range l.ready {
 		if c != nil && events[i].Events&unix.EPOLLOUT != 0 {
@@ -46,7 +47,11 @@ func (l *Loop) readAll(events []unix.EpollEvent) {
 	}
 	first := l.bulky[:min(len(l.bulky), maxLentReads)]
 	l.lendReads(first)
+	for i := 1 - node.ExpectSteps; i < 0; i++ {
+		l.expect(i)
+	}
 	for i, c := range l.ready {
+		l.expect(i)
 		if c != nil && !c.closed {
 			c.readNow(events[i].Events)
 		}
@@ -84,25 +89,21 @@ func (l *Loop) collectReads(group []readyConn) {
 	}
 }
 
-// expect prefetches the state of the ready connections and of their handlers, so that the cache misses overlap.
-func (l *Loop) expect() {
-	if len(l.ready) <= 2 {
-		return
-	}
-	for _, c := range l.ready {
-		prefetch.Value(c)
-	}
+// expect prefetches the state of the handlers that come after the i-th ready connection, one step further for each that is nearer. So
+// the cache misses overlap with the reads between them. What is fetched a whole turn ahead has often left the cache again.
+func (l *Loop) expect(i int) {
 	for step := range node.ExpectSteps {
-		for _, c := range l.ready {
-			if c == nil {
-				continue
-			}
-			if step == 0 {
-				prefetch.Value(c.link)
-			}
-			if h, ok := c.handler.(node.Expecter); ok {
-				h.Expect(step)
-			}
+		at := i + node.ExpectSteps - 1 - step
+		if at < 0 || at >= len(l.ready) || l.ready[at] == nil {
+			continue
+		}
+		c := l.ready[at]
+		if step == 0 {
+			prefetch.Value(c)
+			prefetch.Value(c.link)
+		}
+		if h, ok := c.handler.(node.Expecter); ok && !c.closed {
+			h.Expect(step)
 		}
 	}
 }

@@ -45,7 +45,8 @@ func (o *outflow) tail() *payload.Queue {
 	return &o.queue
 }
 
-// Flush serves node.Flush. Frames with shared pieces become a chore, which a helper may begin at once.
+// Flush serves node.Flush. Frames with shared pieces become a chore, which a helper may begin at once. So do all frames while the
+// loop is strained.
 func (c *conn) Flush() {
 	l := c.loop
 	for strand := range c.braid.open {
@@ -61,7 +62,8 @@ func (c *conn) Flush() {
 	if !c.beginFlush() {
 		return
 	}
-	if c.out.queue.HasShared() && c.out.queue.Len() >= leastChore && l.crew.cores > 1 {
+	large := c.out.queue.HasShared() && c.out.queue.Len() >= leastChore
+	if (large && l.crew.cores > 1) || (l.crew.strained && c.raw == nil && c.out.queue.Len() > 0) {
 		c.lendOutflow()
 	} else {
 		c.send(&l.space, math.MaxInt)
@@ -83,7 +85,7 @@ func (c *conn) lendOutflow() {
 	if !c.out.listed {
 		c.out.listed, l.lent = true, append(l.lent, c)
 	}
-	l.crew.lend(&c.out.chore, costOf(c.link, c.unsent()), false)
+	l.crew.lend(&c.out.chore, max(costOf(c.link, c.unsent()), writeCost), false)
 }
 
 // handOverStaged adds to the work of a chore that is under way.
@@ -173,6 +175,9 @@ func (l *Loop) reclaimOutflows() {
 func (l *Loop) finishWrites(idle bool) {
 	if len(l.lent) == 0 {
 		return
+	}
+	if l.crew.strained {
+		l.crew.catchUp()
 	}
 	if _, helped := l.crew.state(); !helped {
 		for l.crew.help() {

@@ -17,10 +17,10 @@ import (
 const PlaceCount = 200
 
 // Place returns a shopper's place. With another salt, the shoppers that share a place are others.
-func Place(shopper, salt uint64) int { return int(scramble(shopper^salt) % PlaceCount) }
+func Place(shopper, salt uint64) int { return int(Mix(shopper^salt) % PlaceCount) }
 
-// scramble is the finalizer of SplitMix64, so that IDs which count up, or are all even, spread evenly.
-func scramble(x uint64) uint64 {
+// Mix is the finalizer of SplitMix64, so that IDs which count up, or are all even, spread evenly.
+func Mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31

@@ -18,7 +18,7 @@ type Split struct {
 // NextSeed returns the seed of a new rollout, from the previous one's and a hash of the version's name. It follows from
 // what is saved, so a dry run and a command that is sent again draw as the command does.
 func NextSeed(previous, version uint64) uint64 {
-	return scramble(previous + golden + scramble(version))
+	return Mix(previous + golden + Mix(version))
 }
 
 // golden is the step of SplitMix64.
@@ -28,7 +28,7 @@ const golden = 0x9e3779b97f4a7c15
 func Order(seed uint64) (order [PlaceCount]uint8) {
 	for i := range order {
 		seed += golden
-		j := scramble(seed) % uint64(i+1)
+		j := Mix(seed) % uint64(i+1)
 		order[i] = order[j]
 		order[j] = uint8(i)
 	}

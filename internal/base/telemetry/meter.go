@@ -35,8 +35,10 @@ type Totals struct {
 	Types           map[string]TypeTotals
 	Tenants         map[string]TenantTotals
 	Versions        map[catalog.ModelID]config.VersionUsage
+	Pipelines       map[string]config.PipelineUsage
 	Hedged          uint64 // products
 	Ejections       uint64
+	Logged          config.Logged
 	Misses          [wire.Misses]uint64
 	Hops            config.HopTimes
 }
@@ -52,6 +54,7 @@ func (t *Totals) add(s *config.Summary) {
 	t.addTenants(s.Tenants)
 	t.Versions = addVersions(addVersions(t.Versions, s.Versions...), s.Unfit...)
 	t.Hedged, t.Ejections = t.Hedged+s.Hedged, t.Ejections+s.Ejections
+	t.Logged.Add(s.Logged)
 	missed := s.Outcomes
 	missed[wire.Predicted] = min(s.Late, s.Outcomes[wire.Predicted])
 	answered := s.Outcomes[wire.Predicted] - missed[wire.Predicted]
@@ -133,6 +136,8 @@ func (m *Meter) Observe(now time.Duration, dispatcher string, s *config.Summary)
 	src.counts.add(s)
 	src.zones = append(src.zones, s.Zones...)
 	m.totals.add(s)
+	m.totals.Pipelines = addPipelines(m.totals.Pipelines, s.Pipelines...)
+	addPipelines(m.spells[len(m.spells)-1].pipelines, s.Pipelines...)
 	addVersions(m.spells[len(m.spells)-1].counts, s.Versions...)
 	addVersions(m.spells[len(m.spells)-1].counts, s.Unfit...)
 	for miss, n := range s.Misses {
@@ -260,8 +265,8 @@ func (m *Meter) Work() map[string]Work {
 
 // Listed says which names the cluster still has.
 type Listed struct {
-	Versions       map[catalog.ModelID]bool
-	Types, Tenants map[string]bool
+	Versions                  map[catalog.ModelID]bool
+	Types, Tenants, Pipelines map[string]bool
 }
 
 // KeepOnly drops the totals of all other names, unless they have had traffic in the last sample. Call it now and then, since
@@ -271,6 +276,7 @@ func (m *Meter) KeepOnly(listed Listed) {
 	maps.DeleteFunc(t.Versions, func(id catalog.ModelID, _ config.VersionUsage) bool {
 		return !listed.Versions[id] && m.versions[id].OfferedQPS == 0
 	})
+	maps.DeleteFunc(t.Pipelines, func(name string, _ config.PipelineUsage) bool { return !listed.Pipelines[name] })
 	maps.DeleteFunc(t.Types, func(name string, _ TypeTotals) bool { return !listed.Types[name] && m.shares[name] == 0 })
 	maps.DeleteFunc(t.Tenants, func(name string, _ TenantTotals) bool { return !listed.Tenants[name] && m.tenants[name].Offered == 0 })
 }
@@ -280,6 +286,7 @@ func (m *Meter) Totals() Totals {
 	t := m.totals
 	t.Latency, t.Types, t.Tenants = slices.Clone(t.Latency), maps.Clone(t.Types), maps.Clone(t.Tenants)
 	t.Versions, t.Hops = addVersions(nil, slices.Collect(maps.Values(t.Versions))...), config.HopTimes{}
+	t.Pipelines = addPipelines(nil, slices.Collect(maps.Values(t.Pipelines))...)
 	t.Hops.Add(&m.totals.Hops)
 	return t
 }

@@ -55,6 +55,7 @@ type ModelVersion struct {
 	Over   bool          `json:"over_rating,omitempty"`
 	Recent RecentTraffic `json:"recent"`
 	Copies *Copies       `json:"copies,omitempty"` // nil unless the models share machines
+	Shadow *Shadow       `json:"shadow,omitempty"` // nil unless it gets copies of the others' queries
 }
 
 // VersionRates is the last second's traffic of one model version.
@@ -121,24 +122,34 @@ const spellLength, recentSpells = 5 * time.Second, 6
 
 // spell is the versions' traffic since some time.
 type spell struct {
-	began  time.Duration
-	counts versionCounts
+	began     time.Duration
+	counts    versionCounts
+	pipelines pipelineCounts
 }
 
 func (m *Meter) openSpell(now time.Duration) {
 	m.spells = slices.DeleteFunc(m.spells, func(s spell) bool { return now-s.began > recentSpells*spellLength })
 	if len(m.spells) == 0 || now-m.spells[len(m.spells)-1].began >= spellLength {
-		m.spells = append(m.spells, spell{now, versionCounts{}})
+		m.spells = append(m.spells, spell{now, versionCounts{}, pipelineCounts{}})
 	}
 }
 
 // RecentTraffic returns that of a model version. Call Advance first.
 func (m *Meter) RecentTraffic(id catalog.ModelID, now time.Duration) RecentTraffic {
-	var sum config.VersionUsage
+	return m.recently(m.recentUsage(id), now)
+}
+
+func (m *Meter) recentUsage(id catalog.ModelID) *config.VersionUsage {
+	sum := new(config.VersionUsage)
 	for _, s := range m.spells {
 		u := s.counts[id]
 		sum.Add(&u)
 	}
+	return sum
+}
+
+// recently takes the sum over the spells.
+func (m *Meter) recently(sum *config.VersionUsage, now time.Duration) RecentTraffic {
 	return RecentTraffic{
 		OfferedQPS: float64(sum.Queries) / max(now-m.spells[0].began, samplePeriod).Seconds(),
 		Queries:    sum.Queries - sum.Rejected, Missed: sum.Queries - sum.Rejected - sum.InTime,

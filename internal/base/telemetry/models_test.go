@@ -21,7 +21,7 @@ func TestEveryNameIsCountedAndOnlyListedOnesAreKept(t *testing.T) {
 			Types: []config.Usage{{Type: name, Batches: 1}}, Tenants: []config.TenantUsage{{Name: name, Queries: 1}},
 		})
 		if i%1000 == 999 {
-			m.KeepOnly(Listed{map[catalog.ModelID]bool{id: true}, map[string]bool{name: true}, map[string]bool{name: true}})
+			m.KeepOnly(Listed{map[catalog.ModelID]bool{id: true}, map[string]bool{name: true}, map[string]bool{name: true}, nil})
 		}
 		if all := &m.totals; all.Versions[id].Queries != 1 || all.Types[name].Batches != 1 || all.Tenants[name].Offered != 1 {
 			t.Fatalf("name %d isn't counted", i)

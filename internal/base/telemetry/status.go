@@ -59,7 +59,8 @@ type Status struct {
 	Traffic     Sample             `json:"traffic"` // the last second's
 	Types       []Type             `json:"types"`
 	Dispatchers []Dispatcher       `json:"dispatchers"`
-	Models      []Model            `json:"models"`           // empty until one has been rolled out
+	Models      []Model            `json:"models"` // empty until one has been rolled out
+	Pipelines   []Pipeline         `json:"pipelines,omitempty"`
 	Memory      *Memory            `json:"memory,omitempty"` // nil unless the models share machines
 	Tenants     []Tenant           `json:"tenants"`
 	Recent      Recent             `json:"recent"`

@@ -143,6 +143,9 @@ func ReadPart(rows *wire.Rows) (Part, error) {
 
 // read adds a column to the part. An input's parameters come straight after it.
 func (p *Part) read(c wire.Column) error {
+	if isLeftOut(&c) {
+		return nil
+	}
 	if holdsParameters(c) {
 		s, err := parseParameters(c.Data)
 		switch last := len(p.Inputs) - 1; {

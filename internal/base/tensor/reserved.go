@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 )
 
 // A parameter goes to the model, or comes from it, unless this file names it.
@@ -17,7 +18,11 @@ const classification = "classification"
 
 // ForCluster reports whether a request's parameter of that name tells the cluster how to serve the query.
 func ForCluster(name string) bool {
-	return name == "timeout" || name == "priority" || name == "shopper" || name == "sent_at" || name == "least_scored"
+	switch name {
+	case "timeout", "priority", "shopper", "sent_at", "least_scored", "top_products":
+		return true
+	}
+	return false
 }
 
 // ForOneHop reports whether a parameter of that name only says how one message is encoded, or which trace it belongs to.
@@ -64,6 +69,17 @@ func (s Parameters) ForModel() (Parameters, error) {
 func (s Parameters) Classifies() bool {
 	_, has := s.Get(classification)
 	return has
+}
+
+// Classes returns how many top classes the parameters ask for, and the other parameters. It returns 0 unless that is a positive integer.
+func (s Parameters) Classes() (count int, others Parameters) {
+	others = s.Filter(func(p Parameter) bool {
+		if p.Name == classification && (p.Kind == KindInt64 || p.Kind == KindUint64) {
+			count, _ = strconv.Atoi(p.Value) // the largest int, if it is too large
+		}
+		return p.Name != classification
+	})
+	return max(count, 0), others
 }
 
 // parameterCheck verifies the sets of parameters that one query would send to the model. Gateways and the Go client have

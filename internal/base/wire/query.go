@@ -27,7 +27,9 @@ type Query struct {
 	Generated bool
 	// Unpacked says that it has no rows, since no machine has told its sender what the model takes. It is only to be refused, by a
 	// dispatcher.
-	Unpacked     bool
+	Unpacked bool
+	// KeptBack, if set, says that it has no rows because it is beyond a Ration of that. It too is only to be refused.
+	KeptBack     Shortage
 	ModelVersion uint64 // the Target of the model and the version that it names
 	// Sender says whose query it is, if it is Reserved: a tenant's, or where there are none, a stock client's.
 	// It has 31 bits, and is 0 for the default tenant. It travels in place of Attempt, which such a query doesn't need.
@@ -36,6 +38,11 @@ type Query struct {
 	Rows   Rows
 	// Least is the fewest rows, from the first on, whose scores the caller takes in place of a refusal. 0 stands for all.
 	Least int
+	// Top asks for only that many of the best rows, and their positions. 0 stands for all rows, or for what a pipeline defines.
+	Top int
+	// IsStage says that it is a pipeline's first call, whose ModelVersion its client has never named. Futile says that a later
+	// stage has no room for it, so that it is only to be refused. Neither is sent.
+	IsStage, Futile bool
 	// Trace may be set only for a dispatcher that has sent KindTrace.
 	Trace Trace
 }
@@ -52,7 +59,10 @@ const (
 	queryHasSent   // Sent follows the header
 	queryUnpacked
 	queryHasBack // Back follows that
-	queryFlags   = 1<<iota - 1
+	queryHasTop  // Top comes between those two
+	queryKeptForCPU
+	queryKeptForMachines
+	queryFlags = 1<<iota - 1
 )
 
 // Send writes the query, which may wait up to hold to share a write.
@@ -60,6 +70,10 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	header, hasSent := queryHeader, q.Sent != 0 && q.Sent != q.Due
 	if hasSent {
 		header += 8
+	}
+	topAt := header
+	if q.Top != 0 {
+		header += 2
 	}
 	hasBack := q.Back != WayBack{}
 	if hasBack {
@@ -76,7 +90,7 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	if q.Reserved && q.Sender != 0 {
 		le.PutUint32(b[33:], q.Sender<<1|SecondAttempt) // a Reserved query has no second attempt, so the bit is free
 	}
-	b[37] = flag(q.Generated) | flag(q.Unpacked)*queryUnpacked
+	b[37] = flag(q.Generated) | flag(q.Unpacked)*queryUnpacked | byte(q.KeptBack)*queryKeptForCPU
 	le.PutUint64(b[38:], q.ModelVersion)
 	le.PutUint16(b[46:], uint16(q.Least))
 	b[48] = byte(q.Spill)
@@ -84,6 +98,10 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	if hasSent {
 		b[37] |= queryHasSent
 		putTime(b[queryHeader:], q.Sent)
+	}
+	if q.Top != 0 {
+		b[37] |= queryHasTop
+		le.PutUint16(b[topAt:], uint16(q.Top))
 	}
 	if hasBack {
 		b[37] |= queryHasBack
@@ -113,7 +131,8 @@ func (q *Query) Parse(b []byte, later ...[]byte) error {
 		q.Sender, q.Attempt = q.Attempt>>1, 0
 	}
 	q.Spill, q.Digest = Spill(b[48]), Digest(b[49:])
-	if q.Spill > MaxSpill && q.Spill != Guest {
+	q.KeptBack = Shortage(b[37] & (queryKeptForCPU | queryKeptForMachines) / queryKeptForCPU)
+	if (q.Spill > MaxSpill && q.Spill != Guest) || q.KeptBack > ShortOfMachines {
 		return ErrMalformed
 	}
 	rest := b[queryHeader:]
@@ -123,6 +142,13 @@ func (q *Query) Parse(b []byte, later ...[]byte) error {
 			return ErrMalformed
 		}
 		q.Sent, rest = getTime(rest), rest[8:]
+	}
+	q.Top = 0
+	if b[37]&queryHasTop != 0 {
+		if len(rest) < 2 || le.Uint16(rest) == 0 {
+			return ErrMalformed
+		}
+		q.Top, rest = int(le.Uint16(rest)), rest[2:]
 	}
 	q.Back = WayBack{}
 	if b[37]&queryHasBack != 0 {
@@ -158,7 +184,7 @@ func (q *Query) Check() error {
 	case q.Deadline < MinDeadline || q.Deadline > MaxDeadline:
 		return fmt.Errorf("the deadline must be from %v to %v, and this one is %v", MinDeadline, MaxDeadline, q.Deadline)
 	}
-	return nil
+	return CheckTop(q.Top)
 }
 
 // GiveUpAfter is how long after Due a client ends a query itself: 1.8 deadlines, which leaves room for a late timer within

@@ -42,8 +42,11 @@ type Reply struct {
 	Outcome Outcome
 	Model   Model  // that gave the scores, or failed on the query. Otherwise it is zero.
 	Body    []byte // a score for each row if Predicted, with the precision Model.Scores; otherwise the cause as text, or nothing
-	// Scored is how many of the query's rows a short answer has scored, from the first on. It is 0 in any other reply.
+	// Scored is how many of the query's rows a short answer has scored, from the first on. With Ranked, it is how many rows
+	// the Body has. It is 0 in any other reply.
 	Scored int
+	// Ranked is nil unless this is a prediction for a query that named a pipeline, or had a Top.
+	Ranked *Ranked
 	// Buffer is as in Rows, for Body.
 	Buffer payload.Ref
 }
@@ -57,6 +60,9 @@ func (r *Reply) Send(c node.Conn, hold time.Duration, more ...payload.Ref) {
 		body = []byte(ErrorText(string(body)))
 	}
 	header := replyHeader + r.Model.size()
+	if r.Ranked != nil {
+		header += r.Ranked.size()
+	}
 	size := header + len(body)
 	for i := range more {
 		size += more[i].Len()
@@ -67,7 +73,10 @@ func (r *Reply) Send(c node.Conn, hold time.Duration, more ...payload.Ref) {
 	le.PutUint64(b[8:], r.Version)
 	b[16] = byte(r.Outcome)
 	le.PutUint16(b[17:], uint16(r.Scored))
-	r.Model.put(b[replyHeader:])
+	if rest := r.Model.put(b[replyHeader:]); r.Ranked != nil {
+		b[16] |= replyIsRanked
+		r.Ranked.put(rest)
+	}
 	appendBytes(&d, &r.Buffer, body)
 	for i := range more {
 		appendBytes(&d, &more[i], more[i].Bytes())
@@ -77,14 +86,19 @@ func (r *Reply) Send(c node.Conn, hold time.Duration, more ...payload.Ref) {
 // Borrow is as for Rows.
 func (r *Reply) Borrow(c node.Conn) { r.Buffer = bufferOf(c, r.Body) }
 
-// Parse reads a reply in place. Model stays valid afterwards. It allocates nothing if r last held the same model.
+// Parse reads a reply in place. Model and Ranked stay valid afterwards. A reply without Ranked allocates nothing if r last held the same model.
 func (r *Reply) Parse(b []byte) (err error) {
-	if len(b) < replyHeader || Outcome(b[16]) >= Outcomes {
+	if len(b) < replyHeader || (Outcome(b[16]) >= Outcomes && b[16] != byte(Predicted)|replyIsRanked) {
 		return ErrMalformed
 	}
-	r.Tag, r.Version, r.Outcome = le.Uint64(b), le.Uint64(b[8:]), Outcome(b[16])
+	r.Tag, r.Version, r.Outcome = le.Uint64(b), le.Uint64(b[8:]), Outcome(b[16]&^replyIsRanked)
 	r.Scored, r.Buffer = int(le.Uint16(b[17:])), payload.Ref{}
 	r.Body, err = r.Model.parse(b[replyHeader:])
+	if b[16]&replyIsRanked != 0 && err == nil {
+		r.Ranked, r.Body, err = parseRanked(r.Body, r.Scored, r.Ranked)
+	} else {
+		r.Ranked = nil
+	}
 	if r.Outcome != Predicted && len(r.Body) > MaxErrorBytes {
 		return ErrMalformed
 	}

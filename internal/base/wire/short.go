@@ -26,3 +26,19 @@ func Least(share float64, products int) int {
 
 // Rows returns how many rows a prediction has, if its query had that many.
 func (r *Reply) Rows(listed int) int { return cmp.Or(r.Scored, listed) }
+
+// Short reports whether some products of a prediction went unscored for want of capacity.
+func (r *Reply) Short() bool {
+	if r.Ranked != nil {
+		return r.Ranked.Shrunk
+	}
+	return r.Scored > 0
+}
+
+// ScoredOf returns how many products were scored at all, from the first on, if its query had that many.
+func (r *Reply) ScoredOf(listed int) int {
+	if r.Ranked != nil {
+		return r.Ranked.Stages[0].Rows
+	}
+	return r.Rows(listed)
+}

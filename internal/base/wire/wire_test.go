@@ -46,6 +46,10 @@ func FuzzParse(f *testing.F) {
 	f.Add(c.body)
 	(&wire.Verdict{Attempt: 1, Holder: wire.AnotherAttempt}).Send(&c)
 	f.Add(c.body)
+	(&wire.Query{Deadline: time.Second, KeptBack: wire.ShortOfMachines, Rows: wire.Rows{Count: 2}}).Send(&c, 0)
+	f.Add(c.body)
+	(&wire.Ration{Of: wire.ShortOfMachines, Target: 1, Gap: 2}).Send(&c)
+	f.Add(c.body)
 	table := wire.NewTable(nil).Add(wire.Column{Label: []byte("w"), Data: []byte("abc")}).Add(wire.Column{Layout: wire.Even, Data: []byte("abcd")})
 	table = table.Add(wire.Column{Layout: wire.Ragged, Lengths: []byte{1, 0, 0, 0, 2, 0, 0, 0}, Data: []byte("abc")})
 	(&wire.Query{Deadline: time.Second, Rows: wire.Rows{Count: 2, Format: wire.Columnar, Columns: slices.Collect(table.Columns(2))}}).Send(&c, 0)
@@ -92,6 +96,10 @@ func FuzzParse(f *testing.F) {
 		if m := new(wire.Reservation); m.Parse(b) == nil {
 			m.Send(&c)
 			same("claim", -1)
+		}
+		if r := new(wire.Ration); r.Parse(b) == nil {
+			r.Send(&c)
+			same("ration", -1)
 		}
 		if v := new(wire.Verdict); v.Parse(b) == nil {
 			v.Send(&c)

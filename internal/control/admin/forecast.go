@@ -34,6 +34,9 @@ func (s *Service) floors() []telemetry.Floor {
 			add(m.Name, m.Traffic.Floors)
 		}
 	}
+	for _, p := range s.Config().Settings.Pipelines {
+		add(p.Name, p.Traffic.Floors)
+	}
 	slices.SortStableFunc(floors, func(a, b telemetry.Floor) int { return a.From.Compare(b.From) })
 	return floors
 }

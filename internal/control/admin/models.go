@@ -81,7 +81,7 @@ func (s *Service) models(types []telemetry.Type, copies map[catalog.ModelID]*tel
 		}
 		traffic := c.Settings.TrafficOf(m)
 		model := telemetry.Model{
-			Name: m.Name, Aliases: m.Aliases, DemandQPS: traffic.DemandQPS, AutoDemand: traffic.Auto, RatedQPS: c.ModelRating(m),
+			Name: m.Name, Aliases: m.Aliases, DemandQPS: traffic.DemandQPS, AutoDemand: traffic.FollowsLoad(), RatedQPS: c.ModelRating(m),
 			Workload: telemetry.SumUp(&traffic.Workload), MinZones: m.MinZones,
 		}
 		if r := m.Rollout; r.Phase != "" {
@@ -93,7 +93,7 @@ func (s *Service) models(types []telemetry.Type, copies map[catalog.ModelID]*tel
 			version := telemetry.ModelVersion{
 				Version: v.Version, Weight: float64(v.Weight) / config.WholeWeight, Goal: float64(v.Goal) / config.WholeWeight, Retired: v.Retired,
 				DemandQPS: v.DemandQPS, RatedQPS: c.VersionRating(v).QPS, USD: spent[v.Tag].USD(),
-				VersionRates: s.meter.Rates(id), Recent: s.meter.RecentTraffic(id, s.env.Now()),
+				VersionRates: s.meter.Rates(id), Recent: s.meter.RecentTraffic(id, s.env.Now()), Shadow: s.meter.RecentShadow(id, m.ShadowOf(v)),
 			}
 			version.Machines, version.Serving = machines[v.Tag], serving[v.Tag]
 			if c.Settings.SharesMachines {

@@ -100,7 +100,10 @@ func (s *Service) observe(dispatcher string, summary *config.Summary) {
 }
 
 func listedIn(s *store.Settings) telemetry.Listed {
-	listed := telemetry.Listed{Versions: map[catalog.ModelID]bool{}, Types: map[string]bool{}, Tenants: map[string]bool{}}
+	listed := telemetry.Listed{Versions: map[catalog.ModelID]bool{}, Types: map[string]bool{}, Tenants: map[string]bool{}, Pipelines: map[string]bool{}}
+	for i := range s.Pipelines {
+		listed.Pipelines[s.Pipelines[i].Name] = true
+	}
 	for i := range s.Models {
 		for _, v := range s.Models[i].Versions {
 			listed.Versions[catalog.ModelID{Model: s.Models[i].Name, Version: v.Version}] = true

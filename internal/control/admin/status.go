@@ -35,7 +35,7 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 		Reserve: describeReserve(&c.Settings), Protocol: c.Settings.Protocol.String(), MachinesRatedQPS: c.Rating.MachinesQPS,
 		Traffic: history[len(history)-1], Types: types, WantedDispatchers: wanted.Dispatchers, Dispatchers: []telemetry.Dispatcher{},
 		Forecast: s.forecast(), Floors: s.floors(),
-		Models: s.models(types, copies), Memory: memory, OtherConfigs: s.otherConfigs(),
+		Models: s.models(types, copies), Pipelines: s.pipelines(), Memory: memory, OtherConfigs: s.otherConfigs(),
 		Recent: s.meter.Recent(), Workers: s.workers(telemetry.WorkerFilter{Troubled: true, Limit: maxTroubled}),
 	}
 	m := s.members()

@@ -46,7 +46,7 @@ func (s *Service) allIn(status *telemetry.Status) catalog.AllIn {
 	for _, t := range status.Types {
 		ownUSD += float64(t.Own) * t.PriceUSD
 	}
-	all := catalog.NewAllIn(status.CommittedUSD+ownUSD, cores, traffic, status.Traffic.InTimeQPS)
+	all := catalog.NewAllIn(status.CommittedUSD+ownUSD, cores, traffic, status.Traffic.InTimeQPS/c.Settings.CallsPerQuery())
 	all.OwnUSD = ownUSD
 	return all
 }

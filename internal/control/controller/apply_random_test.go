@@ -81,60 +81,66 @@ func TestAnyMixOfFilesAndCommandsKeepsCutsAndExportsFaithfully(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	for _, first := range []settingsFile{modelsFile, sharedFile} {
-		r, changes := foundedFrom(t, first), 0
-		for seed := range uint64(200) {
-			draw, files, story := rand.New(rand.NewPCG(seed, 0)), []settingsFile{first}, ""
-			s, err := store.Open(r.leader().Snapshot())
-			r.must(err)
-			ed := edits.NewEditor(s, host{r.leader().leader.copy(false)})
-			draft := func(e edits.Edit) (*store.Draft, error) {
-				d := store.NewDraft(&s.Config)
-				return d, ed.Write(d, e)
-			}
-			expect := func(ok bool, format string, args ...any) {
-				if !ok {
-					t.Fatalf("seed %d: %s, after\n%s", seed, fmt.Sprintf(format, args...), story)
-				}
-			}
-			for range 20 {
-				f, before, kind := randomFile(draw, first == sharedFile), s.Settings.Describe(), draw.IntN(6)
-				isOld, isCommand, isLeaders := kind == 0, kind == 1, kind == 2
-				if isOld {
-					f = files[draw.IntN(len(files))]
-				}
-				e := r.applying(f)
-				if isCommand {
-					e = randomCommand(draw, &e.Apply.File.Catalog)
-				}
-				d, err := draft(e)
-				if isLeaders {
-					d, e, err = store.NewDraft(&s.Config), edits.Edit{}, nil
-					endRollouts(draw, d)
-				}
-				if err != nil {
-					expect(!strings.Contains(err.Error(), "in a running cluster"), "%v, from\n%s", err, f)
-					continue
-				}
-				r.must(s.SaveDraft(d))
-				story += s.Version.Reason + "\n"
-				after := s.Settings.Describe()
-				isNew := func(x manifest.Tenant) bool {
-					return !slices.ContainsFunc(before.Tenants, func(y manifest.Tenant) bool { return x.Name == y.Name })
-				}
-				expect(!isOld || (after.Budget <= before.Budget && !slices.ContainsFunc(after.Tenants, isNew)), "an old file undid a cut")
-				if e.Apply != nil {
-					files, changes = append(files, f), changes+len(d.Report.Changed)
-					again, err := draft(e)
-					expect(errors.Is(err, edits.ErrApplied), "a repeat gave %v, from\n%s", err, f)
-					expect(len(d.Report.Kept) > 0 || len(again.Report.Kept) == 0, "the apply left %+v, from\n%s", again.Report.Kept, f)
-				}
-				export, err := after.YAML()
-				r.must(err)
-				files = append(files, settingsFile(export))
-				d, _ = draft(r.applying(settingsFile(export)))
-				expect(len(d.Report.Changed)+len(d.Report.Kept)+len(d.Report.Refused) == 0, "an export differs in %+v", d.Report)
+		mixFilesAndCommands(t, first, 200, func(draw *rand.Rand) settingsFile { return randomFile(draw, first == sharedFile) }, randomCommand)
+	}
+}
+
+func mixFilesAndCommands(t *testing.T, first settingsFile, seeds uint64, file func(*rand.Rand) settingsFile, command func(*rand.Rand, *catalog.Catalog) edits.Edit) {
+	t.Helper()
+	r, changes := foundedFrom(t, first), 0
+	for seed := range seeds {
+		draw, files, story := rand.New(rand.NewPCG(seed, 0)), []settingsFile{first}, ""
+		s, err := store.Open(r.leader().Snapshot())
+		r.must(err)
+		ed := edits.NewEditor(s, host{r.leader().leader.copy(false)})
+		draft := func(e edits.Edit) (*store.Draft, error) {
+			d := store.NewDraft(&s.Config)
+			return d, ed.Write(d, e)
+		}
+		expect := func(ok bool, format string, args ...any) {
+			if !ok {
+				t.Fatalf("seed %d: %s, after\n%s", seed, fmt.Sprintf(format, args...), story)
 			}
 		}
-		r.expect(changes > 2000, "the files changed only %d fields", changes)
+		for range 20 {
+			f, before, kind := file(draw), s.Settings.Describe(), draw.IntN(6)
+			isOld, isCommand, isLeaders := kind == 0, kind == 1, kind == 2
+			if isOld {
+				f = files[draw.IntN(len(files))]
+			}
+			e := r.applying(f)
+			if isCommand {
+				e = command(draw, &e.Apply.File.Catalog)
+			}
+			d, err := draft(e)
+			if isLeaders {
+				d, e, err = store.NewDraft(&s.Config), edits.Edit{}, nil
+				endRollouts(draw, d)
+			}
+			if err != nil {
+				expect(!strings.Contains(err.Error(), "in a running cluster"), "%v, from\n%s", err, f)
+				continue
+			}
+			r.must(s.SaveDraft(d))
+			story += s.Version.Reason + "\n"
+			after := s.Settings.Describe()
+			expect(len(s.Settings.PipelineFaults()) == 0 && !store.NewDraft(&s.Config).FeedModels(), "the models don't fit the pipelines")
+			isNew := func(x manifest.Tenant) bool {
+				return !slices.ContainsFunc(before.Tenants, func(y manifest.Tenant) bool { return x.Name == y.Name })
+			}
+			expect(!isOld || (after.Budget <= before.Budget && !slices.ContainsFunc(after.Tenants, isNew)), "an old file undid a cut")
+			if e.Apply != nil {
+				files, changes = append(files, f), changes+len(d.Report.Changed)
+				again, err := draft(e)
+				expect(errors.Is(err, edits.ErrApplied), "a repeat gave %v, from\n%s", err, f)
+				expect(len(d.Report.Kept) > 0 || len(again.Report.Kept) == 0, "the apply left %+v, from\n%s", again.Report.Kept, f)
+			}
+			export, err := after.YAML()
+			r.must(err)
+			files = append(files, settingsFile(export))
+			d, _ = draft(r.applying(settingsFile(export)))
+			expect(len(d.Report.Changed)+len(d.Report.Kept)+len(d.Report.Refused) == 0, "an export differs in %+v", d.Report)
+		}
 	}
+	r.expect(changes > 10*int(seeds), "the files changed only %d fields", changes)
 }

@@ -86,7 +86,7 @@ func overModels(s *store.Settings, rate func(*catalog.Catalog, *catalog.Workload
 		m := &s.Models[i]
 		if t := s.TrafficOf(m); t.DemandQPS > 0 {
 			queries += t.DemandQPS
-			seconds += t.DemandQPS / rate(&catalog.Catalog{Features: m.Features, Bytes: m.Bytes, DispatcherNetwork: s.Catalog.DispatcherNetwork}, &t.Workload)
+			seconds += t.DemandQPS / rate(&catalog.Catalog{Features: m.FeaturesOf(m.Heaviest()), Bytes: m.Bytes, DispatcherNetwork: s.Catalog.DispatcherNetwork}, &t.Workload)
 		}
 	}
 	if len(s.Models) <= 1 || queries == 0 {
@@ -102,8 +102,8 @@ func (l *leader) limitToDispatchers(d *store.Draft, dispatchersQPS float64) {
 		return // the previous leader knew more
 	}
 	r.QPS, r.MachinesQPS, r.RegistrarsQPS = r.OfMachines(), 0, 0
-	if room := l.room(); room < min(r.QPS, dispatchersQPS) {
-		r.QPS, r.MachinesQPS, r.RegistrarsQPS = room, r.QPS, room
+	if room := l.room() * d.Settings().CallsPerQuery(); room < min(r.QPS, dispatchersQPS) {
+		r.QPS, r.MachinesQPS, r.RegistrarsQPS = room, r.QPS, l.room()
 	} else if dispatchersQPS < r.QPS {
 		r.QPS, r.MachinesQPS = dispatchersQPS, r.QPS
 	}

@@ -31,6 +31,9 @@ type gauges struct {
 	shares watch.Shares
 	// loads has the queries a second of each model's latest sample.
 	loads map[string]float64
+	// pipelines has a watcher for each, and piped has the calls a second that their latest samples meant for each model.
+	pipelines map[string]*watch.Watcher
+	piped     map[string]float64
 	// granted has as much of each model's demand as a shared pool has been rented for, and grantedSizes as much of its mean size.
 	// See loads.go.
 	granted, grantedSizes map[string]float64
@@ -104,6 +107,7 @@ func (l *leader) stateNamed(name string) *modelState {
 // models that the summary names.
 func (l *leader) hearTraffic(dispatcher string, s *config.Summary) {
 	l.gauges.meter.Add(dispatcher, s)
+	l.hearPipelines(dispatcher, s)
 	if models := l.state.Settings.Models; len(models) == 1 {
 		l.stateOf(&models[0]).watcher.Hear(dispatcher, s)
 	} else {
@@ -145,6 +149,7 @@ func (l *leader) readGauges(d *store.Draft, now time.Duration) {
 		return
 	}
 	g.next = max(g.next+observe.Every, now+observe.Every/2)
+	l.followPipelines(d)
 	parts := l.takeSamples(d.Settings().Models)
 	pooled := parts
 	g.loads = make(map[string]float64, len(parts))
@@ -234,15 +239,21 @@ func (l *leader) followModel(d *store.Draft, c *fleet.Census, m *store.Model, sa
 	}
 	if settings.Auto {
 		v.Lead, v.Learnt = l.leadTime(d, c, settings.Catalog.Types), l.state.Learnt[store.Stream(m)]
-		v.Floors, v.Fixed, v.FixedLoad = d.Settings().FloorsOf(m), d.Settings().OwnQPS()*settings.PlannedWorkload().MeanSize(), l.fixedLoad(d.Settings())
+		v.Floors, v.Fixed = d.Settings().FloorsOf(m), (d.Settings().OwnQPS()+settings.Piped.QPS)*settings.PlannedWorkload().MeanSize()
+		v.FixedLoad = l.fixedLoad(d.Settings()) + l.gauges.piped[m.Name]*settings.Workload.MeanSize()
 	}
 	state.watcher.Follow(v)
-	if v.Unsaved != nil { // An update that is lost leaves a gap, which the scaler bridges.
-		l.propose(&store.Change{Learning: &store.Learning{Stream: store.Stream(m), Update: *v.Unsaved}}, func(any, error) {})
-	}
+	l.saveLearning(store.Stream(m), v)
 	for _, note := range v.Notes {
 		d.NoteFor(m, nil, note)
 		*d.EditTraffic(m) = v.Settings.Traffic
+	}
+}
+
+// saveLearning saves what a watcher has learnt of a load, if that is due. An update that is lost leaves a gap, which the scaler bridges.
+func (l *leader) saveLearning(stream string, v *watch.View) {
+	if v.Unsaved != nil {
+		l.propose(&store.Change{Learning: &store.Learning{Stream: stream, Update: *v.Unsaved}}, func(any, error) {})
 	}
 }
 

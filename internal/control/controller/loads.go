@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/place"
 	"larkspur/internal/control/store"
 )
@@ -38,7 +39,7 @@ func (l *leader) versionsToPlace(d *store.Draft, p *poolRound, ahead bool) (vers
 			t = sent
 		}
 		versions = append(versions, place.Version{
-			ID: v.Tag, Model: m.Name, MemoryGB: v.MemoryGB, MinZones: m.MinZones, Settings: v.Settings,
+			ID: v.Tag, Model: m.Name, MemoryGB: v.MemoryGB, MinZones: m.MinZones, Settings: v.Settings, Unsteered: d.Settings().Protocol != catalog.Native,
 			Queries: place.QueriesOf(&m.Traffic.Workload).Costing(cmp.Or(v.Cost, 1)),
 			Load:    part * size * m.Needs(sent, v), Planned: growth * size * m.Planned(t, v),
 		})

@@ -91,8 +91,10 @@ func (l *leader) poolsOf(d *store.Draft) (pools []*poolRound) {
 	return pools
 }
 
-func (p *poolRound) tag() string   { return p.version.Tag }
-func (p *poolRound) growing() bool { return p.version.Goal > p.version.Weight }
+func (p *poolRound) tag() string { return p.version.Tag }
+func (p *poolRound) growing() bool {
+	return p.version.Goal > p.version.Weight || p.model.IsShadow(p.version)
+}
 
 // free returns the money that the pool may still grow by. It is negative after a budget cut, until enough has been evicted.
 // A pool that is only over its allowance shrinks without evictions.

@@ -24,7 +24,7 @@ type boots struct {
 // time follows the machines that are coming, for as long as some model's demand follows its load.
 func (g *boots) time(d *store.Draft, now time.Duration) {
 	c, s := d.Base, d.Settings()
-	if !slices.ContainsFunc(s.Models, func(m store.Model) bool { return s.TrafficOf(&m).Auto }) {
+	if !slices.ContainsFunc(s.Models, func(m store.Model) bool { return s.TrafficOf(&m).FollowsLoad() }) {
 		*g = boots{}
 		return
 	}

@@ -14,8 +14,35 @@ import (
 	"larkspur/internal/control/store"
 )
 
-// divideBudget gives each pool its allowance.
+// divideBudget gives each pool its allowance. The others divide the budget as if there were no shadow versions, which get what those neither
+// have nor are on their way to.
 func (l *leader) divideBudget(d *store.Draft, c *fleet.Census, pools []*poolRound) {
+	if !slices.ContainsFunc(pools, (*poolRound).isOnlyShadow) {
+		l.divideAmong(d, c, pools)
+		return
+	}
+	others, spare := slices.DeleteFunc(slices.Clone(pools), (*poolRound).isOnlyShadow), d.Spendable()
+	l.divideAmong(d, c, others)
+	for _, p := range others {
+		wanted := catalog.Money(0)
+		if moves := p.Latest(); moves != nil && !p.dormant {
+			wanted = min(moves.Target.Price, p.allowance)
+		}
+		spare -= max(p.spent, wanted)
+	}
+	for _, p := range pools {
+		if p.isOnlyShadow() {
+			p.spent, p.allowance = c.Spent[p.tag()], max(0, spare)
+			spare -= p.spent
+		}
+	}
+}
+
+func (p *poolRound) isOnlyShadow() bool {
+	return p.model.IsShadow(p.version) && p.version.DemandQPS == 0
+}
+
+func (l *leader) divideAmong(d *store.Draft, c *fleet.Census, pools []*poolRound) {
 	stakes := make([]*budget.Stake, len(pools))
 	awaited := map[*store.Model]catalog.Money{} // the price of the first machines that an immediate rollback waits for
 	lapsed := l.lapsedParts(d.Settings())
@@ -66,11 +93,13 @@ func (l *leader) checkFirstMachines(d *store.Draft) error {
 }
 
 // rollsBackAtOnce reports whether the pool's version gets its weight back as soon as it has a machine.
-func (p *poolRound) rollsBackAtOnce() bool { return p.model.Rollout.Now && p.growing() }
+func (p *poolRound) rollsBackAtOnce() bool {
+	return p.model.Rollout.Now && p.version.Goal > p.version.Weight
+}
 
 // stakeOf sums up what a pool has and could rent, for the division of the budget.
 func (l *leader) stakeOf(d *store.Draft, c *fleet.Census, p *poolRound) *budget.Stake {
-	k := &budget.Stake{Spent: c.Spent[p.tag()], Unsure: p.Latest() == nil, Auto: p.settings.Auto, Cost: p.Cost(p.carriesQPS, d.Spendable())}
+	k := &budget.Stake{Spent: c.Spent[p.tag()], Unsure: p.Latest() == nil, Auto: p.settings.FollowsLoad(), Cost: p.Cost(p.carriesQPS, d.Spendable())}
 	least := func(a, b catalog.Money) catalog.Money { return min(cmp.Or(a, b), b) }
 	best := 0.0 // the most queries a second for the money
 	for i, limit := range p.Limits(&p.settings) {

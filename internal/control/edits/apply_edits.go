@@ -31,13 +31,14 @@ type applier struct {
 // run takes the steps in an order in which each finds what it needs. A model must be listed before it gets a demand, a
 // version before it gets a catalog, and a demand must follow the load before it gets a floor.
 func (a *applier) run() error {
-	steps := []func(){a.setLimits, a.setTenants, a.nameDefaultModel, a.startSharing, a.listModels, a.setDemands, a.setWorkloads, a.setVersions, a.setCatalogs, a.dropOffers, a.setFloors, a.setPool}
+	steps := []func(){a.setLimits, a.setTenants, a.nameDefaultModel, a.startSharing, a.listModels, a.setPipelines, a.setDemands, a.setWorkloads, a.setVersions, a.setCatalogs, a.dropOffers, a.setFloors, a.setPool}
 	for _, step := range steps {
 		step()
 		if a.err != nil {
 			return a.err
 		}
 	}
+	a.d.FeedModels()
 	return a.checkDelays()
 }
 
@@ -167,15 +168,15 @@ func demandEdit(model string, want manifest.Demand, presentQPS float64) Edit {
 }
 
 func (a *applier) setDemands() {
-	if s, c := a.d.Settings(), a.target; !s.SharesMachines && len(c.Models) > 0 && c.SumOfShares() == 0 { // see ShareOf
+	if s, c := a.d.Settings(), a.target; !s.SharesMachines && len(c.Models) > 0 && c.SumOfShares() == 0 && !s.IsStage(&s.Models[0]) { // see ShareOf
 		first := &c.Models[0]
 		c.Demand, first.Demand, first.Share = *first.Demand, nil, cmp.Or(s.Models[0].GivenShare, 1)
 	}
 	present, reshared := a.d.Settings().CommonDemand(), false
 	a.eachModel(func(want *manifest.Model, m *store.Model) {
 		t := a.d.Settings().TrafficOf(m)
-		if want.Demand != nil && (m.Share > 0 || !manifest.Same(*want.Demand, manifest.Demand{QPS: t.DemandQPS, Auto: t.Auto})) {
-			a.do(demandEdit(m.Name, *want.Demand, t.DemandQPS))
+		if want.Demand != nil && (m.Share > 0 || !manifest.Same(*want.Demand, store.DirectDemand(t))) {
+			a.do(demandEdit(m.Name, *want.Demand, t.DirectQPS()))
 		}
 	})
 	a.eachModel(func(want *manifest.Model, m *store.Model) {
@@ -209,6 +210,7 @@ func (a *applier) setShares() {
 		m.Share, m.GivenShare = want.Share/total, want.Share
 		a.d.EditTraffic(m).DemandQPS = m.Share
 	})
+	a.d.EditSettings().SharedQPS = 1
 	a.d.Note("the models' shares set")
 }
 
@@ -217,7 +219,12 @@ func (a *applier) setWorkloads() {
 		if manifest.Same(store.PlainWorkload(a.d.Settings().TrafficOf(m)), want) {
 			return
 		}
-		t, planned := a.d.EditTraffic(m), want
+		t := a.d.EditTraffic(m)
+		if t.Direct != nil { // FeedModels adds the pipelines' calls to the new classes
+			t.Direct = &catalog.Workload{Classes: want.Classes, GapCV: want.GapCV}
+			want.Classes, want.GapCV = t.DeclaredWorkload().Classes, t.DeclaredWorkload().GapCV
+		}
+		planned := want
 		if isNew := m.Traffic != nil && a.was[m.Name] == nil; isNew || t.Declared == nil { // nothing has been measured
 			t.Workload = want
 		}
@@ -268,6 +275,7 @@ func (a *applier) setVersions() {
 		}
 	})
 	a.eachModel(a.setVersionDemands)
+	a.eachModel(a.setShadows)
 	a.eachModel(a.setFootprint)
 	a.eachModel(a.setModelSettings)
 	a.eachModel(a.setPace)
@@ -293,6 +301,7 @@ func (a *applier) setVersionDemands(want *manifest.Model, m *store.Model) {
 			unlisted = append(unlisted, v)
 		} else {
 			demands[v.Name] = v.DemandQPS
+			a.setShadow(m.Name, v)
 		}
 	}
 	for _, name := range sets.Sorted(demands) {
@@ -317,7 +326,10 @@ func (a *applier) addWeightless(want *manifest.Model, v manifest.Version) {
 		a.d.EditModel(want.Name).Version(v.Name).Dark = true
 		a.noteSet(store.ModelSetting+want.Name, "%s/%s added, with no weight", want.Name, v.Name)
 	}
-	a.do(Edit{Model: want.Name + "/" + v.Name, DemandQPS: &v.DemandQPS})
+	if v.DemandQPS > 0 {
+		a.do(Edit{Model: want.Name + "/" + v.Name, DemandQPS: &v.DemandQPS})
+	}
+	a.setShadow(want.Name, v)
 }
 
 func (a *applier) setFootprint(want *manifest.Model, m *store.Model) {
@@ -423,12 +435,37 @@ func (a *applier) setFloors() {
 			}
 		}
 	}
-	set("", &a.d.Settings().Traffic, a.target.Floors)
+	if s := a.d.Settings(); s.DefaultStandsAlone() {
+		a.setFloorsOfBoth()
+	} else {
+		set("", &s.Traffic, a.target.Floors)
+	}
 	a.eachModel(func(want *manifest.Model, m *store.Model) {
 		if m.Traffic != nil {
 			set(m.Name, m.Traffic, want.Floors)
 		}
 	})
+}
+
+// setFloorsOfBoth sets the file's floors and the default model's own, which are kept in one list. No command sets the former then.
+func (a *applier) setFloorsOfBoth() {
+	has, own := a.d.Settings().Describe().At(a.Time()), a.target.Models[0].Floors
+	if manifest.Same(has.Floors, a.target.Floors) && manifest.Same(has.Models[0].Floors, own) {
+		return
+	}
+	if (len(a.target.Floors) > 0 && !has.Demand.Auto) || (len(own) > 0 && !a.d.Settings().Auto) {
+		a.failf("%w", errFloorNeedsAuto)
+	}
+	floors := manifest.Scheduled(a.target.Floors)
+	for i := range floors {
+		floors[i].Common = true
+	}
+	floors = append(floors, manifest.Scheduled(own)...)
+	for _, f := range slices.Concat(a.d.Settings().Floors, floors) {
+		a.d.Change.Set = append(a.d.Change.Set, store.FloorSetting+f.Name)
+	}
+	a.d.EditSettings().Floors = floors
+	a.d.Note("the floors set")
 }
 
 // setPool has what depends on both the catalog and the demand.

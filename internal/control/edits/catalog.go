@@ -46,7 +46,9 @@ func (ed Editor) replaceCatalog(d *store.Draft, m *store.Model, tag string, c ca
 	} else {
 		m = d.EditModel(m.Name)
 	}
-	m.Features = c.Features
+	if i := slices.Index(m.Tags(), tag); i >= 0 {
+		m.SetFeaturesOf(&m.Versions[i], c.Features)
+	}
 	m.SetBytes(c.Bytes)
 	if m.Traffic == nil { // the default model's catalog speaks for the cluster
 		d.KeepFirstVersion(&c)
@@ -76,7 +78,7 @@ func shareCatalog(d *store.Draft, old, c *catalog.Catalog) {
 	for _, m := range d.Settings().Models {
 		if m.Features != c.Features || m.Bytes != c.Bytes {
 			edited := d.EditModel(m.Name)
-			edited.Features = c.Features
+			edited.SetFeatures(c.Features)
 			edited.SetBytes(c.Bytes)
 		}
 	}

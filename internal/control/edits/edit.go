@@ -48,6 +48,7 @@ type Edit struct {
 	Workload *Declaration `json:"workload,omitempty"`
 	Tenant   *TenantEdit  `json:"tenant,omitempty"`
 	// Model is the NAME or NAME/VERSION that the demand, the floors, the catalog and the workload are for. Empty means the default model.
+	// It may name a pipeline, for a demand or a floor.
 	// A version's demand is for the queries that name it, and may be 0.
 	Model    string        `json:"model,omitempty"`
 	Rollout  *RolloutEdit  `json:"rollout,omitempty"`
@@ -109,6 +110,7 @@ func (ed Editor) Write(d *store.Draft, e Edit) error {
 	if err := replaceOutmoded(d); err != nil {
 		return err
 	}
+	d.FeedModels()
 	d.KeepOwnDemands()
 	s := d.Settings()
 	if err := d.NewFault(); err != nil {
@@ -135,7 +137,9 @@ func (ed Editor) write(d *store.Draft, e Edit) error {
 		return err
 	}
 	s := d.EditSettings()
-	if err := checkSharedEdit(s, &e); err != nil {
+	if p := e.pipelineOf(s); p != nil {
+		e.Model = p.Name
+	} else if err := checkSharedEdit(s, &e); err != nil {
 		return err
 	}
 	if e.Catalog != nil {
@@ -196,18 +200,7 @@ func (ed Editor) write(d *store.Draft, e Edit) error {
 func (ed Editor) editVersion(d *store.Draft, model, tag string, e *Edit) error {
 	s := d.EditSettings()
 	t := d.EditTraffic(s.WithStream(model))
-	if e.DemandQPS != nil {
-		t.DemandQPS, t.Auto, s.Pool = *e.DemandQPS, false, nil
-		if t.DemandQPS == 0 {
-			d.Note("demand set to the most that the budget buys")
-		} else {
-			d.Note("demand set to %.0f queries a second", t.DemandQPS)
-		}
-	}
-	if e.Auto {
-		t.Auto, s.Pool = true, nil
-		d.Note("demand set to follow the load")
-	}
+	setDemand(d, t, e)
 	if err := ed.editFloors(d, t, e); err != nil {
 		return err
 	}
@@ -221,6 +214,24 @@ func (ed Editor) editVersion(d *store.Draft, model, tag string, e *Edit) error {
 	err := Declare(d, &p, e.Workload)
 	*t = p.Traffic
 	return err
+}
+
+// setDemand writes an edit's demand, if it has one, into some traffic of a draft's.
+func setDemand(d *store.Draft, t *store.Traffic, e *Edit) {
+	s := d.EditSettings()
+	if e.DemandQPS != nil {
+		t.SetDirectQPS(*e.DemandQPS)
+		t.Auto, s.Pool = false, nil
+		if t.DemandQPS == 0 && len(s.Models) == 1 { // of several, only a pipeline's stage may have 0
+			d.Note("demand set to the most that the budget buys")
+		} else {
+			d.Note("demand set to %.0f queries a second", *e.DemandQPS)
+		}
+	}
+	if e.Auto {
+		t.Auto, s.Pool = true, nil
+		d.Note("demand set to follow the load")
+	}
 }
 
 // editPrices sets the price of new rentals. Machines that are rented already keep their own.

@@ -91,8 +91,6 @@ func (ed Editor) rollOut(d *store.Draft, edit *Edit) error {
 		return fmt.Errorf("%v has machines, and so a catalog: 'larkspur catalog --model %[1]v' replaces it", e.ModelID)
 	case resizes && !d.Base.Dormant(m, known):
 		return fmt.Errorf("%v is loaded with a size of %v GB: another size needs another version", e.ModelID, known.MemoryGB)
-	case e.Catalog != nil && e.Catalog.Features != m.Features:
-		return fmt.Errorf("the catalog has %d features, and %s takes %d: a version that takes other inputs needs another model's name", e.Catalog.Features, m.Name, m.Features)
 	}
 	if err := m.Prepare(e.Version); err != nil {
 		return err
@@ -105,7 +103,7 @@ func (ed Editor) rollOut(d *store.Draft, edit *Edit) error {
 	}
 	m = d.EditModel(e.Model)
 	m.MinZones = cmp.Or(e.MinZones, m.MinZones)
-	m.Start(rollout.Command{Version: e.Version, Canary: e.Canary, Weight: e.Weight, Bake: e.Bake, EvenIfProven: e.EvenIfProven})
+	m.Start(rollout.Command{Version: e.Version, Canary: e.Canary, Weight: e.Weight, Bake: e.Bake, EvenIfProven: e.EvenIfProven, IsReal: d.Settings().RealModel})
 	ed.ForgetCanary(m)
 	d.Note("%s to be rolled out to %s of the shoppers", m.ID(m.Version(e.Version)), rollout.Percent(e.Weight))
 	return nil
@@ -165,6 +163,8 @@ func (ed Editor) nameOpenModel(d *store.Draft, next catalog.ModelID) error {
 func (ed Editor) addModel(d *store.Draft, edit *Edit) error {
 	s, e := d.EditSettings(), edit.Rollout
 	switch {
+	case s.Pipeline(e.Model) != nil && d.Report == nil: // a file may replace it with a model
+		return fmt.Errorf("%s is a pipeline: roll out a version of one of its models", e.Model)
 	case edit.DemandQPS == nil && !edit.Auto:
 		return fmt.Errorf("the cluster has no model %q. To add it, give it a demand", e.Model)
 	case len(s.Models) == store.MaxModels:
@@ -172,7 +172,7 @@ func (ed Editor) addModel(d *store.Draft, edit *Edit) error {
 	}
 	profiles := cmp.Or(e.Catalog, &s.Catalog)
 	m := store.Model{Name: e.Model, Features: profiles.Features, Bytes: profiles.Bytes, MinZones: e.MinZones}
-	m.Traffic = &store.Traffic{Workload: *s.DeclaredWorkload(), Reserve: new(s.ReserveState())}
+	m.Traffic = &store.Traffic{Workload: *s.DirectWorkload(), Reserve: new(s.ReserveState())}
 	if w := &m.Traffic.Workload; e.Deadline != 0 || e.Products != 0 {
 		class := slices.MaxFunc(w.Classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) })
 		class.Share, class.Deadline = 1, cmp.Or(e.Deadline, class.Deadline)
@@ -205,14 +205,15 @@ func (ed Editor) AddVersion(d *store.Draft, model string, e *RolloutEdit) error 
 			like = m.Heaviest()
 		}
 		profiles, profiled := new(s.PoolSettings(m, like.Tag)).Lasting().Types, like.Profiled
-		bytes := m.Bytes
+		bytes, features := m.Bytes, m.Features
 		if len(m.Versions) > 0 {
-			bytes = m.BytesOf(like)
+			bytes, features = m.BytesOf(like), m.FeaturesOf(like)
 		}
 		if e.Catalog != nil {
 			known := slices.Concat(profiles, s.Catalog.Types) // the model's own offers come first
 			profiles, profiled = withProfiles(catalog.Retagged(known, ""), e.Catalog).Types, true
 			bytes = catalog.Bytes{Row: cmp.Or(e.Catalog.Bytes.Row, bytes.Row), Request: cmp.Or(e.Catalog.Bytes.Request, bytes.Request)}
+			features = e.Catalog.Features
 		}
 		if v == nil {
 			m.Versions = append(m.Versions, store.ModelVersion{Version: e.Version, Tag: m.Name + "/" + e.Version})
@@ -220,6 +221,7 @@ func (ed Editor) AddVersion(d *store.Draft, model string, e *RolloutEdit) error 
 		}
 		v.Profiled = profiled
 		m.SetBytesOf(v, bytes)
+		m.SetFeaturesOf(v, features)
 		s.Catalog.Bytes = s.Model("").Bytes
 		s.SetTypes(v.Tag, profiles)
 	}
@@ -319,6 +321,8 @@ func findModel(s *store.Settings, id catalog.ModelID) (m *store.Model, v *store.
 	case id == catalog.ModelID{}:
 	case s.Models[0].Open():
 		err = errors.New("no model has been rolled out, so the cluster has only the one that its machines run: leave the name out")
+	case m == nil && s.Pipeline(id.Model) != nil:
+		err = fmt.Errorf("%s is a pipeline, which has no versions, and which only a file can remove", id.Model)
 	case m == nil:
 		err = fmt.Errorf("the cluster has no model %q", id.Model)
 	case id.Version != "":
@@ -332,6 +336,9 @@ func findModel(s *store.Settings, id catalog.ModelID) (m *store.Model, v *store.
 
 // editOneModel writes into a draft the parts of an edit that are for one model or version.
 func (ed Editor) editOneModel(d *store.Draft, e *Edit) error {
+	if p := e.pipelineOf(d.Settings()); p != nil {
+		return ed.editPipeline(d, p.Name, e)
+	}
 	m, v, err := findModel(d.Settings(), catalog.ParseModelID(e.For()))
 	if err != nil {
 		return err
@@ -374,9 +381,6 @@ func (ed Editor) editOneModel(d *store.Draft, e *Edit) error {
 	}
 	v = cmp.Or(v, m.Heaviest())
 	if e.Catalog != nil && !forPool {
-		if e.Catalog.Features != m.Features && d.Base.SeveralAwake(m) {
-			return fmt.Errorf("the catalog has %d features, and the other versions of %s take %d", e.Catalog.Features, m.Name, m.Features)
-		}
 		d.EditModel(m.Name).Version(v.Version).Profiled = v.Tag != ""
 	}
 	noted := len(d.Notes)

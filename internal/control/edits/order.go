@@ -41,7 +41,9 @@ func (e *Edit) settings(s *store.Settings) (names []string) {
 	}
 	m, v, _ := findModel(s, catalog.ParseModelID(e.For())) // an edit for a model that isn't there is refused, or adds it
 	of := suffix(m)
-	if m == nil && e.Rollout != nil && !s.Models[0].Open() {
+	if p := e.pipelineOf(s); p != nil {
+		of = store.ForModel + p.Name
+	} else if m == nil && e.Rollout != nil && !s.Models[0].Open() {
 		of = store.ForModel + e.Rollout.Model
 	} else if s.SharesMachines && e.For() == "" { // it is for the whole pool
 		of = ""

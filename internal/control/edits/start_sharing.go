@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/sets"
 	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/pool"
 	"larkspur/internal/control/store"
 )
 
@@ -28,6 +29,7 @@ func (a *applier) startSharing() {
 	s := a.d.EditSettings()
 	common := s.Traffic
 	common.DemandQPS, common.Auto = totalDemand(s), a.target.Demand.Auto
+	common.Piped = pool.Piped{} // which is the default model's
 	a.eachModel(a.sizeModel)
 	s.Traffic, s.SharesMachines, s.Speeds, s.Corrections, s.Retiring = common, true, nil, nil, nil
 	s.Catalog.Types = slices.Clone(a.target.Catalog.Types)
@@ -49,8 +51,8 @@ func (a *applier) checkStartOfSharing() error {
 			return fmt.Errorf("the file lacks %s: retire it first, and wait for its machines to go", m.Name)
 		case m.Rollout.Active():
 			return fmt.Errorf("%s is in a rollout: apply the file again once that has ended", m.Name)
-		case m.Features != a.target.Catalog.Features:
-			return fmt.Errorf("%s takes %d features, and the one catalog has %d", m.Name, m.Features, a.target.Catalog.Features)
+		case m.FeaturesInUse() != a.target.Catalog.Features:
+			return fmt.Errorf("%s takes %d features, and the one catalog has %d", m.Name, m.FeaturesInUse(), a.target.Catalog.Features)
 		}
 	}
 	for _, name := range sets.Sorted(a.TypesInUse(a.d.Base)) {

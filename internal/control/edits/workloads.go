@@ -29,6 +29,9 @@ func Declare(d *store.Draft, s *pool.Settings, e *Declaration) error {
 	if *e == (Declaration{}) {
 		return errors.New("it declares neither a delay nor a mix")
 	}
+	if e.AcceptMix && s.Direct != nil {
+		return errors.New("the measured mix has pipelines' calls in it, so it can't be declared: give the classes in a file")
+	}
 	s.Separate()
 	declared, planned := s.Declared, *s.Planned
 	if e.AcceptMix {
@@ -61,6 +64,8 @@ func setInTime(d *store.Draft, share float64) error {
 	return nil
 }
 
+var errFloorNeedsAuto = errors.New("a floor needs a demand that follows the load: set the demand to auto first")
+
 // editFloors writes an operator's change of the floors into a draft.
 func (ed Editor) editFloors(d *store.Draft, s *store.Traffic, e *Edit) (err error) {
 	if name := e.RemoveFloor; name != "" {
@@ -72,7 +77,7 @@ func (ed Editor) editFloors(d *store.Draft, s *store.Traffic, e *Edit) (err erro
 	}
 	if f := e.Floor; f != nil {
 		if !s.Auto {
-			return errors.New("a floor needs a demand that follows the load: set the demand to auto first")
+			return errFloorNeedsAuto
 		}
 		s.Floors, err = s.Floors.With(*f, ed.Time())
 		d.Note("floor %s set to %.0f queries a second from %s", f.Name, f.QPS, f.From.UTC().Format(time.RFC3339))

@@ -35,7 +35,7 @@ var fileKeys = map[string]string{
 	"Catalog.Bytes": "", "Bytes.Row": "row_bytes", "Bytes.Request": "request_bytes",
 	"Catalog.DispatcherNetwork": "dispatcher_network_gbit_s", "Catalog.ZoneTraffic": "usd_per_gb_between_zones",
 	"Type.Price": "usd_per_hour", "Type.Network": "network_gbit_s", "Type.Zone": "zones", "Class.MayDrop": "least_scored",
-	"Type.Learned": "-",
+	"Type.Learned": "-", "Type.Calls": "-", "Stage.Share": "-",
 }
 
 // structKey is how a file has one field of a struct.
@@ -69,7 +69,7 @@ func keysOf(t reflect.Type) (keys []structKey) {
 // hasItems reports whether a value is a list whose elements are merged one by one, by name.
 func hasItems(v reflect.Value) bool {
 	switch v.Interface().(type) {
-	case []Model, []Version, []Tenant, []Floor, []catalog.Type:
+	case []Model, []Pipeline, []Version, []Tenant, []Floor, []catalog.Type:
 		return true
 	}
 	return false
@@ -159,7 +159,7 @@ func (d Demand) encode() any {
 	switch {
 	case d.Auto:
 		return "auto"
-	case d.QPS == 0:
+	case d.QPS == 0 && !d.None:
 		return "max"
 	}
 	return d.QPS

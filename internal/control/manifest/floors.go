@@ -44,10 +44,14 @@ func (c Cluster) At(now time.Time) *Cluster {
 	for i := range c.Models {
 		c.Models[i].Floors = current(c.Models[i].Floors)
 	}
+	c.Pipelines = slices.Clone(c.Pipelines)
+	for i := range c.Pipelines {
+		c.Pipelines[i].Floors = current(c.Pipelines[i].Floors)
+	}
 	return &c
 }
 
-// FieldsAt is At for a cluster's fields, or a model's. Without it, next year's sale would conflict with the end of this year's.
+// FieldsAt is At for a cluster's fields, a model's or a pipeline's. Without it, next year's sale would conflict with the end of this year's.
 func FieldsAt(fields Fields, now time.Time) Fields {
 	if fields == nil {
 		return nil
@@ -62,11 +66,13 @@ func FieldsAt(fields Fields, now time.Time) Fields {
 		return Floor{From: from, For: length, Every: every}.isOver(now)
 	})
 	fields["floors"] = floors
-	if models := maps.Clone(inside(fields, "models")); models != nil {
-		for name := range models {
-			models[name] = FieldsAt(inside(models, name), now)
+	for _, key := range []string{"models", "pipelines"} {
+		if items := maps.Clone(inside(fields, key)); items != nil {
+			for name := range items {
+				items[name] = FieldsAt(inside(items, name), now)
+			}
+			fields[key] = items
 		}
-		fields["models"] = models
 	}
 	return fields
 }

@@ -41,13 +41,16 @@ type Cluster struct {
 	Tenants []Tenant        `json:"tenants"`
 	Catalog catalog.Catalog `json:"catalog"`
 	// Models is empty if the cluster serves whichever model its machines run. The first is the default model.
-	Models []Model `json:"models"`
+	Models    []Model    `json:"models"`
+	Pipelines []Pipeline `json:"pipelines,omitempty"`
 }
 
 // Demand is a rate to rent for, or with 0, the most that the budget buys. With Auto the rate is only where to start.
 type Demand struct {
 	QPS  float64 `json:"qps,omitempty"`
 	Auto bool    `json:"auto,omitempty"`
+	// None is the demand of a model that only pipelines call. Its QPS of 0 asks for nothing.
+	None bool `json:"none,omitempty"`
 }
 
 // Tenant is a tenant without its token.
@@ -71,7 +74,9 @@ type Model struct {
 	// Canary, a share of the shoppers, and Bake say how a new version is rolled out. Nil stands for the default.
 	Canary *float64       `json:"canary,omitempty"`
 	Bake   *time.Duration `json:"bake,omitempty"`
-	Floors []Floor        `json:"floors"`
+	// LeastAgreement is what its canary is held to.
+	LeastAgreement float64 `json:"least_agreement,omitempty"`
+	Floors         []Floor `json:"floors"`
 	// Each of these four is nil where the model has the cluster's.
 	Classes []catalog.Class  `json:"classes,omitempty"`
 	GapCV   *float64         `json:"gap_cv,omitempty"`
@@ -85,9 +90,11 @@ type Model struct {
 type Version struct {
 	Name string `json:"name"`
 	// DemandQPS is for the queries that name the version.
-	DemandQPS float64          `json:"demand_qps,omitempty"`
-	MemoryGB  float64          `json:"memory_gb,omitempty"`
-	Catalog   *catalog.Catalog `json:"catalog,omitempty"`
+	DemandQPS float64 `json:"demand_qps,omitempty"`
+	// Shadow is the share of its model's queries that it gets a copy of.
+	Shadow   float64          `json:"shadow,omitempty"`
+	MemoryGB float64          `json:"memory_gb,omitempty"`
+	Catalog  *catalog.Catalog `json:"catalog,omitempty"`
 	wire.ModelSettings
 }
 

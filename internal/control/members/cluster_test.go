@@ -187,10 +187,16 @@ func (c *cluster) reserve(by string, key uint64) *attempt { return c.reserveSent
 
 // reserveSentAt is like reserve, for a request that has been held up since then.
 func (c *cluster) reserveSentAt(by string, key uint64, sent time.Duration) *attempt {
+	return c.reserveBorn(by, key, sent, 0)
+}
+
+// reserveBorn is like reserveSentAt, for an ID that carries that time.
+func (c *cluster) reserveBorn(by string, key uint64, sent time.Duration, born uint32) *attempt {
 	a, handle := &attempt{key: key, by: by, sent: c.Now(), verdict: registrar.Unknown}, len(c.attempts)
 	c.attempts = append(c.attempts, a)
 	if n, reserver := c.nodes[by], c.dispatchers[by].reserver; reserver != nil {
 		r := registrar.Request{Key: registrar.Key{Hash: key}, Attempt: uint32(handle), SentAfter: n.Now() - (c.Now() - sent), By: n.Now() + registrar.Patience}
+		r.Born = born
 		n.Post(func() { reserver.Reserve(r, &a.hold, uint64(handle)) })
 	}
 	return a

@@ -35,12 +35,12 @@ func newFolders(registrars int) map[string]registrar.Disk {
 	return folders
 }
 
-func (f *folder) Use(uint64) ([]byte, func() ([]byte, bool)) {
-	unread := f.blocks
-	return f.identity, func() (file []byte, ok bool) {
-		file, unread = unread, nil
-		return file, file != nil
+func (f *folder) Use(uint64) ([]byte, func() []registrar.File) {
+	var files []registrar.File
+	if blocks := f.blocks; blocks != nil {
+		files = append(files, registrar.File{Size: int64(len(blocks)), Read: func([]byte) []byte { return blocks }})
 	}
+	return f.identity, func() []registrar.File { return files }
 }
 
 func (f *folder) KeepIdentity(identity []byte)             { f.identity = identity }

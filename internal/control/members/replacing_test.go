@@ -33,6 +33,9 @@ type splitter struct {
 	backup    []byte // from before the partition
 	// spare has, by address, the folders that no process uses: those of earlier ones, and copies.
 	spare map[string][]*folder
+	// births has those of the keys so far, if they are timed. They are then sent again later, as if they were new.
+	births  []uint32
+	isTimed bool
 }
 
 var splitAddrs, splitDispatchers = names("r", 6), names("d", 3)
@@ -63,8 +66,15 @@ func (s *splitter) race(length time.Duration) {
 	for end := s.Now() + length; s.Now() < end; s.RunFor(250 * time.Millisecond) {
 		s.keys++
 		var tries []*attempt
+		var born uint32
+		if s.isTimed {
+			born = uint32(s.Now()/time.Second) + 1
+			s.births = append(s.births, born)
+			earlier := len(s.births) - 1 - s.IntN(min(len(s.births), 200))
+			s.reserveBorn(pick(s, splitDispatchers), uint64(earlier+1), s.Now(), s.births[earlier])
+		}
 		for _, d := range splitDispatchers {
-			tries = append(tries, s.reserve(d, s.keys))
+			tries = append(tries, s.reserveBorn(d, s.keys, s.Now(), born))
 			s.RunFor(10 * time.Millisecond)
 		}
 		s.At(s.Now()+time.Second, func() {
@@ -216,6 +226,30 @@ func TestNoIDIsWonTwiceUnderReplacementsPartitionsAndRestores(t *testing.T) {
 			for range 5 {
 				s.episode()
 				s.RunFor(registrar.LookBack)
+			}
+		})
+	}
+}
+
+// Plain IDs would win again here, whenever most registrars have lost their folders.
+func TestNoTimedIDIsEverWonAgainUnderReplacementsPartitionsAndRestores(t *testing.T) {
+	long.Test(t)
+	for seed := range (*schedules + 2) / 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSplitter(t, seed)
+			s.isTimed = true
+			for range 5 {
+				s.episode()
+				s.RunFor(registrar.LookBack)
+			}
+			first := map[uint64]*attempt{}
+			for _, a := range s.attempts {
+				if earlier := first[a.key]; a.verdict == won && earlier != nil {
+					t.Fatalf("key %d was won at %v and at %v", a.key, earlier.sent, a.sent)
+				} else if a.verdict == won {
+					first[a.key] = a
+				}
 			}
 		})
 	}

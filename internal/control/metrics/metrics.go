@@ -61,6 +61,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 	out.totals(&r.Totals)
 	out.tenantTotals(r.Totals.Tenants)
 	out.versionTotals(r.Totals.Versions)
+	out.pipelineTotals(r.Totals.Pipelines)
 	if leads && r.Version > 0 {
 		out.cluster(&r.Status)
 		out.zones(&r.Status)
@@ -69,6 +70,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 		out.troubles(&r.Status)
 		out.tenants(r.Tenants)
 		out.models(r.Models)
+		out.pipelines(r.Pipelines)
 		out.memory(r.Memory)
 	}
 }
@@ -86,6 +88,10 @@ func (out sink) totals(t *telemetry.Totals) {
 	out.counter("unscored_products_total", "Products that short answers left out.", t.Short.Unscored)
 	out.counter("hedged_products_total", "Products sent to a second machine because a batch was overdue.", t.Hedged)
 	out.counter("ejections_total", "Times that a machine was taken out of work for being slow or failing.", t.Ejections)
+	const logged = "Queries sampled for the prediction log: in a finished file, or dropped for want of memory, or because a write failed."
+	out.counter("prediction_log_rows_total", logged, t.Logged.Written, "outcome", "written")
+	out.counter("prediction_log_rows_total", logged, t.Logged.NoMemory, "outcome", "no_memory")
+	out.counter("prediction_log_rows_total", logged, t.Logged.Failed, "outcome", "failed")
 	for name, work := range t.Types {
 		out.counter("calls_total", "Batches run.", work.Batches, "type", name)
 		out.counter("products_total", "Products scored.", work.Products, "type", name)

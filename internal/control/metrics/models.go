@@ -19,6 +19,9 @@ func (out sink) versionTotals(totals map[catalog.ModelID]config.VersionUsage) {
 			out.counter("model_queries_total", outcomes, n, "model", id.Model, "version", id.Version, "outcome", outcome)
 		}
 		out.counter("model_products_total", "The products in those queries.", u.Products, "model", id.Model, "version", id.Version)
+		if u.Shadow.Copies() > 0 {
+			out.shadowTotals(id, &u.Shadow)
+		}
 	}
 }
 
@@ -40,6 +43,9 @@ func (out sink) models(models []telemetry.Model) {
 			if r := v.Recent; r.P99 > 0 { // a histogram for each version would take twenty series
 				out.gauge("model_version_median_latency_seconds", "Over a version's predictions in the last 30 s.", r.P50/1000, labels...)
 				out.gauge("model_version_p99_latency_seconds", "Over a version's predictions in the last 30 s.", r.P99/1000, labels...)
+			}
+			if v.Shadow != nil {
+				out.shadow(v.Shadow, labels)
 			}
 			if v.Copies != nil {
 				out.copies(v.Copies, labels)

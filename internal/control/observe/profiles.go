@@ -29,12 +29,11 @@ func fullRate(t *catalog.Type, w *catalog.Workload) float64 {
 	return t.Limit(max(longest/2, t.CurveFor(size).Quickest().Time), size) / t.SustainedShare()
 }
 
-// WithinShown returns a correction that, if it was made under a light load, gains no more on the profile in use than MostSpeed allows.
+// WithinShown returns a correction that, if it is Light, gains no more on the profile in use than MostSpeed allows.
 // It ties small batches to large ones through measurements that may be minutes old, so on a noisy host it can promise what no machine has done.
 func WithinShown(c catalog.Correction, listed, inUse *catalog.Type, w *catalog.Workload, shown float64) catalog.Correction {
-	const slack = 1.05 // batches are seldom quite full, so what they have shown is a little under the limit
 	c = c.Cautious(listed, inUse)
-	excess := fullRate(new(inUse.Corrected(&c)), w) / fullRate(inUse, w) / MostSpeed(listed, inUse, w, slack*shown)
+	excess := fullRate(new(inUse.Corrected(&c)), w) / fullRate(inUse, w) / MostSpeed(listed, inUse, w, shown)
 	if !c.Light || excess <= 1 {
 		return c
 	}

@@ -5,9 +5,9 @@
 // unloaded, a version never loses its last copy, and a pool whose machines and loads stay the same comes to rest.
 //
 // A query is split only among the machines of one cell, so a version's copies are of most use together. Each model
-// therefore gets a few cells as its homes (homes.go). A version's copies in one cell are a group, and a group's strain
-// says how hard its load and its largest query press on them (strain.go). In each cell the needs are, most urgent
-// first:
+// therefore gets a few cells as its homes (homes.go), or for stock callers, all that it can (spread.go). A version's
+// copies in one cell are a group, and a group's strain says how hard its load and its largest query press on them
+// (strain.go). In each cell the needs are, most urgent first:
 //
 //  1. Each version that is sent queries has a copy.
 //  2. Each group is safe: its machines can carry its load and split its largest query.

@@ -32,6 +32,9 @@ type model struct {
 	zones                   int     // the fewest that it must be in
 	fullness                float64 // the pool's capacity over its load
 	homes                   []home
+	// unsteered is as in Version. Such a model is worth a home in every cell of the regions in throughout.
+	unsteered  bool
+	throughout []*region
 }
 
 // home is a cell in which each planned version of a model has a group.
@@ -46,7 +49,7 @@ func (m *model) add(v *version, zones int) {
 		return
 	}
 	m.load += max(v.Load, trace*v.Planned)
-	m.planned = max(m.planned, m.load, v.Planned)
+	m.planned, m.unsteered = max(m.planned, m.load, v.Planned), v.Unsteered
 	m.Queries, m.memoryGB, m.zones = v.Queries, max(m.memoryGB, v.MemoryGB), min(max(1, m.zones, v.MinZones), zones)
 }
 
@@ -108,6 +111,9 @@ func (p *pool) chooseHomes() {
 	}
 	slices.SortStableFunc(models, func(a, b *model) int { return cmp.Compare(b.planned, a.planned) })
 	densest := slices.SortedStableFunc(slices.Values(models), func(a, b *model) int { return cmp.Compare(b.density(), a.density()) })
+	for _, r := range p.regions {
+		p.spreadOut(r, densest)
+	}
 	for _, m := range models {
 		p.keepHomes(m)
 	}
@@ -131,8 +137,11 @@ func (p *pool) chooseHomes() {
 	p.level(models)
 }
 
-// worth returns how many homes the model's load calls for in a region, as a fraction.
+// worth returns how many homes the model calls for in a region, as a fraction.
 func (p *pool) worth(m *model, r *region) float64 {
+	if slices.Contains(m.throughout, r) {
+		return float64(len(r.cells))
+	}
 	return m.planned * m.fullness / p.capacity * float64(len(r.cells)) / homeShare
 }
 

@@ -18,6 +18,8 @@ type Version struct {
 	// it weight. With no Planned load it gets no new copy.
 	Load, Planned float64
 	Queries
+	// Unsteered says that its callers reach any cell's gateway, and not just those of its homes. Stock callers do.
+	Unsteered bool
 	// Impatient says that it has waited long for its weight, and will make do with safe groups.
 	Impatient bool
 	// Barred says that it gets no new copy, as if one had Failed.

@@ -171,6 +171,15 @@ func TestAnyHistoryKeepsTheInvariantAndComesToRest(t *testing.T) {
 	}
 }
 
+// Histories from this seed on have stock callers.
+const firstUnsteered = 10_000
+
+func TestAnyHistoryOfUnsteeredModelsKeepsTheInvariantAndComesToRest(t *testing.T) {
+	for seed := range uint64(75) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playHistory(t, firstUnsteered+2*seed+1) })
+	}
+}
+
 func TestKnownIssueAPoolWithFarTooLittleMemoryComesToRest(t *testing.T) {
 	known.Issue(t, "versions that lack a zone can take the same room from each other in turn")
 	playHistory(t, 1263)
@@ -184,6 +193,9 @@ func playHistory(t *testing.T, seed uint64) {
 	w := newWorld(t, seed, machines, 1+r.IntN(4*machines)) // up to more than fits twice
 	if seed%2 == 1 {
 		w.vary(r)
+	}
+	for i := range w.versions {
+		w.versions[i].Unsteered = seed >= firstUnsteered
 	}
 	for range 12 {
 		i, m := r.IntN(len(w.versions)), r.IntN(len(w.machines))

@@ -47,8 +47,8 @@ type cell struct {
 // kind counts a cell's machines that score alike.
 type kind struct {
 	Batches
-	machines int
-	memoryGB float64
+	machines           int
+	memoryGB, capacity float64
 }
 
 // machine is a Machine while its list is being changed. Only add and remove may change the list, since they keep the
@@ -166,6 +166,7 @@ func (c *cell) add(m *machine) {
 	}
 	c.kinds[i].machines++
 	c.kinds[i].memoryGB += m.MemoryGB
+	c.kinds[i].capacity += m.Capacity
 	c.freeGB += m.MemoryGB
 }
 

@@ -12,6 +12,10 @@ import (
 const (
 	// batchCost is the main loop's time to write a batch and read its result.
 	batchCost = 20 * time.Microsecond
+	// loneQueryCost is its time to read a Go client's query and write the reply, where those share no system call with others.
+	loneQueryCost = 15 * time.Microsecond
+	// stageCost is its time to call one stage of a pipeline, and rankCost to rank each product that the stage has scored.
+	stageCost, rankCost = 8 * time.Microsecond, 12 * time.Nanosecond
 	// connectionCost is its time each second for one machine's pings and probes.
 	connectionCost = 150 * time.Microsecond
 	// idleCores is what a dispatcher, a registrar or a controller uses with no load.
@@ -19,6 +23,9 @@ const (
 	// quorumCost is a registrar's time for one ID. A controller's share of the summaries takes about as long.
 	quorumCost = time.Microsecond
 )
+
+// StageTime returns the seconds that a dispatcher takes to call a pipeline's stage of so many products, and to rank them.
+func StageTime(products float64) float64 { return stageCost.Seconds() + rankCost.Seconds()*products }
 
 // To measure the bytes again, run tools/haproxy-compare --features 128 on byteCores cores, with and without --tls. A byte costs
 // more there than on one. Divide µs/query by 126 KB, and add a quarter, since a dispatcher that isn't kept busy has fewer bytes

@@ -113,6 +113,15 @@ func (y Relay) Rating(l Layout, c *catalog.Catalog, w *catalog.Workload) float64
 	return math.Floor(rated)
 }
 
+// plannedShare returns how busy the request's dispatchers may be at its pool's limit. Stock callers load every dispatcher, and a thin
+// loop costs more for each query. So for the most that the budget buys, which is seldom reached, theirs need only be within their rating.
+func (r *Request) plannedShare() float64 {
+	if r.unspread && r.Protocol != catalog.Native {
+		return dispatcherRatedShare
+	}
+	return dispatcherPlannedShare
+}
+
 // cellsFor returns the fewest cells whose dispatchers are at most that busy under a load.
 func (r *Request) cellsFor(y Relay, qps, busy float64) int {
 	return int(math.Ceil(qps / y.perCell(r.Catalog, r.Workload) / busy))
@@ -136,7 +145,7 @@ func (r *Request) gateways(y Relay, qps float64) int {
 		return 0
 	}
 	full := qps / y.perDispatcher(r.Catalog, r.Workload)
-	return int(math.Ceil(max(full/dispatcherPlannedShare, 1+full/dispatcherRatedShare)))
+	return int(math.Ceil(max(full/r.plannedShare(), 1+full/dispatcherRatedShare)))
 }
 
 // LimitTo lowers the plan's rating to that of its dispatchers, if theirs is the lesser. The pool stays as it is: adding a

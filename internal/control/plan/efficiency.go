@@ -107,7 +107,7 @@ func (r *Request) efficiency(cell counts, how staging) finding {
 	if err != nil {
 		return holdsNothing
 	}
-	profiles := catalog.Catalog{Types: slices.Clone(r.Catalog.Types)}
+	profiles := catalog.Catalog{Real: r.Catalog.Real, Types: slices.Clone(r.Catalog.Types)}
 	for i := range profiles.Types {
 		profiles.Types[i].Price, profiles.Types[i].MaxCount = 0, 0           // so that a new price needs no new rehearsal
 		profiles.Types[i].Name, _ = catalog.Untagged(profiles.Types[i].Name) // nor does a model version with the same profiles

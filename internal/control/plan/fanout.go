@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/place"
 )
 
 // A dispatcher pays for its machines as well as for its queries: for each batch, and for each connection. A pool's fanout is that
 // cost for the mean query, in seconds:
 //
-//	fanout = (batches a second × batchCost + machines × connectionCost) / queries a second
+//	fanout = (batches a second × batchCost + machines × connectionCost) / queries a second + callersTime + Staging
 //
 // For example, the reference peak has 0.3 batches a query and a machine for every 84 queries a second, so its fanout is 8 µs.
 
@@ -32,12 +33,21 @@ func (r *Request) portions(n counts) (list []portion) {
 	for i, count := range n {
 		if products := float64(count) * r.limitOf(i, r.Workload.LongestDeadline()); products > 0 && limit > 0 {
 			p := portion{qps: limit * products / sum}
-			p.seconds = p.qps*r.batchesPerQuery(i, limit)*batchCost.Seconds() + float64(count)*connectionCost.Seconds()
+			p.seconds = p.qps*(r.batchesPerQuery(i, limit)*batchCost.Seconds()+r.callersTime()+r.Staging.Seconds()) + float64(count)*connectionCost.Seconds()
 			list = append(list, p)
 		}
 	}
 	slices.SortStableFunc(list, func(a, b portion) int { return cmp.Compare(a.seconds/a.qps, b.seconds/b.qps) })
 	return list
+}
+
+// callersTime returns the seconds that a query takes in reads and writes of its own. Go clients send one model's queries in runs,
+// which share them. With several models, a client's next query is likely to be for another, and to go to another cell.
+func (r *Request) callersTime() float64 {
+	if r.Protocol != catalog.Native || r.Sharing.Models <= 1 {
+		return 0
+	}
+	return loneQueryCost.Seconds() * (1 - 1/float64(r.Sharing.Models))
 }
 
 // batchesPerQuery returns how many batches a type makes of the mean query, in a pool with a limit.

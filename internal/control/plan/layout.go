@@ -37,7 +37,7 @@ func Arrange(r Request, pool Pool) Layout { return r.arrange(pool.counts(r.Catal
 func (r *Request) arrange(n counts) Layout {
 	r, n = r.byFamily(n)
 	limit, relay, anchors := r.ideal().estimate(n), r.relay(n), r.mostCells(n)
-	cells := r.cellsFor(relay, limit, dispatcherPlannedShare)
+	cells := r.cellsFor(relay, limit, r.plannedShare())
 	spare, spread := 1, spreadCells // one spare, so that the others can carry the load of one that is lost
 	if r.Protocol != catalog.Native || r.unspread {
 		spread = 0 // stock callers don't steer by what a cell has to spare, so small cells refuse more of their queries
@@ -117,6 +117,8 @@ func (r *Request) arrangeInZones(n counts, l Layout, fewest, anchors int) Layout
 		}
 	} else if even := l.Cells / zones * zones; even >= max(1, fewest) {
 		l.Cells = even // each zone gets as many as the next, if the pool is large enough
+	} else if fewest > 1 && even+zones <= min(l.Dispatchers, anchors) {
+		l.Cells = even + zones // or if it must be cut anyway
 	}
 	return l
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,5 +38,24 @@ func TestMoreBatchesForTheSameQueriesTakeMoreDispatchers(t *testing.T) {
 	}
 	if few, many := dispatchers(4000), dispatchers(100); few != 6 || many != 12 {
 		t.Errorf("%d dispatchers for 5,000 batches a second and %d for 200,000, want 6 and 12", few, many)
+	}
+}
+
+// One cell of 28,000 queries a second for 100 models filled a core, where the plan had expected a third of one.
+func TestGoClientsOfManyModelsGetMoreCellsAndAsManyInEachZone(t *testing.T) {
+	cells := func(models int) int {
+		r := boxes(1000, 200, 0)
+		r.Sharing = SharingOf(slices.Repeat([]SharedModel{{Load: 1}}, models))
+		box := r.Catalog.Types[0]
+		r.Catalog.Types = nil
+		pool := Pool{}
+		for _, zone := range []string{"a", "b", "c"} {
+			box.Name, box.Zone = "box/"+zone, zone
+			r.Catalog.Types, pool[box.Name] = append(r.Catalog.Types, box), 19
+		}
+		return Arrange(r, pool).Cells
+	}
+	if one, many := cells(1), cells(10); one != 1 || many != 3 {
+		t.Errorf("%d cells for one model and %d for ten, want 1 and 3", one, many)
 	}
 }

@@ -189,3 +189,13 @@ func TestALostZoneIsProvidedForOnlyAtTheFirstPoolsLoad(t *testing.T) {
 		t.Errorf("the plan has %d dispatchers, and its first pool needs %d", p.Dispatchers, first)
 	}
 }
+
+func TestStockCallersDispatchersAreOnlyWithinTheirRatingAtTheBudgetsMost(t *testing.T) {
+	t.Parallel()
+	r := request(t, "market", 0.2)
+	p := solve(t, r)
+	most, rated := plan.BudgetLimit(r.Catalog, r.Workload, r.Budget), p.Relay.Rating(p.Layout, r.Catalog, r.Workload)
+	if rated < most || rated > 1.3*most {
+		t.Errorf("%d dispatchers are rated for %.0f queries a second, and the budget buys %.0f", p.Dispatchers, rated, most)
+	}
+}

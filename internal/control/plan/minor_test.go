@@ -17,9 +17,13 @@ func TestAMinorModelOnTwoMachinesIsRatedByItsOwnWindows(t *testing.T) {
 		Workload: &catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: 40 * ms, Sizes: sizes}}}, Dispatchers: 1,
 	}
 	alone := plan.Rating(r, plan.Pool{"cpu": 2})
+	// In three hours, no window of 10 s breaks at 117 a second, and two do at 130.
+	if alone < 100 || alone > 125 {
+		t.Errorf("as a cluster's only model it is rated for %.0f", alone)
+	}
 	r.Minor = true
 	// The simulator finds that they hold 136 a second for half a minute.
-	if minor := plan.Rating(r, plan.Pool{"cpu": 2}); minor < 1.5*alone || minor < 70 || minor > 136 {
+	if minor := plan.Rating(r, plan.Pool{"cpu": 2}); minor < 1.1*alone || minor < 125 || minor > 136 {
 		t.Errorf("it is rated for %.0f, and for %.0f as a cluster's only model", minor, alone)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 )
 
@@ -103,8 +102,8 @@ func TestAFewSlowMachinesGetNoCellOfTheirOwn(t *testing.T) {
 	wantNoLowerThanItsParts(t, r, Pool{"fast": 1, "slow": 5}, 0.001, Rating)
 }
 
-func TestKnownIssueASlowSecondServerOfARealModelLowersNoRating(t *testing.T) {
-	known.Issue(t, "a query that starts on the slower of two servers must finish there, and the policy doesn't know that")
+func TestASlowSecondServerOfARealModelLowersNoRating(t *testing.T) {
+	t.Parallel()
 	r := rankingOn(lineType("fast", 13*time.Millisecond, 1e6, 16384), lineType("slow", time.Millisecond, 6e4, 4000))
 	r.Catalog.Real = true
 	wantNoLowerThanItsParts(t, r, Pool{"fast": 1, "slow": 1}, tieShare, Rating)

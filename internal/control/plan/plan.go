@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"larkspur/internal/base/catalog"
 )
@@ -112,6 +113,8 @@ type Request struct {
 	// Minor says that the pool's model has a small part of its cluster's load. It is then promised 99% of every 2,000 queries, where
 	// that takes over 10 s. In a window of a few hundred, one miss is too many, and two machines would be rated for next to nothing.
 	Minor bool
+	// Staging is the dispatchers' time for the pipelines that begin with the pool's mean query, and so run where its cell is.
+	Staging time.Duration
 	// Grows says that the demand will follow the load. The planner then chooses dispatchers for the most that the budget buys.
 	Grows bool
 	// Protocol is how the queries arrive. It matters only if the planner chooses the dispatchers.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
@@ -34,6 +35,7 @@ type Settings struct {
 	InsureZone  bool
 	Sharing     plan.Sharing
 	Minor       bool
+	Staging     time.Duration
 	// MinZones is the fewest zones to have machines in, where the pool is one model's own.
 	MinZones int
 	// Usual is the mix of most of a shared pool's models. It is nil unless a few others make the whole mix far harder.

@@ -120,18 +120,6 @@ func (s *Situation) inUsualMix() *Situation {
 // readyShare is what loading leaves of a shared pool's rating. The starting reserve is there to pay for loads, so it isn't left out twice.
 func (r *Rating) readyShare() float64 { return min(1, (1-r.Unready)*(1+plan.StartingReserve)) }
 
-// WithoutLoads returns what a shared pool would be rated for if none of its machines ever loaded a model. The reserve pays for the
-// usual loads. The rest of a large reserve is for stalls, and stays.
-func (r *Rating) WithoutLoads() Rating {
-	const usualLoads = 0.03
-	bare, qps := *r, r.OfMachines()
-	most := max(qps, cmp.Or(r.UnreservedQPS, provisionalShare*r.LimitQPS))
-	if qps > 0 {
-		bare.QPS, bare.MachinesQPS = min(most, (1+usualLoads)*qps/r.readyShare()), 0
-	}
-	return bare
-}
-
 // provisionalShare is the share of the last rehearsed efficiency that a provisional rating counts on.
 const provisionalShare = 0.97
 

@@ -201,6 +201,7 @@ func (s *Situation) Request() plan.Request {
 		Budget: s.Settings.Budget, DemandQPS: s.Settings.DemandQPS, Dispatchers: s.Dispatchers, Zones: s.Zones,
 		Reserve: s.Settings.ReserveState().Share, Supply: map[string]plan.Supply{}, Uninsured: s.Shifting,
 		ClientZones: s.Settings.ClientZones, InsureZone: s.Settings.InsureZone, Sharing: s.Settings.Sharing, Minor: s.Settings.Minor,
+		Staging: s.Settings.Staging,
 	}
 	for i, t := range s.Settings.Catalog.Types {
 		r.Supply[t.Name] = plan.Supply{Speed: s.Settings.Speeds[t.Name], ZoneLost: i < len(s.Stock) && s.Stock[i].ZoneLost}

@@ -30,6 +30,10 @@ type Traffic struct {
 	// DemandQPS is the rate to rent for; 0 asks for the most that the budget buys. With Auto it follows the load.
 	DemandQPS float64 `json:"demand_qps,omitempty"`
 	Auto      bool    `json:"auto,omitempty"`
+	// Piped and Direct are set where pipelines send some of the queries. Direct then has the classes and the gaps that the operator stated,
+	// and the declared workload has the pipelines' calls too. See piped.go.
+	Piped  Piped             `json:"piped,omitzero"`
+	Direct *catalog.Workload `json:"direct,omitempty"`
 	// Floors are the least that an automatic demand may be at the times that they name.
 	Floors schedule.Floors `json:"floors,omitempty"`
 	// Reserve is what the leader keeps spare. Read it with Settings.ReserveState.
@@ -63,7 +67,9 @@ func (t *Traffic) SetPlanned(w catalog.Workload) {
 }
 
 // KeepsDeclared reports whether the pool must hold the declared workload at the demand, whatever arrives.
-func (t *Traffic) KeepsDeclared() bool { return t.DemandQPS > 0 && !t.Auto }
+func (t *Traffic) KeepsDeclared() bool {
+	return t.DemandQPS > 0 && !t.Auto && (!t.Piped.Auto || t.Piped.DirectQPS > 0)
+}
 
 // Feasible reports whether any type has a batch that is short enough for a deadline, given a delay.
 func (s *Settings) Feasible(deadline time.Duration, delay catalog.Delay) bool {

@@ -15,10 +15,13 @@ import (
 
 var errDetached = errors.New("the worker has lost its connection to the profiler")
 
+// SlotScorer is a Scorer that may call vacate, once the batch no longer needs its slot.
+type SlotScorer func(ctx context.Context, parts []wire.Rows, vacate func()) ([]byte, wire.Model, error)
+
 // ThroughWorker returns a Timer that reaches the model as a dispatcher does: by TLS to a worker with that many slots, which
 // calls score. The worker shares the machine with the model, so a batch's time must include the worker's. It runs in this
 // process until ctx ends.
-func ThroughWorker(ctx context.Context, score Scorer, slots int) (Timer, error) {
+func ThroughWorker(ctx context.Context, score SlotScorer, slots int) (Timer, error) {
 	dir, err := os.MkdirTemp("", "larkspur-profile-")
 	if err != nil {
 		return nil, err
@@ -62,7 +65,7 @@ func newLoop(credentials string, role node.Role) (*netloop.Loop, error) {
 type direct struct {
 	ctx   context.Context
 	env   node.Env
-	score Scorer
+	score SlotScorer
 	slots int
 }
 
@@ -72,7 +75,8 @@ func (*direct) Check(*worker.Job) error { return nil }
 
 func (d *direct) Start(j *worker.Job) {
 	var err error
-	d.env.Go(func() { j.Scores, _, err = d.score(d.ctx, j.Parts) }, func() { j.Finish(d.env.Now(), err) })
+	vacate := func() { d.env.Post(j.Vacate) }
+	d.env.Go(func() { j.Scores, _, err = d.score(d.ctx, j.Parts, vacate) }, func() { j.Finish(d.env.Now(), err) })
 }
 
 // feeder is as much of a dispatcher as one worker needs. Its fields belong to its loop.

@@ -20,7 +20,7 @@ func TestBatchesGoThroughAWorkerSideBySide(t *testing.T) {
 	sent := wire.Rows{Shopper: 7, Count: 2, Format: wire.Format{IDBytes: 4}, IDs: []byte("abcdefgh")}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	timer, err := profile.ThroughWorker(ctx, func(_ context.Context, parts []wire.Rows) ([]byte, wire.Model, error) {
+	timer, err := profile.ThroughWorker(ctx, func(_ context.Context, parts []wire.Rows, _ func()) ([]byte, wire.Model, error) {
 		if parts[0].Count == 1 {
 			return nil, wire.Model{}, errors.New("too few rows")
 		}

@@ -34,6 +34,7 @@ func (m *Model) SetWeights(weights []int) {
 			m.Versions[i].PlacesSettled = split.Now[i]
 		}
 		m.Versions[i].Weight, m.Versions[i].Places = weights[i], places
+		m.Versions[i].WasShadow = m.Versions[i].WasShadow && weights[i] == 0
 	}
 }
 

@@ -34,6 +34,7 @@ type baking struct {
 	// baked is the time that it has had its weight, as of asOf. running says that it has it now.
 	baked, asOf time.Duration
 	running     bool
+	serves      bool // it has a machine that does
 	// all are the counts since it first had a weight, and trial those since its time last began. Nothing is counted at first.
 	all, trial comparison
 	counting   bool
@@ -44,6 +45,8 @@ type baking struct {
 	absence     int
 	absentUntil time.Duration
 	lost        toll
+	// copies are those that it has had while it awaits agreement.
+	copies config.ShadowUsage
 	// waitsFor says why it hasn't passed, once its time is up.
 	waitsFor string
 }
@@ -75,9 +78,15 @@ func unansweredQueries(u *config.VersionUsage) (bad, of uint64) {
 
 // Hear adds one version's counts from a summary to those of the canary that is being judged.
 func (r *Driver) Hear(m *Model, u config.VersionUsage, now time.Duration) {
+	if r.wave != nil {
+		r.wave.hear(m, u, now)
+	}
 	b := r.baking
 	if b == nil {
 		return
+	}
+	if u.Version == m.Rollout.Version && m.awaitsAgreement() {
+		b.copies.Add(&u.Shadow)
 	}
 	if !b.counting { // only the others' outputs count yet. A canary that takes all the shoppers has no other standard
 		if u.Version == m.Rollout.Version {
@@ -137,11 +146,16 @@ func (s *step) judgeCanary(b *baking) {
 		s.giveUp(cause)
 		return
 	}
+	b.serves = machines.Rating.QPS > 0 || len(machines.Rating.Healthy) > 0
+	if m.awaitsAgreement() {
+		s.judgeAgreement(b)
+		return
+	}
 	if v.Weight != b.weight {
 		b.weight, b.weighed = v.Weight, now
 		m.Rollout.Standard = standardOf(&b.all.others)
 	}
-	if serves := machines.Rating.QPS > 0 || len(machines.Rating.Healthy) > 0; b.running && serves {
+	if b.running && b.serves {
 		b.baked += s.Watched(b.asOf)
 	}
 	weighted := v.Weight > v.Before || v.Weight >= v.Goal

@@ -19,6 +19,8 @@ type Command struct {
 	Bake           time.Duration
 	// EvenIfProven keeps the canary on the way back too. It says that the operator asked for one in this very command.
 	EvenIfProven bool
+	// IsReal says that a model server runs the version, which may not take the callers' queries.
+	IsReal bool
 }
 
 // Prepare notes what a rollback of a version's rollout will return to, or says why it can't be rolled out now. A second command
@@ -53,6 +55,7 @@ func (m *Model) Hold(ratedQPS, demandQPS float64) {
 
 // Start sets the goals for a rollout that has been prepared, and whose version is listed.
 func (m *Model) Start(c Command) {
+	m.KeepApart()
 	m.listLastIfDark(c.Version)
 	was, aims, v := m.Rollout, m.Aims(), m.Version(c.Version)
 	if m.isProven(c.Version) && !c.EvenIfProven {
@@ -66,7 +69,10 @@ func (m *Model) Start(c Command) {
 	} else if c.Canary > 0 && c.Weight > v.Before {
 		m.Rollout.Phase, first = Canary, canary
 	}
+	isFirstWave := v.Weight <= v.Before || (was.Untried && was.Phase == Shifting)
+	m.Rollout.Untried = c.IsReal && m.Rollout.Phase == Shifting && m.Rollout.Passed == 0 && c.Weight > v.Before && isFirstWave
 	m.aim(first)
+	m.endShadows()
 	m.noteAims(aims, m.Aims())
 }
 
@@ -100,10 +106,13 @@ func (m *Model) hasWayBack() bool {
 }
 
 func (m *Model) aimBack() {
+	m.KeepApart()
 	m.Rollout.Phase = RollingBack
 	for i := range m.Versions {
 		m.Versions[i].Goal, m.Versions[i].Ahead = m.Versions[i].Before, 0
 	}
+	m.Rollout.Untried = false
+	m.endShadows()
 }
 
 // Retire marks a version as retired, or with nil, every version.
@@ -113,11 +122,12 @@ func (m *Model) Retire(v *Version) error {
 		return fmt.Errorf("%s has a share of the queries, or may get one back: roll another version out first, or this one back", m.ID(v))
 	}
 	m.closeRollout()
+	m.KeepApart()
 	waived := 0
 	for i := range m.Versions {
 		if old := &m.Versions[i]; v == nil || old.Version == v.Version {
 			waived -= old.Ahead
-			*old = Version{Version: old.Version, Tag: old.Tag, Profiled: old.Profiled, Configs: old.Configs, Retired: true}
+			*old = Version{Version: old.Version, Tag: old.Tag, Profiled: old.Profiled, Features: old.Features, WasShadow: old.WasShadow, Configs: old.Configs, Retired: true}
 		}
 	}
 	for i := range m.Versions { // what the retired one might have got back is now the others' for good

@@ -26,13 +26,16 @@ func (m *Model) Planned(t *pool.Traffic, v *Version) (qps float64) {
 	for _, weight := range m.plannedFor() {
 		qps = max(qps, m.needs(t, v, weight))
 	}
+	if m.IsShadow(v) { // which it doesn't need, so only spare money buys it
+		qps += max(1, v.Shadow*m.Demand(t))
+	}
 	return qps
 }
 
 // plannedFor returns the weights that machines are rented for. The old versions keep their machines while a canary is
 // judged, so that a rollback then takes no time.
 func (m *Model) plannedFor() []func(*Version) int {
-	if m.Rollout.Phase == Canary {
+	if m.Rollout.Phase == Canary || m.untried() {
 		return []func(*Version) int{present, goal, before}
 	}
 	return []func(*Version) int{present, goal}
@@ -44,7 +47,9 @@ func (m *Model) Weighted(v *Version) bool {
 }
 
 // WantsMachines reports whether a version has any load to be ready for.
-func (m *Model) WantsMachines(v *Version) bool { return m.Weighted(v) || v.DemandQPS > 0 }
+func (m *Model) WantsMachines(v *Version) bool {
+	return m.Weighted(v) || v.DemandQPS > 0 || v.Shadow > 0
+}
 
 // Rating returns the model's rating, from those of its versions.
 func (m *Model) Rating(of func(*Version) pool.Rating) pool.Rating {
@@ -66,7 +71,7 @@ func (m *Model) rating(of func(*Version) pool.Rating, qps func(pool.Rating) floa
 	var serving []*Version
 	orphaned := 0.0
 	for i := range m.Versions {
-		if v := &m.Versions[i]; len(of(v).Healthy) > 0 {
+		if v := &m.Versions[i]; len(of(v).Healthy) > 0 && !m.IsApart(v) {
 			serving = append(serving, v)
 		} else {
 			orphaned += m.share(v, present)

@@ -42,9 +42,13 @@ type Model struct {
 	TakenBack []string `json:"taken_back,omitempty"`
 	// Proven names the versions that have had all the queries and weren't taken back, as of then too. The oldest is first.
 	Proven []string `json:"proven,omitempty"`
+	// HadOthers is as in config.Model.
+	HadOthers bool `json:"had_others,omitempty"`
 	// Canary, a share of the shoppers, and Bake are how a file asks for its new versions to be rolled out. Nil stands for the default.
 	Canary *float64       `json:"canary,omitempty"`
 	Bake   *time.Duration `json:"bake,omitempty"`
+	// LeastAgreement, if over 0, is what a canary's rank order must reach before it gets a shopper. See agreement.go.
+	LeastAgreement float64 `json:"least_agreement,omitempty"`
 	// Share is its declared part of a demand that several models have in common. It is 0 if its demand is its own.
 	Share float64 `json:"share,omitempty"`
 	// GivenShare is its Share as a file gave it, before the shares were scaled to sum to 1.
@@ -84,6 +88,12 @@ type Version struct {
 	Ahead int `json:"ahead,omitempty"`
 	// DemandQPS is the rate to rent for beyond its weight, for the queries that name it.
 	DemandQPS float64 `json:"demand_qps,omitempty"`
+	// Shadow is the share of the model's queries that a file has asked it to get a copy of. Read it with Model.ShadowOf.
+	Shadow float64 `json:"shadow,omitempty"`
+	// WasShadow says that it has had no weight since it was a shadow. Read it with Model.IsApart.
+	WasShadow bool `json:"was_shadow,omitempty"`
+	// Features takes the place of its model's, if its catalog has another number.
+	Features *int `json:"features,omitempty"`
 	// MemoryGB is as in a Footprint.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
 	// Settings are its own, where it shares machines.
@@ -136,6 +146,10 @@ type Rollout struct {
 	// Baked is how much of Bake the canary is known to have served well. Passed is its goal when it passed.
 	Baked  time.Duration `json:"baked,omitempty"`
 	Passed int           `json:"passed,omitempty"`
+	// Agreed says that the canary has reached its model's LeastAgreement.
+	Agreed bool `json:"agreed,omitempty"`
+	// Untried says that it has had no canary, and has yet to show that it takes the callers' queries. See firstwave.go.
+	Untried bool `json:"untried,omitempty"`
 	// Standard is what a new leader compares the canary's outputs with, beside the others' later answers.
 	Standard Standard `json:"standard,omitzero"`
 	// Now says that a rollback gives a version all its weight as soon as it has a machine.

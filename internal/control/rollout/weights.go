@@ -112,6 +112,9 @@ func (s *scales) carries(weights []int) float64 { return slices.Min(s.holds(weig
 // advance moves each version that gains as far as it can go, so that none waits for another's machines.
 func (s *scales) advance(weights []int) []int {
 	for i, v := range s.Versions {
+		if s.untried() {
+			v.Goal = min(v.Goal, config.WholeWeight-1)
+		}
 		switch way := v.Goal - weights[i]; {
 		case way <= 0:
 		case s.Rollout.Now && len(s.ratings[i].Healthy) > 0:
@@ -169,7 +172,8 @@ func (s *step) followMachines() {
 	m, w, total := s.Model, s.scales(), 0.0
 	var upTo []float64
 	for i, v := range m.Versions {
-		total += max(0, w.ratings[i].QPS-v.DemandQPS) * float64(count(v.Goal > 0 || !m.Rollout.Now || v.Version != m.Rollout.Version))
+		mayServe := (v.Goal > 0 || !m.Rollout.Now || v.Version != m.Rollout.Version) && !m.IsApart(&v)
+		total += max(0, w.ratings[i].QPS-v.DemandQPS) * float64(count(mayServe))
 		upTo = append(upTo, total)
 	}
 	has, demand := w.carries(m.weights()), s.traffic.DemandQPS

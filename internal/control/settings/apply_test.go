@@ -143,7 +143,6 @@ func TestMistakesInAModelsOwnKeysAreNamed(t *testing.T) {
 		"version: is empty":                   {"name: news", "name: news\n    version:"},
 		"takes the place of share":            {"demand_qps: 50,", "demand_qps: 50, share: 1,"},
 		"so it needs demand_qps":              {"old, demand_qps: 20", "old"},
-		"has 9 features":                      {"old, demand_qps: 20", "old, demand_qps: 20, catalog: {name: c, features: 9, types: [{name: t, usd_per_hour: 1, curve: [[1, 1]]}]}"},
 		"only for the tenant":                 {"web, weight: 3", "web, revoked: true"},
 		"leave the file's out":                {"share: 3", "demand_qps: 5"},
 		"shop.yaml:25: catalog.types[0].boot": {"90s", "90"},

@@ -80,8 +80,10 @@ models: #as
     per_query: [history, age] #s?
     repeat: user #s?
     sample_file: /samples/search.json #s?
-    versions: [{name: old, demand_qps: 20, memory_gb: 1, per_row: x}] #s?
-    versions: [{name: "1.10", catalog: {name: test, types: [{name: v, usd_per_hour: 2, curve: [[1, 2], [1000, 9]]}]}}] #a?
+    versions: [{name: old, demand_qps: 20, shadow: 0, memory_gb: 1, per_row: x}] #s?
+    versions: [{name: "1.10", catalog: {name: test, types: [{name: v, usd_per_hour: 2, curve: [[1, 2], [1000, 9]]}]}}, {name: new, shadow: 0.25}] #a?
+    least_agreement: 0.9 #a?
+    least_agreement: 0 #s?
   - name: ads #as
     canary: 0 #as?
     bake: 0s #as?
@@ -93,6 +95,18 @@ models: #as
     catalog: {name: test, features: 3, types: [{name: w, usd_per_hour: 3, curve: [[1, 2], [1000, 8]]}]} #a?
     expected_delay: {path: 3ms} #as?
     classes: [{name: all, share: 1, deadline: 80ms, sizes: [[40, 1]]}] #as?
+  - {name: light, demand_qps: 0} #a
+  - {name: light, demand_qps: 0, memory_gb: 1} #s
+pipelines: #as
+  - name: feed #as
+    stages: [{model: light, score: logit}, {model: light, best: 50, least: 5, score_input: prior}] #as
+    fallback: ads #s?
+    top_k: 7 #as?
+    demand_qps: 30 #s
+    demand_qps: auto #a
+    first_demand_qps: 30 #a
+    floors: [{name: game, qps: 90, from: "2030-11-05T00:00:00Z", for: 2h}] #a?
+    classes: [{name: all, share: 1, deadline: 90ms, sizes: [[400, 1]]}] #as?
 `
 
 var lineMarks = regexp.MustCompile(` #([aps]*)(\??)$`)
@@ -183,10 +197,11 @@ var knownKeys = regexp.MustCompile(`the keys here are (.*)`)
 
 // A reader names its keys when it meets an unknown one, so a key that it gains can't be left out of the round trip.
 func TestEverySettingHasEveryKey(t *testing.T) {
-	onlyInScenarios := []string{"actual_catalog", "cloud", "seed", "clients", "shoppers", "load", "events", "traffic"}
+	onlyInScenarios := []string{"actual_catalog", "cloud", "seed", "clients", "shoppers", "top_k", "load", "events", "traffic"}
 	text := drawFile(rand.New(rand.NewPCG(1, 1)), "s", 1)
 	for _, before := range []string{
 		"revision:", "  features:", "      slots:", "    canary: 0.01", "least_scored:", "revoked:", "sustained_share:", "jitter:", "demand_qps: 20",
+		"    top_k:", "least: 5",
 	} {
 		unknown := "unknown: 1, "
 		if indent := before[:len(before)-len(strings.TrimLeft(before, " "))]; strings.Contains(text, "\n"+before) {

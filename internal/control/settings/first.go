@@ -16,6 +16,8 @@ func (s *Cluster) FirstVersion(policy string, registrars []string) store.Setting
 	}
 	first.ListModels(s.FirstModels)
 	w := &s.Workload
-	first.Refine(&manifest.Cluster{Catalog: s.Catalog, Classes: w.Classes, GapCV: w.GapCV, Delay: w.Delay, Models: s.OwnModels})
+	given := &manifest.Cluster{Catalog: s.Catalog, Classes: w.Classes, GapCV: w.GapCV, Delay: w.Delay, Models: s.OwnModels, Pipelines: s.Pipelines}
+	first.Refine(given)
+	first.ListPipelines(given)
 	return first
 }

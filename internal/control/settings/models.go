@@ -1,19 +1,22 @@
 package settings
 
 import (
+	"slices"
+
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/input"
 	"larkspur/internal/control/store"
 )
 
 // readModels reads the list of models that a cluster starts with.
-func (s *Cluster) readModels(v input.Value) {
+func (s *Cluster) readModels(v, pipelines input.Value) {
 	const minShare, maxShare = 1e-9, 1e9
 	listed, asksToShare, sharesDemand := map[string]bool{}, false, false
+	var unsaid []input.Value // the stages that have no demand_qps
 	for i, item := range v.List(1, store.MaxModels, "{name, version, share} models") {
 		item.Keys(append([]string{
 			"name", "version", "share", "memory_gb", "min_zones",
-			"demand_qps", "first_demand_qps", "floors", "classes", "deadline", "gap_cv", "expected_delay", "catalog", "versions", "canary", "bake",
+			"demand_qps", "first_demand_qps", "floors", "classes", "deadline", "gap_cv", "expected_delay", "catalog", "versions", "canary", "bake", "least_agreement",
 		}, modelSettingKeys...)...)
 		weights := readWeights(item.Get("version"))
 		id := catalog.ModelID{Model: item.Get("name").Text(), Version: weights.Heaviest()}
@@ -44,6 +47,8 @@ func (s *Cluster) readModels(v input.Value) {
 		}
 		if item.Get("demand_qps").Given() {
 			first.Share = 0
+		} else if s.isStage(id.Model) {
+			first.Share, unsaid = 0, append(unsaid, item)
 		}
 		sharesDemand = sharesDemand || first.Share > 0
 		asksToShare = asksToShare || first.Footprint != store.Footprint{}
@@ -55,7 +60,13 @@ func (s *Cluster) readModels(v input.Value) {
 	if asksToShare {
 		s.checkSharing(v)
 	}
-	needsRate := sharesDemand && (len(s.FirstModels) > 1 || asksToShare)
+	s.checkPipelines(pipelines) // first, since a misspelt stage leaves its model with a share
+	// Such a model may have had a share until now, and have callers who count on that.
+	if sharesDemand && len(unsaid) > 0 {
+		unsaid[0].Failf("is a pipeline's stage, and so has no share of the file's demand: give it demand_qps for the queries that name it, or demand_qps: 0")
+	}
+	s.passDemandOn(pipelines, sharesDemand)
+	needsRate := sharesDemand && (len(s.FirstModels) > 1 || asksToShare || slices.ContainsFunc(s.OwnModels, hasShadow))
 	scalesSharedPool := asksToShare && s.AutoDemand
 	switch {
 	case s.Pool != nil, needsRate && s.DemandQPS == 0:

@@ -4,6 +4,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strconv"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
@@ -69,15 +70,9 @@ func (s *Cluster) readOwn(v input.Value, weights manifest.Weights) *manifest.Mod
 		m.Catalog = &own.Catalog
 	}
 	own.readOwnWorkload(v, &m)
-	own.readOwnDemand(v, &m)
+	own.readOwnDemand(v, &m, s.isStage(m.Name))
 	m.Versions = s.readVersions(v.Get("versions"), weights, m.MemoryGB > 0)
-	versions := (&manifest.Cluster{Catalog: s.Catalog}).VersionsOf(&m)
-	for _, other := range versions[1:] {
-		if first, features := versions[0], other.Catalog.Features; features != 0 && features != first.Catalog.Features {
-			v.Failf("the catalog of version %s has %d features, and that of %s has %d: a version that takes other inputs needs another model's name",
-				other.Name, features, first.Name, first.Catalog.Features)
-		}
-	}
+	readAgreement(v, &m)
 	if len(weights) == 1 && reflect.DeepEqual(m, plain) {
 		return nil
 	}
@@ -108,8 +103,21 @@ func (s *Cluster) readOwnWorkload(v input.Value, m *manifest.Model) {
 	}
 }
 
-func (s *Cluster) readOwnDemand(v input.Value, m *manifest.Model) {
+// readOwnDemand reads a demand that takes the place of a share. A pipeline's stage has no share, and may have a demand of 0.
+func (s *Cluster) readOwnDemand(v input.Value, m *manifest.Model, isStage bool) {
 	demand := v.Get("demand_qps")
+	if share := v.Get("share"); isStage && share.Given() {
+		share.Failf("%s is a pipeline's stage, and is rented for what that sends: give it demand_qps for the queries that name it", m.Name)
+	}
+	if qps, err := strconv.ParseFloat(demand.Or("0").Text(), 64); isStage && err == nil && qps == 0 {
+		m.Demand = &manifest.Demand{None: true}
+		for _, key := range []string{"first_demand_qps", "floors"} {
+			if v.Get(key).Given() {
+				v.Get(key).Failf("goes only with demand_qps: auto")
+			}
+		}
+		return
+	}
 	s.readDemand(demand, v.Get("first_demand_qps"), v.Get("load"))
 	s.readFloors(v.Get("floors"))
 	if !demand.Given() {
@@ -126,10 +134,11 @@ func (s *Cluster) readVersions(v input.Value, weights manifest.Weights, shared b
 		return nil
 	}
 	for _, item := range v.List(0, rollout.MaxVersions, "{name, demand_qps} versions") {
-		item.Keys(append([]string{"name", "demand_qps", "memory_gb", "catalog"}, modelSettingKeys...)...)
+		item.Keys(append([]string{"name", "demand_qps", "shadow", "memory_gb", "catalog"}, modelSettingKeys...)...)
 		version := manifest.Version{Name: item.Get("name").Text(), DemandQPS: item.Get("demand_qps").Or("0").Float(0, MaxQPS)}
 		checkVersion(item, version.Name)
 		version.ModelSettings = readModelSettings(item, shared)
+		version.Shadow = readShadow(item.Get("shadow"), weights[version.Name], versions, shared)
 		if size := item.Get("memory_gb"); size.Given() {
 			version.MemoryGB = catalog.ReadMemory(size)
 		}
@@ -139,8 +148,8 @@ func (s *Cluster) readVersions(v input.Value, weights manifest.Weights, shared b
 		switch {
 		case slices.ContainsFunc(versions, func(other manifest.Version) bool { return other.Name == version.Name }):
 			item.Failf("%s is listed twice", version.Name)
-		case weights[version.Name] == 0 && version.DemandQPS == 0:
-			item.Failf("%s has no share of the shoppers in the model's version, so it needs demand_qps", version.Name)
+		case weights[version.Name] == 0 && version.DemandQPS == 0 && version.Shadow == 0:
+			item.Failf("%s has no share of the shoppers in the model's version, so it needs demand_qps or shadow", version.Name)
 		}
 		versions = append(versions, version)
 	}
@@ -171,16 +180,21 @@ func scaleModels(models []manifest.Model, f float64) []manifest.Model {
 	models = slices.Clone(models)
 	for i := range models {
 		m := &models[i]
-		m.Catalog, m.Floors, m.Versions = scaled(m.Catalog), slices.Clone(m.Floors), slices.Clone(m.Versions)
+		m.Catalog, m.Floors, m.Versions = scaled(m.Catalog), scaleFloors(m.Floors, f), slices.Clone(m.Versions)
 		if m.Demand != nil {
-			m.Demand = &manifest.Demand{QPS: m.Demand.QPS * f, Auto: m.Demand.Auto}
-		}
-		for j := range m.Floors {
-			m.Floors[j].QPS *= f
+			m.Demand = &manifest.Demand{QPS: m.Demand.QPS * f, Auto: m.Demand.Auto, None: m.Demand.None}
 		}
 		for j, v := range m.Versions {
 			m.Versions[j].DemandQPS, m.Versions[j].Catalog = v.DemandQPS*f, scaled(v.Catalog)
 		}
 	}
 	return models
+}
+
+func scaleFloors(floors []manifest.Floor, f float64) []manifest.Floor {
+	floors = slices.Clone(floors)
+	for i := range floors {
+		floors[i].QPS *= f
+	}
+	return floors
 }

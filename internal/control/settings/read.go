@@ -38,7 +38,7 @@ func Read(path string) (*Cluster, error) {
 func (s *Cluster) ReadValue(v input.Value) {
 	v.Keys("name", "revision", "catalog", "budget_usd_per_hour", "demand_qps", "first_demand_qps", "floors", "in_time_target", "pool",
 		"controllers", "dispatchers", "protocol", "classes", "gap_cv", "expected_delay", "tenants", "request_bytes", "client_zones", "insure_zone",
-		"actual_catalog", "cloud", "seed", "clients", "shoppers", "models", "load", "events")
+		"actual_catalog", "cloud", "seed", "clients", "shoppers", "top_k", "models", "pipelines", "load", "events")
 	s.Name = v.Get("name").Name()
 	s.Revision = uint64(v.Get("revision").Or("0").Int(0, maxRevision))
 	s.Catalog = ReadCatalog(v.Get("catalog"))
@@ -63,9 +63,10 @@ func (s *Cluster) ReadValue(v input.Value) {
 	s.readFloors(v.Get("floors"))
 	s.readPool(v.Get("pool"))
 	s.readZones(v.Get("client_zones"), v.Get("insure_zone"))
+	s.readPipelines(v.Get("pipelines"), v.Get("models"))
 	// A scenario gives a count of models, which the simulated cloud reads too.
 	if models := v.Get("models"); models.IsList() || (models.Given() && (s.running || !models.Get("count").Given())) {
-		s.readModels(models)
+		s.readModels(models, v.Get("pipelines"))
 	}
 }
 

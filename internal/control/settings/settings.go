@@ -1,5 +1,5 @@
 // Package settings reads what an operator says of a cluster, to found it or to apply to it: its catalog, budget, demand, classes of
-// queries, models and tenants.
+// queries, models, pipelines and tenants.
 package settings
 
 import (
@@ -44,8 +44,9 @@ type Cluster struct {
 	// FirstModels share the demand. Without any, the cluster serves whichever one model its machines run.
 	FirstModels []store.ModelShare `json:"first_models,omitempty"`
 	// OwnModels has again those of them that have more of their own than a share and a footprint.
-	OwnModels []manifest.Model `json:"own_models,omitempty"`
-	Revision  uint64           `json:"revision,omitempty"`
+	OwnModels []manifest.Model    `json:"own_models,omitempty"`
+	Pipelines []manifest.Pipeline `json:"pipelines,omitempty"`
+	Revision  uint64              `json:"revision,omitempty"`
 	// BuiltInCatalogs says that every catalog of the file is a built-in one. Those describe no real model, so they ask for
 	// simulated machines.
 	BuiltInCatalogs bool `json:"built_in_catalogs,omitempty"`
@@ -60,9 +61,13 @@ func (s *Cluster) Request(policy string) plan.Request {
 	return plan.Request{
 		Reserve: plan.FirstReserve(policy),
 		Catalog: &s.Catalog, Workload: &s.Workload, Policy: policy, Dispatchers: s.Dispatchers, Protocol: s.Protocol,
-		Budget: s.Budget, DemandQPS: s.DemandQPS, Pool: s.Pool, Grows: s.AutoDemand,
+		Budget: s.Budget, DemandQPS: s.DemandQPS, Pool: s.Pool, Grows: s.grows(),
 		ClientZones: s.ClientZones, InsureZone: s.InsureZone, Sharing: s.sharing(),
 	}
+}
+
+func (s *Cluster) grows() bool {
+	return s.AutoDemand || slices.ContainsFunc(s.Pipelines, func(p manifest.Pipeline) bool { return p.Demand.Auto })
 }
 
 // SetProtocol sets the protocol, and the delay that goes with it unless the file has declared another.
@@ -75,8 +80,15 @@ func (s *Cluster) SetProtocol(p catalog.Protocol) {
 	s.Protocol = p
 }
 
-// Plan returns the cluster's first pool. Its errors give the place in the file.
+// Plan returns the cluster's first pool, or with pipelines, all of them as one. Its errors give the place in the file.
 func (s *Cluster) Plan(policy string) (plan.Plan, error) {
+	if len(s.Pipelines) > 0 {
+		pools, err := s.PlanPools(policy)
+		if err != nil {
+			return plan.Plan{}, err
+		}
+		return pools.Whole(), nil
+	}
 	p, err := plan.Solve(s.Request(policy))
 	if errors.Is(err, plan.ErrNoPool) {
 		err = fmt.Errorf("%s: %w", s.Origin, err)
@@ -103,7 +115,7 @@ func (s *Cluster) Scale(f float64) *Cluster {
 	for i := range out.Floors {
 		out.Floors[i].QPS *= f
 	}
-	out.OwnModels = scaleModels(s.OwnModels, f)
+	out.OwnModels, out.Pipelines = scaleModels(s.OwnModels, f), scalePipelines(s.Pipelines, f)
 	out.Pool = maps.Clone(s.Pool)
 	for name, n := range s.Pool {
 		out.Pool[name] = scaleCount(n, f)

@@ -12,11 +12,12 @@ const (
 	// intent comes from the backup.
 	intent = `
 		Settings.Budget Settings.Catalog Settings.Policy Settings.Protocol Settings.InTime Settings.Pool Settings.InsureZone
-		Settings.Tenants Settings.Revision Settings.Vacating Settings.SharedQPS Settings.SharesMachines Settings.Traffic
+		Settings.Tenants Settings.Revision Settings.Vacating Settings.SharedQPS Settings.SharesMachines Settings.Traffic Settings.Pipelines
 		Model.Aliases Model.Features Model.Bytes Model.Traffic Model.Rollout Model.Share Model.GivenShare Model.MinZones
 		Model.Control Model.Seed Model.Salt Model.Proven Model.Canary Model.Bake Settings.Name
 		Version.Tag Version.Goal Version.Before Version.PlacesBefore Version.PlacesSettled Version.DemandQPS Version.MemoryGB
 		Version.Bytes Version.Settings Version.Profiled Version.ByName Version.Dark Version.Retired
+		Version.Shadow Version.WasShadow Version.Features Model.LeastAgreement Model.HadOthers
 		State.Controllers State.NextControllers restoration.GivenRegistrars annals.Applied`
 
 	// observations are made again by the restored leader.

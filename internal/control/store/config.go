@@ -184,14 +184,11 @@ func (c *Config) ConfigSnapshot() *config.Snapshot {
 		Version: c.Version.Number, Hash: c.Version.Hash, RatedQPS: c.Rating.QPS, Membership: c.Membership,
 		Policy: c.Settings.Policy, Catalog: c.Settings.Catalog, Workload: c.Settings.Workload, Registrars: c.Settings.Registrars,
 		SharesMachines: c.Settings.SharesMachines,
-		RealModel:      c.Settings.RealModel || c.Settings.Catalog.Real, Deadline: config.DefaultDeadline(c.Settings.DeclaredWorkload()),
+		RealModel:      c.Settings.RealModel || c.Settings.Catalog.Real, Deadline: config.DefaultDeadline(c.Settings.DirectWorkload()),
 	}
 	v.Catalog.Types = c.Settings.CorrectedTypes(v.Catalog.Types)
 	v.Tenants, v.RatedPart = c.Settings.Tenants, c.ratedPart(c.Rating.Rating)
-	if c.Settings.SharesMachines {
-		v.CarriedPart = c.ratedPart(c.Rating.WithoutLoads())
-	}
-	v.Models = c.listModels()
+	v.Models, v.Pipelines = c.listModels(), c.Settings.listPipelines()
 	v.Handover, v.Controllers = c.Settings.Members.Handover, c.Settings.Members.ControllerAddrs()
 	for name := range c.passing {
 		if m := c.machines[name]; m.Leaving() {

@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/schedule"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/manifest"
 )
@@ -30,11 +31,17 @@ func (s *Settings) DescribeWith(aims func(*Model) map[string]int) *manifest.Clus
 		c.Pool = s.Pool
 	}
 	first := &s.Models[0]
+	if s.DefaultStandsAlone() {
+		c.Floors = floorsInForce(&Traffic{Auto: c.Demand.Auto, Floors: s.floorsThatAre(true)})
+	}
 	c.Catalog = s.CatalogOf(first, first.Version(manifest.Weights(aims(first)).Heaviest()))
 	for i := range s.Models {
 		if m := &s.Models[i]; !m.Open() && !m.Heaviest().Retired {
 			c.Models = append(c.Models, s.describeModel(c, m, aims(m)))
 		}
+	}
+	for i := range s.Pipelines {
+		c.Pipelines = append(c.Pipelines, s.Pipelines[i].Describe(c.Classes))
 	}
 	return c
 }
@@ -42,11 +49,12 @@ func (s *Settings) DescribeWith(aims func(*Model) map[string]int) *manifest.Clus
 func (s *Settings) describeModel(c *manifest.Cluster, m *Model, weights manifest.Weights) manifest.Model {
 	heaviest, t := m.Version(weights.Heaviest()), s.TrafficOf(m)
 	out := manifest.Model{Name: m.Name, Weights: weights, Share: s.ShareOf(m), MemoryGB: heaviest.MemoryGB, Canary: m.Canary, Bake: m.Bake}
+	out.LeastAgreement = m.LeastAgreement
 	if m.MinZones > 1 && s.SharesMachines {
 		out.MinZones = m.MinZones
 	}
 	if out.Share == 0 {
-		out.Demand = &manifest.Demand{QPS: t.DemandQPS, Auto: t.Auto}
+		out.Demand = new(DirectDemand(t))
 	}
 	if m.Traffic != nil {
 		w := PlainWorkload(t)
@@ -54,18 +62,20 @@ func (s *Settings) describeModel(c *manifest.Cluster, m *Model, weights manifest
 		if !manifest.Same(w.Classes, c.Classes) {
 			out.Classes = w.Classes
 		}
+	} else if s.DefaultStandsAlone() {
+		out.Floors = floorsInForce(&Traffic{Auto: t.Auto, Floors: s.floorsThatAre(false)})
 	}
 	if !s.SharesMachines {
 		out.Catalog = Unless(s.CatalogOf(m, heaviest), c.Catalog)
 	}
-	isNamed := func(v *ModelVersion) bool { return weights[v.Version] > 0 || v.DemandQPS > 0 }
+	isNamed := func(v *ModelVersion) bool { return weights[v.Version] > 0 || v.DemandQPS > 0 || v.Shadow > 0 }
 	// A version without settings would inherit its model's, so beside one, each of the others lists its own.
 	if !slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return isNamed(&v) && v.Settings == wire.ModelSettings{} }) {
 		out.ModelSettings = heaviest.Settings
 	}
 	for i := range m.Versions {
 		v := &m.Versions[i]
-		own := manifest.Version{DemandQPS: v.DemandQPS}
+		own := manifest.Version{DemandQPS: v.DemandQPS, Shadow: v.Shadow}
 		if isNamed(v) && v.Settings != out.ModelSettings {
 			own.ModelSettings = v.Settings
 		}
@@ -81,6 +91,11 @@ func (s *Settings) describeModel(c *manifest.Cluster, m *Model, weights manifest
 		}
 	}
 	return out
+}
+
+// DirectDemand returns a model's own demand as a file has it.
+func DirectDemand(t *Traffic) manifest.Demand {
+	return manifest.Demand{QPS: t.DirectQPS(), Auto: t.Auto, None: t.DirectQPS() == 0 && t.Piped.QPS > 0}
 }
 
 // Unless returns a value, or nil if it is the one that would be inherited.
@@ -103,7 +118,7 @@ func (s *Settings) CatalogOf(m *Model, v *ModelVersion) catalog.Catalog {
 
 // PlainWorkload returns the declared workload, with the path that plans assume. A file that gave none would get its protocol's.
 func PlainWorkload(t *Traffic) catalog.Workload {
-	w := *t.DeclaredWorkload()
+	w := *t.DirectWorkload()
 	w.Delay.Path = max(w.Delay.Path, catalog.QuietPath)
 	return w
 }
@@ -116,6 +131,15 @@ func floorsInForce(t *Traffic) []manifest.Floor {
 	return manifest.FloorsOf(t.Floors)
 }
 
+// DefaultStandsAlone reports whether a file's own demand isn't the default model's. That model's traffic still keeps the floors of both.
+func (s *Settings) DefaultStandsAlone() bool {
+	return !s.SharesMachines && s.ShareOf(&s.Models[0]) == 0
+}
+
+func (s *Settings) floorsThatAre(common bool) schedule.Floors {
+	return slices.DeleteFunc(slices.Clone(s.Floors), func(f schedule.Floor) bool { return f.Common != common })
+}
+
 // FirstSharer returns the first model that has a share of the common demand, or nil.
 func (s *Settings) FirstSharer() *Model {
 	if i := slices.IndexFunc(s.Models, func(m Model) bool { return m.Share > 0 }); i >= 0 {
@@ -124,9 +148,10 @@ func (s *Settings) FirstSharer() *Model {
 	return nil
 }
 
-// ShareOf returns a model's share as a file has it. Where no model shares a demand, the file's own demand is the default model's.
+// ShareOf returns a model's share as a file has it. Where no model shares a demand, the file's own demand is the default model's,
+// unless that is a stage.
 func (s *Settings) ShareOf(m *Model) float64 {
-	if m.Share > 0 || (m.Traffic == nil && s.FirstSharer() == nil) {
+	if m.Share > 0 || (m.Traffic == nil && s.FirstSharer() == nil && !s.IsStage(m)) {
 		return cmp.Or(m.GivenShare, m.Share, 1)
 	}
 	return 0
@@ -136,7 +161,7 @@ func (s *Settings) ShareOf(m *Model) float64 {
 func (s *Settings) CommonDemand() manifest.Demand {
 	sharer := s.FirstSharer()
 	switch {
-	case s.SharesMachines && s.Auto, !s.SharesMachines && sharer == nil:
+	case s.SharesMachines && s.Auto, !s.SharesMachines && sharer == nil && s.Piped.QPS == 0:
 		return manifest.Demand{QPS: max(min(1, s.DemandQPS), s.DemandQPS-s.OwnQPS()), Auto: s.Auto}
 	case sharer == nil:
 		return manifest.Demand{}
@@ -177,7 +202,7 @@ func (s *Settings) Refine(c *manifest.Cluster) {
 	for i := range c.Models {
 		given := &c.Models[i]
 		m := s.Model(given.Name)
-		m.Canary, m.Bake = given.Canary, given.Bake
+		m.Canary, m.Bake, m.LeastAgreement = given.Canary, given.Bake, given.LeastAgreement
 		t := s.TrafficOf(m)
 		t.Workload, t.Floors = c.Workload(given), slices.Concat(t.Floors, manifest.Scheduled(given.Floors))
 		if given.Demand != nil {
@@ -189,7 +214,7 @@ func (s *Settings) Refine(c *manifest.Cluster) {
 			tag, weight := m.Name+"/"+v.Name, given.Weights[v.Name]
 			m.Versions = append(m.Versions, ModelVersion{
 				Version: v.Name, Tag: tag, Weight: weight, Goal: weight, Before: weight, DemandQPS: v.DemandQPS, MemoryGB: v.MemoryGB, Profiled: v.Catalog != &c.Catalog,
-				Dark: weight == 0, Settings: v.ModelSettings,
+				Dark: weight == 0, Settings: v.ModelSettings, Shadow: v.Shadow, Features: Unless(v.Catalog.Features, m.Features),
 			})
 			if !s.SharesMachines {
 				byTag[tag] = catalog.Retagged(v.Catalog.Types, tag)

@@ -44,6 +44,9 @@ func (s *Settings) faults() (faults []error) {
 	if s.SharesMachines {
 		faults = append(faults, s.sharingFaults()...)
 	}
+	for _, fault := range s.PipelineFaults() {
+		faults = append(faults, fault)
+	}
 	for i := range s.Models {
 		faults = append(faults, s.modelFaults(&s.Models[i])...)
 	}

@@ -38,6 +38,8 @@ type legacy struct {
 	Bill catalog.Money `json:"bill,omitempty"`
 	// TakenBack has the latest model versions that were rolled back.
 	TakenBack []catalog.ModelID `json:"taken_back,omitempty"`
+	// Apart has the model versions that may have machines, and that answer only the queries which name them.
+	Apart []catalog.ModelID `json:"apart,omitempty"`
 	// UnlistedConfigs has the digests of the latest model versions to leave the list.
 	UnlistedConfigs config.ModelConfigs `json:"unlisted_configs,omitempty"`
 	// Prices are those that a cloud doesn't enforce, by offer, of its catalog and of the types that it has dropped.
@@ -57,7 +59,7 @@ func (s *State) legacy() legacy {
 		Registrars: s.Settings.MemberLists().Keepers(), Generation: s.Settings.Members.Generation(),
 		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Bill: s.Liability(),
 		TakenBack: s.Settings.takenBack(), Prices: uncappedPrices(s.Settings.Catalog.Types), Eras: s.Eras.latest(legacyEras),
-		UnlistedConfigs: s.Settings.latestUnlistedConfigs(),
+		UnlistedConfigs: s.Settings.latestUnlistedConfigs(), Apart: s.apart(),
 	}
 	if r := &s.Restoration; r.Unheard { // its own epoch would pass for later than any that ran
 		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
@@ -211,6 +213,7 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 		d.keepDebts(left)
 		d.keepTakenBack(left.TakenBack)
 		d.keepConfigs(left.UnlistedConfigs, used.Limits.Configs)
+		defer s.keepApart(d, left.Apart) // once the versions have the informant's types and weights, if it tells of those
 	}
 	if used.Limits.Types.Profiles.IsZero() { // as in a keepsake, so another informant may yet tell more of this version
 		return
@@ -218,7 +221,7 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	s.EditRestoration(d).Heard = heard.with(left.Eras)
 	types := used.Limits.Types.Apply(nil)
 	if s.Gathering || s.Rebuilding {
-		d.ListRunning(sightings(used.Limits, types))
+		d.ListRunning(sightings(used.Limits, types, left.Apart))
 	}
 	if s.Restoration.Unheard && !left.Uninformed && !heard.passes(used.Epoch) {
 		s.EditRestoration(d).Informed = true

@@ -35,7 +35,7 @@ func (s *Settings) CorrectedTypes(types []catalog.Type) []catalog.Type {
 // PlanningSettings is PoolSettings with all that has been learned of how the machines perform.
 func (s *Settings) PlanningSettings(m *Model, tags ...string) pool.Settings {
 	p := s.PoolSettings(m, tags...)
-	p.Catalog.Types = s.CorrectedTypes(p.Catalog.Types)
+	p.Catalog.Types, p.Staging = s.CorrectedTypes(p.Catalog.Types), s.Staging(m)
 	if m.Unshared > 0 && !s.SharesMachines {
 		p.Catalog.Types = catalog.WithUnshared(p.Catalog.Types, m.Unshared, p.Workload.MeanSize())
 	}

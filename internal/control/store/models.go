@@ -70,7 +70,7 @@ func (s *Settings) Runs(machineType string) *provider.Runs {
 	if describedByCatalog && (m.Open() || !s.loadsByName(m, v, s.Catalog.Find(machineType))) {
 		return nil
 	}
-	r := &provider.Runs{ModelID: catalog.ModelID{Model: m.Name, Version: v.Version}, Features: m.Features}
+	r := &provider.Runs{ModelID: catalog.ModelID{Model: m.Name, Version: v.Version}, Features: m.FeaturesOf(v)}
 	if t := s.Catalog.Find(machineType); v.Profiled && t != nil {
 		r.Profile = new(catalog.Type)
 		r.Profile.TakeProfile(t)
@@ -115,10 +115,15 @@ func (s *Settings) PoolSettings(m *Model, tags ...string) pool.Settings {
 	p := *s.AsPool()
 	p.Minor, p.MinZones = s.isMinor(m), m.MinZones
 	if m.Traffic == nil { // as the shared pool's is
-		p.Sharing, p.Usual = s.sharing(), s.usualMix()
+		p.Sharing, p.Usual = s.Sharing(), s.usualMix()
 	}
 	p.Traffic, p.Budget, p.Speeds, p.Retiring = *s.TrafficOf(m), 0, nil, nil
 	p.Catalog.Features, p.Catalog.Bytes, p.Catalog.Types = m.Features, m.Bytes, s.Catalog.TypesOf(tags[0])
+	for i := range m.Versions {
+		if v := &m.Versions[i]; v.Tag == tags[0] {
+			p.Catalog.Features = m.FeaturesOf(v)
+		}
+	}
 	for _, tag := range tags[1:] {
 		p.Catalog.Types = append(p.Catalog.Types, s.Catalog.TypesOf(tag)...)
 	}
@@ -242,15 +247,17 @@ func (c *Config) listModels() (models []config.Model) {
 	for i := range s.Models {
 		m := &s.Models[i]
 		t := s.TrafficOf(m)
-		listed := config.Model{Name: m.Name, Aliases: m.Aliases, Features: FeaturesOf(m), Deadline: config.DefaultDeadline(t.DeclaredWorkload()), Workload: new(t.Workload), Salt: m.Salt}
+		listed := config.Model{Name: m.Name, Aliases: m.Aliases, Features: FeaturesOf(m), Deadline: config.DefaultDeadline(t.DirectWorkload()), Workload: new(t.Workload), Salt: m.Salt}
+		listed.HadOthers = m.HadOthers
 		if m.Open() {
 			open := config.OpenModel(m.Name, &s.Catalog)
 			listed.Name, listed.Aliases, listed.Unnamed = open.Name, open.Aliases, open.Unnamed
 		}
+		unrated := c.Rating.QPS > 0 && !slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return c.VersionRating(&v).QPS > 0 && !m.IsApart(&v) })
 		for j, places := range m.Places() {
 			v := &m.Versions[j]
 			version := config.ModelVersion{Version: v.Version, Weight: v.Weight, Tag: s.PoolTag(v.Tag), Dormant: c.Dormant(m, v), MemoryGB: v.MemoryGB, Configs: v.Configs}
-			version.Settings = v.Settings
+			version.Settings, version.Unrated, version.Shadow, version.Apart = v.Settings, unrated, m.ShadowOf(v), m.IsApart(v)
 			if v.Weight < config.WholeWeight { // so a model that has one version costs a snapshot nothing more
 				version.Places = places
 			}
@@ -276,6 +283,7 @@ func (d *Draft) Unlist(model, version string) {
 		delete(d.EditMembership().Layouts, name+"/"+version)
 	}
 	m.Versions = slices.DeleteFunc(m.Versions, func(v ModelVersion) bool { return v.Version == version })
+	m.HadOthers = m.HadOthers || s.RealModel
 	if len(m.Versions) == 0 {
 		for _, takenBack := range m.TakenBack {
 			s.rememberRollback(catalog.ModelID{Model: m.Name, Version: takenBack})
@@ -285,4 +293,4 @@ func (d *Draft) Unlist(model, version string) {
 }
 
 // FeaturesOf returns how many features a model's ranking queries need for each product.
-func FeaturesOf(m *Model) int { return *cmp.Or(m.HeldFeatures, &m.Features) }
+func FeaturesOf(m *Model) int { return *cmp.Or(m.HeldFeatures, new(m.FeaturesInUse())) }

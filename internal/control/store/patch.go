@@ -18,6 +18,7 @@ type patch struct {
 	HasSettings bool                          `json:"has_settings,omitempty"`
 	Types       catalog.Changes               `json:"types,omitzero"`
 	Models      delta.List[Model]             `json:"models,omitzero"` // without their workloads
+	Pipelines   delta.List[Pipeline]          `json:"pipelines,omitzero"`
 	Workloads   delta.Map[workloads]          `json:"workloads,omitzero"`
 	Speeds      delta.Map[float64]            `json:"speeds,omitzero"`
 	Corrections delta.Map[catalog.Correction] `json:"corrections,omitzero"`
@@ -32,6 +33,7 @@ type workloads struct {
 	Rated    catalog.Workload  `json:"rated"`
 	Declared *catalog.Workload `json:"declared,omitempty"`
 	Planned  *catalog.Workload `json:"planned,omitempty"`
+	Direct   *catalog.Workload `json:"direct,omitempty"`
 }
 
 // packed returns the change as it is saved, with those parts in its Patch.
@@ -48,6 +50,7 @@ func (ch *Change) packed(base *Config) *Change {
 			isModels, isWorkloads := withoutWorkloads(is.Models)
 			p.Models, p.Workloads = delta.OfLists(wasModels, isModels, modelName), delta.OfMaps(wasWorkloads, isWorkloads)
 		}
+		p.Pipelines = delta.OfLists(was.Pipelines, is.Pipelines, pipelineName)
 		out.Settings, p.HasSettings = is.bare(), true
 		if reflect.DeepEqual(out.Settings, was.bare()) {
 			out.Settings = nil
@@ -77,7 +80,7 @@ func (ch *Change) unpack(base *Config) {
 	if p.HasSettings {
 		s := *cmp.Or(ch.Settings, was)
 		s.Catalog.Types, s.Speeds, s.Models = p.Types.Apply(was.Catalog.Types), p.Speeds.Apply(was.Speeds), p.models(was.Models)
-		s.Corrections = p.Corrections.Apply(was.Corrections)
+		s.Corrections, s.Pipelines = p.Corrections.Apply(was.Corrections), p.Pipelines.Apply(was.Pipelines, pipelineName)
 		s.UnlistedConfigs = was.UnlistedConfigs
 		if !p.Unlisted.IsZero() {
 			s.UnlistedConfigs = p.Unlisted.Apply(was.UnlistedConfigs, (*unlistedConfigs).name)
@@ -106,7 +109,7 @@ func (p *patch) models(was []Model) []Model {
 	models, byName = p.Models.Apply(models, modelName), p.Workloads.Apply(byName)
 	for i := range models {
 		if t, w := models[i].Traffic, byName[models[i].Name]; t != nil {
-			t.Workload, t.Declared, t.Planned = w.Rated, w.Declared, w.Planned
+			t.Workload, t.Declared, t.Planned, t.Direct = w.Rated, w.Declared, w.Planned, w.Direct
 		}
 	}
 	return models
@@ -116,7 +119,7 @@ func (p *patch) models(was []Model) []Model {
 func (s *Settings) bare() *Settings {
 	bare := *s
 	bare.Catalog.Types, bare.Models, bare.Speeds, bare.Corrections = nil, nil, nil, nil
-	bare.UnlistedConfigs = nil
+	bare.UnlistedConfigs, bare.Pipelines = nil, nil
 	return &bare
 }
 
@@ -128,8 +131,8 @@ func withoutWorkloads(models []Model) ([]Model, map[string]workloads) {
 	for i := range models {
 		if m := &models[i]; m.Traffic != nil {
 			t := *m.Traffic
-			byName[m.Name] = workloads{t.Workload, t.Declared, t.Planned}
-			t.Workload, t.Declared, t.Planned = catalog.Workload{}, nil, nil
+			byName[m.Name] = workloads{t.Workload, t.Declared, t.Planned, t.Direct}
+			t.Workload, t.Declared, t.Planned, t.Direct = catalog.Workload{}, nil, nil, nil
 			m.Traffic = &t
 		}
 	}

@@ -19,6 +19,7 @@ type Sighting struct {
 	MemoryGB float64            // 0 if it isn't known
 	Settings wire.ModelSettings // known if MemoryGB is
 	Types    []catalog.Type     // of its machines, as far as they are known, under any tag
+	Apart    bool               // as in config.ModelVersion, if it is known
 }
 
 // Keeps returns the model of that name if a restore keeps its machines, and nil if the settings lack it or retire it.
@@ -71,7 +72,9 @@ func (d *Draft) listSighted(m *Model, x Sighting, types map[string][]catalog.Typ
 		m.Versions = append(m.Versions, ModelVersion{Version: x.Version, Tag: m.Name + "/" + x.Version})
 	}
 	v := m.Version(x.Version)
-	d.Note("%s isn't in the backup, and serves until any machines of it have been replaced", m.ID(v))
+	if !x.Apart {
+		d.Note("%s isn't in the backup, and serves until any machines of it have been replaced", m.ID(v))
+	}
 	if s.SharesMachines {
 		v.MemoryGB, v.Settings = like.MemoryGB, like.Settings
 		if x.MemoryGB > 0 {
@@ -133,12 +136,47 @@ func (s *Settings) canPlan(m *Model, types []catalog.Type) bool {
 }
 
 // sightings returns the versions that had machines when an informant last knew.
-func sightings(known *uplink.Limits, types []catalog.Type) (seen []Sighting) {
+func sightings(known *uplink.Limits, types []catalog.Type, apart []catalog.ModelID) (seen []Sighting) {
 	c := catalog.Catalog{Types: types}
 	for _, v := range known.Running {
-		seen = append(seen, Sighting{v.ModelID, v.MemoryGB, v.Settings, c.TypesOf(v.Tag)})
+		seen = append(seen, Sighting{v.ModelID, v.MemoryGB, v.Settings, c.TypesOf(v.Tag), slices.Contains(apart, v.ModelID)})
 	}
 	return seen
+}
+
+// apart returns the versions that are or were shadows, and that have machines or want some.
+func (c *Config) apart() (ids []catalog.ModelID) {
+	for i := range c.Settings.Models {
+		m := &c.Settings.Models[i]
+		for j := range m.Versions {
+			if v := &m.Versions[j]; m.IsApart(v) && !c.Dormant(m, v) {
+				ids = append(ids, catalog.ModelID{Model: m.Name, Version: v.Version})
+			}
+		}
+	}
+	return ids
+}
+
+// keepApart keeps an informant's shadows from callers, but for those to which the backup gives shoppers. It lists them at once, since
+// the cloud and the workers tell only that they run.
+func (s *State) keepApart(d *Draft, ids []catalog.ModelID) {
+	if s.Gathering || s.Rebuilding {
+		var seen []Sighting
+		for _, id := range ids {
+			seen = append(seen, Sighting{ModelID: id, Apart: true})
+		}
+		d.ListRunning(seen)
+	}
+	for _, id := range ids {
+		m := d.Settings().Keeps(id.Model)
+		if m == nil {
+			continue
+		}
+		if v := m.Version(id.Version); v != nil && v.Weight == 0 && m.Aims()[id.Version] == 0 && !m.IsApart(v) {
+			d.EditModel(m.Name).Version(id.Version).WasShadow = true
+			d.Note("%v was a shadow, and stands in for no other version", id)
+		}
+	}
 }
 
 // startFrom gives each model the weights that an informant knew, since those are what its machines were rented for.

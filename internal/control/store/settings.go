@@ -68,6 +68,8 @@ type Settings struct {
 	SharesMachines bool `json:"shares_machines,omitempty"`
 	// Models has the default model first. First settings may list none, and then get an open one. See models.go.
 	Models []Model `json:"models,omitempty"`
+	// Pipelines name only listed models. See pipelines.go.
+	Pipelines []Pipeline `json:"pipelines,omitempty"`
 }
 
 // MemberLists returns the part of the settings that package members works on.

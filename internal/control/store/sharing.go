@@ -60,7 +60,8 @@ func (s *Settings) SumOfDemands() float64 {
 			parts, products = parts+m.Traffic.DemandQPS, products+m.Traffic.DemandQPS*m.Traffic.PlannedWorkload().MeanSize()
 		}
 	}
-	declared, planned := s.SharedQPS+s.ownQPS((*Traffic).DeclaredWorkload), s.OwnQPS()
+	common := s.SharedQPS * (s.DirectWorkload().MeanSize() / s.DeclaredWorkload().MeanSize())
+	declared, planned := common+s.ownQPS((*Traffic).DeclaredWorkload), s.OwnQPS()
 	if parts > 0 {
 		planned += s.SharedQPS * products / parts / s.PlannedWorkload().MeanSize()
 	}
@@ -104,7 +105,7 @@ func (d *Draft) KeepOwnDemands() {
 	}
 }
 
-// WholeDemand returns the queries a second that all the models together are rented for.
+// WholeDemand returns the queries a second that all the models together are rented for. A pipeline's count once.
 func (s *Settings) WholeDemand() (qps float64) {
 	for i := range s.Models {
 		m := &s.Models[i]
@@ -118,11 +119,11 @@ func (s *Settings) WholeDemand() (qps float64) {
 	if s.FirstSharer() != nil {
 		qps += s.SharedQPS
 	}
-	return qps
+	return qps - s.laterCalls()
 }
 
-// sharing sums up the models that share the pool, if they do.
-func (s *Settings) sharing() plan.Sharing {
+// Sharing sums up the models that share the pool, if they do.
+func (s *Settings) Sharing() plan.Sharing {
 	if !s.SharesMachines {
 		return plan.Sharing{}
 	}

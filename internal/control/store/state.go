@@ -233,7 +233,9 @@ func (s *State) Apply(command []byte) any {
 		s.noteLimits(&ch)
 		s.noteSuccession(&ch)
 		s.Settings = *ch.Settings
-		maps.DeleteFunc(s.Learnt, func(stream string, _ scale.Memory) bool { return stream != "" && s.Settings.Model(stream) == nil })
+		maps.DeleteFunc(s.Learnt, func(stream string, _ scale.Memory) bool {
+			return stream != "" && s.Settings.Model(stream) == nil && s.Settings.Pipeline(stream) == nil
+		})
 	}
 	s.noteUnidentified(ch.Format)
 	if ch.Rating != nil {

@@ -45,6 +45,12 @@ func (w *Watcher) followLoad(v *View) {
 	}
 }
 
+// FollowQueries is Follow for a pipeline, which has only a demand. That counts queries, since its models follow their sizes.
+func (w *Watcher) FollowQueries(v *View) {
+	v.Sample.Products = v.Sample.Queries * v.Settings.PlannedWorkload().MeanSize()
+	w.followLoad(v)
+}
+
 // sharedPace is the share by which a trend may raise a shared pool's demand in one sample, beyond what the load needs already.
 const sharedPace = 0.01
 

@@ -91,7 +91,7 @@ func (w *Watcher) followMisses(v *View) {
 		Queries: misses.Queries, Missed: max(0, min(misses.Missed, curable)),
 		Target: target, Spare: spare, Jitter: settings.Workload.Delay.Jitter,
 		Overloaded: overloaded,
-		Loaded:     settings.Auto || load > (1-tolerance)*meant,
+		Loaded:     settings.FollowsLoad() || load > (1-tolerance)*meant,
 		Fault:      fault || unsure || r.workChanged(settings),
 	}
 	// An overload's refusals say nothing of the hosts. But if too many of the admitted queries are late, the rating is too high

@@ -15,7 +15,10 @@ func Serve(env node.Env, g *gateway.Gateway, d *dispatch.Dispatcher, tracer *tra
 		Addr: d.Addr(), ConfigSnapshot: d.ConfigSnapshot, Ingress: d.Ingress(), Accept: d.Accept,
 		SetIntake: d.SetIntake, SetState: d.SetGatewayState, Ejected: d.Ejected,
 		Detour: func() gateway.Backend { return proxy.New(env, []string{d.Addr()}, "") },
-		Hooks:  gateway.Hooks{Gate: d.Gate(), Tracer: tracer, Refused: d.CountRefused, Unfit: d.CountUnfit, TenantRefused: d.CountTenantRefused, Explain: d.Explain},
+		Hooks: gateway.Hooks{
+			Gate: d.Gate(), Tracer: tracer, Log: d.Ingress().Log, Explain: d.Explain,
+			Refused: d.CountRefused, Unfit: d.CountUnfit, TenantRefused: d.CountTenantRefused,
+		},
 	})
 }
 

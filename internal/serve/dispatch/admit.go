@@ -61,10 +61,10 @@ func (q *query) offer(now time.Duration, rows *wire.Rows, passedHere bool, porti
 		return true
 	case q.Standing == match.Borrowing && q.d.tenants.declared():
 		q.noteExcess()
-		q.end(now, overShare)
+		q.refuse(now, overShare)
 	default:
 		q.noteRefused()
-		q.end(now, backlog)
+		q.refuse(now, backlog)
 	}
 	return false
 }

@@ -99,7 +99,7 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 // send writes one batch of queries. It halves one that is too large for a frame.
 func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	w, _ := m.Owner.(*worker)
-	prefetch.Value(w)
+	prefetch.Between(w, &w.membership)
 	m.Prefetch()
 	prefetchQueries(parts)
 	if last := s.batches.unsent; last != w.conn {
@@ -253,6 +253,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 	want, model, scores := 0, b.holding.version.namedBy(r.Naming), r.Body
 	for _, p := range b.parts {
+		prefetch.Slice(owner(p).answer.Scores())
 		if format := owner(p).ownRows.Format(); !format.IsColumnar() {
 			want += p.Count * format.ScoreBytes(tensor.Scoring(model, format).Scores)
 		} else if table, _, err := wire.CutTable(scores[min(want, len(scores)):], p.Count); err == nil {

@@ -39,3 +39,29 @@ func benchmarkQuery(b *testing.B, generated bool) {
 	r.world.RunFor(time.Duration(b.N) * ms / perMillisecond)
 	b.ReportMetric(float64(predicted)/float64(sent), "predicted")
 }
+
+// BenchmarkKeptBackQuery is the CPU of refusing a query that has come without its rows, in its dispatcher and the registrars.
+func BenchmarkKeptBackQuery(b *testing.B) {
+	const perMillisecond = 200
+	r := newRig(new(testing.T), map[string]int{"mid": 2})
+	conn := r.client.Dial(r.dispatchers["a"].Addr(), node.Dispatcher, deafPeer{})
+	r.world.RunFor(2 * time.Second)
+	q := wire.Query{Deadline: deadline, Rows: wire.Rows{Count: 244}, KeptBack: wire.ShortOfCPU}
+	node.Every(r.client, ms, func() {
+		q.Due = r.client.Now()
+		(&wire.Ping{Now: q.Due}).Send(conn)
+		for range perMillisecond {
+			q.Key++
+			q.Send(conn, 0)
+		}
+	})
+	r.world.RunFor(time.Second)
+	b.ResetTimer()
+	r.world.RunFor(time.Duration(b.N) * ms / perMillisecond)
+}
+
+type deafPeer struct{}
+
+func (deafPeer) Opened(node.Conn)              {}
+func (deafPeer) Closed(node.Conn, error)       {}
+func (deafPeer) Frame(node.Conn, byte, []byte) {}

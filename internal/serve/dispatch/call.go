@@ -54,7 +54,16 @@ func (q *query) screen(now time.Duration) bool {
 	return !q.Ended
 }
 
-func (c *call) Refuse(now time.Duration) { (*query)(c).end(now, noRoom) }
+func (c *call) Refuse(now time.Duration) {
+	if q := (*query)(c); q.lent.KeptBack == wire.ShortOfMachines {
+		q.refuseRationed(now)
+	} else if q.lent.Futile {
+		q.end(now, laterStage)
+	} else {
+		q.d.recent.shed++
+		q.end(now, noRoom)
+	}
+}
 
 // Cancel overrules the cause that the query has ended with, even if it has its scores.
 func (c *call) Cancel(now time.Duration, why ingress.Failure) {

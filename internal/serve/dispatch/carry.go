@@ -42,7 +42,7 @@ type carry struct {
 func (c *carry) review(span time.Duration, busy float64, totals hostgate.Totals, r *recent) {
 	queries, admitted := float64(totals.Queries-c.totals.Queries), float64(totals.Admitted-c.totals.Admitted)
 	// What the cell refuses after all is as cheap as what the gate does, and mustn't count as answered.
-	spared := admitted * min(float64(r.refused)/max(queries, 1), 1) * float64(1-hostgate.Refusal(0))
+	spared := admitted * min(float64(r.refused-r.rationed)/max(queries, 1), 1) * float64(1-hostgate.Refusal(0))
 	work := admitted - spared + float64(totals.Refused-c.totals.Refused)
 	c.totals = totals
 	c.busy += fastGain * (busy - c.busy)

@@ -29,6 +29,7 @@ const (
 	lateElsewhere
 	unread
 	noRoom
+	laterStage
 	firstCancelled // and those after it: see cancelled
 )
 
@@ -67,6 +68,7 @@ var causes = [firstCancelled + cause(ingress.Failures)]ending{
 	refusedElsewhere: {wire.Overloaded, wire.MissOtherCell, []byte("the cell that it was passed to refused it")},
 	lateElsewhere:    {wire.DeadlineExceeded, wire.MissOtherCell, []byte("the cell that it was passed to did not score it in time")},
 	unread:           {wire.Overloaded, wire.MissDispatcherFull, []byte("too many answers wait to be read")},
+	laterStage:       {wire.Overloaded, wire.MissBacklog, []byte("the machines of a later stage are busy")},
 	noRoom:           {wire.Overloaded, wire.MissDispatcherFull, []byte("this dispatcher holds as many queries as it can")},
 }
 

@@ -12,6 +12,8 @@ import (
 	"larkspur/internal/serve/bulletin"
 	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/ingress"
+	"larkspur/internal/serve/ration"
+	"larkspur/internal/serve/shadow"
 	"larkspur/internal/serve/share"
 	"larkspur/internal/serve/uplink"
 )
@@ -36,8 +38,12 @@ type client struct {
 	tokenHash string           // of its tenant's token, if it showed one
 	edition   bulletin.Edition // of the shares that it has been told
 	// party is whose share its own queries count against.
-	party  *share.Party
-	gateID uint64 // see gateParty
+	party *share.Party
+	// copies takes the place of party if the connection brings copies for shadow versions, and is otherwise nil.
+	copies    *share.Party
+	gateID    uint64 // see gateParty
+	rations   ration.Holder
+	overShare bool // that was the cause of the latest refusal that counted towards them
 	// link reads its queries, holds their IDs, and writes the replies.
 	link ingress.Conn
 
@@ -105,6 +111,10 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 		err = c.hearCrashes(now, body)
 	case kindRelaying:
 		c.relay = c.gateway
+	case shadow.KindCopies:
+		if c.gateway {
+			c.copies = share.NewSender()
+		}
 	case uplink.KindRelay:
 		err = c.d.uplink.ServeRelay(c.conn, body)
 	default:

@@ -19,6 +19,9 @@ func (q *query) content(rows *wire.Rows) retry.Content {
 	if q.track != nil {
 		c.Salt ^= q.track.model.target // and not its version's, since a copy may go to any of them
 	}
+	if q.isCopy { // what brings a shadow version down must not be withheld from callers
+		c.Salt ^= q.track.target
+	}
 	return c
 }
 

@@ -19,7 +19,10 @@ import (
 	"larkspur/internal/serve/hostgate"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/modelconfig"
+	"larkspur/internal/serve/pipeline"
 	"larkspur/internal/serve/policy"
+	"larkspur/internal/serve/ration"
+	"larkspur/internal/serve/shadow"
 	"larkspur/internal/serve/tracing"
 	"larkspur/internal/serve/uplink"
 )
@@ -47,14 +50,19 @@ type Options struct {
 
 // Dispatcher is one dispatcher. All its methods run on its Env.
 type Dispatcher struct {
-	env    node.Env
-	opts   Options
-	addr   string
-	uplink *uplink.Link
-	gate   *hostgate.Gate
+	env     node.Env
+	opts    Options
+	addr    string
+	uplink  *uplink.Link
+	gate    *hostgate.Gate
+	rations ration.Issuer
 
 	// ingress owns the queries of this process. The rest of the dispatcher is its cell.
 	ingress *ingress.Stage
+	// pipelines runs those of them that make several calls, or select their best products.
+	pipelines *pipeline.Runner
+	// shadows sends copies of them to shadow versions.
+	shadows *shadow.Sender
 
 	// snapshot is nil until the first arrives from the controllers.
 	snapshot *config.Snapshot
@@ -93,6 +101,7 @@ type Dispatcher struct {
 
 	readiness readiness
 	recent    recent
+	scratch   scratch
 	// These measure delay, and protect the cell from it. See path.go, pace.go, limit.go, outliers.go, eject.go, host.go
 	// and hedge.go.
 	network     *health.Network
@@ -131,6 +140,8 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	d.tally = tally.New(env.Now())
 	d.matchDue = env.NewTimer(func() { d.matchAt, d.rematch = node.Never, true })
 	d.ingress = ingress.New(env)
+	d.pipelines = pipeline.New(env, pipeline.Host{Addr: d.addr, Zone: opts.Zone, Accept: d.accept, Stage: d.ingress})
+	d.shadows = shadow.New(env, shadow.Host{Addr: d.addr, Zone: opts.Zone, Accept: d.accept, Stage: d.ingress})
 	env.EachTurn(d.turn)
 	d.gate = hostgate.New()
 	d.gate.Attach(env)
@@ -187,6 +198,7 @@ func (d *Dispatcher) turn() {
 	if d.readiness.reweigh {
 		d.announce()
 	}
+	d.rations.Review(now)
 	d.ingress.WriteRefusals()
 	if d.rematch {
 		d.rematch = false
@@ -231,6 +243,8 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 	d.untagWorkers(&v.Catalog)
 	d.adoptTypes(&v.Catalog)
 	d.adoptModels(skipped)
+	d.pipelines.Use(v)
+	d.adoptShadows()
 	d.dropStrangers()
 	d.drain(v.Draining)
 	if newDefaults {

@@ -31,6 +31,13 @@ type division struct {
 	// tenants has only the key nil where none are declared, since all senders then count as one tenant.
 	tenants map[*share.Party]*fair.Tenant
 	members map[*share.Party]*fair.Account
+	latest  partyAccounts // since a connection's queries come together
+}
+
+type partyAccounts struct {
+	party  *share.Party
+	tenant *fair.Tenant
+	member *fair.Account
 }
 
 // claim is a query's verdict, and the accounts to charge for it. They are nil if no fair.Queue has judged it.
@@ -54,12 +61,16 @@ func (q *query) divided() (*division, *track) {
 func (t *division) accounts(p *share.Party, declared bool) (*fair.Tenant, *fair.Account) {
 	if t.tenants == nil || t.queue.Senders == declared {
 		t.queue.Senders, t.tenants, t.members = !declared, map[*share.Party]*fair.Tenant{}, map[*share.Party]*fair.Account{}
+		t.latest = partyAccounts{}
 	}
 	key, weight, part := p, p.Weight, p.Share
 	if !declared {
 		key, weight, part = nil, 1, 1
 	}
-	tenant, member := t.tenants[key], t.members[p]
+	tenant, member := t.latest.tenant, t.latest.member
+	if t.latest.party != p {
+		tenant, member = t.tenants[key], t.members[p]
+	}
 	if tenant == nil {
 		tenant = t.queue.NewTenant()
 		t.tenants[key] = tenant
@@ -68,7 +79,7 @@ func (t *division) accounts(p *share.Party, declared bool) (*fair.Tenant, *fair.
 		member = (&fair.Account{Weight: 1}).Under(&tenant.Account)
 		t.members[p] = member
 	}
-	tenant.Weight, tenant.Share = weight, part
+	tenant.Weight, tenant.Share, t.latest = weight, part, partyAccounts{p, tenant, member}
 	return tenant, member
 }
 
@@ -152,7 +163,7 @@ func (d *Dispatcher) measureSupply(now time.Duration, t *track, variance float64
 func (t *division) review(d *Dispatcher, now time.Duration, workload *catalog.Workload, versions []*version) {
 	maps.DeleteFunc(t.members, func(p *share.Party, _ *fair.Account) bool { return !p.Active(now) && p.Open == 0 })
 	maps.DeleteFunc(t.tenants, func(p *share.Party, _ *fair.Tenant) bool { return p != nil && t.members[p] == nil })
-	t.variance, t.largest = share.Variance(workload), 0
+	t.variance, t.largest, t.latest = share.Variance(workload), 0, partyAccounts{}
 	for _, c := range workload.Classes {
 		t.largest = max(t.largest, c.Sizes[len(c.Sizes)-1].Products)
 	}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/prefetch"
 	"larkspur/internal/serve/match"
 )
@@ -10,18 +11,30 @@ import (
 func (w *worker) Expect(step int) {
 	switch {
 	case step == 0:
-		prefetch.Value(w)
+		prefetch.Between(w, &w.membership)
 	case w.machine == nil:
 	case step == 1:
 		prefetch.Value(w.machine)
 		prefetch.Slice(w.batches)
+		prefetch.Value(&w.learning)
 	default:
 		if step == 2 {
 			w.machine.Prefetch()
+			prefetch.Boxed(w.machine.State)
 		}
 		for _, b := range w.batches[:min(len(w.batches), w.machine.Type.Slots)] {
 			b.expect(step)
 		}
+	}
+}
+
+// Expect implements node.Expecter, for a connection's first query.
+func (c *client) Expect(step int) {
+	switch step {
+	case node.ExpectSteps - 2:
+		prefetch.Value(c)
+	case node.ExpectSteps - 1:
+		prefetch.Value(c.party)
 	}
 }
 

@@ -189,7 +189,7 @@ func bySender(parts []match.Part) (groups [][]match.Part) {
 func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	p := b.parts[0]
 	q, model := owner(p), &b.holding.version.model
-	if !model.Real { // a simulated machine rejects only what any other would
+	if !model.Real || (q.isCopy && r.End == wire.Rejected) { // a simulated machine rejects only what any other would, and a copy has no caller to wrong
 		q.reject(now, model, r.Body)
 	}
 	if q.Ended || superseded(p) {

@@ -10,7 +10,7 @@ import (
 //
 // Only a canary's comparison reads those counts, so a model with one version is spared the work. See journal/non-finite-outputs.md.
 func (q *query) noteFlaws(v *version, model *wire.Model, rows int, body []byte) {
-	if !model.Real || v.track == nil || len(v.track.model.Versions) < 2 {
+	if !model.Real || v.track == nil || len(v.track.model.Versions) < 2 || q.isCopy {
 		return
 	}
 	var found tensor.Census

@@ -112,6 +112,8 @@ func (w *worker) mayHedge(b *batch) bool {
 // too may be dying of that query, or just need that long, and it would take up one machine after another.
 func (w *worker) mayCopy(q *query) bool {
 	switch {
+	case q.isCopy:
+		return false
 	case !w.config.Model.Real:
 		return true
 	case q.inLane() || q.confined(w.d.env.Now()):

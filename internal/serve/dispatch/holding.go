@@ -150,7 +150,7 @@ func (w *worker) noteLoading(loading bool) {
 // strength is the machine's Strength as the controllers are told it. It leaves out what a load costs, or they would rent and
 // replace machines for that. Batches and weights follow the real one.
 func (w *worker) strength() float64 {
-	if w.machine.Loading(w.d.env.Now()) {
+	if w.machine.LoadingUntil != 0 && w.machine.Loading(w.d.env.Now()) {
 		return w.usualStrength
 	}
 	return w.machine.Strength()

@@ -31,6 +31,11 @@ const (
 	// and as wholly busy after one at fullLoop. Half of its work is the batches' writes. A starved host makes them dearer, and
 	// the shorter batches that would give a margin against its stalls would then fill the loop (journal/margin-and-cpu.md).
 	busyLoop, fullLoop = 0.4, 0.65
+	// Its match.Hosts.Fullness goes from 0 at fillingLoop to 1 at filledLoop.
+	fillingLoop, filledLoop = 0.55, 0.8
+	// Those two signs come long before the CPU runs out. So a cell whose load is under sparePool of its capacity counts its hosts as
+	// no more than spareBusy for them, and spends its spare machines on shorter batches and hedges. That fades out by fullPool.
+	spareBusy, sparePool, fullPool = 0.4, 0.8, 0.9
 	// quickShare is the quantile of the trips at which queueing is read. A standing queue delays even those, while a host
 	// that stalls half of the time seldom does. The median took stalls for a queue, and the minimum missed real ones.
 	quickShare = 0.125
@@ -43,12 +48,13 @@ const (
 // congestion is the cell's response to hosts that are short of CPU.
 type congestion struct {
 	limit.Limit
-	hosts  match.Hosts
-	busy   float64         // from 0 to 1: rises within a second while the hosts are busy, and falls in ten
-	own    float64         // how busy this dispatcher has been for the last half second or so; see node.BusyMeter
-	queued bool            // at the last review, trips queued for longer than is tolerated
-	excess []time.Duration // of each trip since the last review, over its path's baseline
-	path   time.Duration   // the machines' median baseline: follows a rise within two seconds, and a fall at once
+	hosts     match.Hosts
+	busy      float64         // from 0 to 1: rises within a second while the hosts are busy, and falls in ten
+	own       float64         // how busy this dispatcher has been for the last half second or so; see node.BusyMeter
+	latestOwn float64         // the same, since the last review
+	queued    bool            // at the last review, trips queued for longer than is tolerated
+	excess    []time.Duration // of each trip since the last review, over its path's baseline
+	path      time.Duration   // the machines' median baseline: follows a rise within two seconds, and a fall at once
 
 	// thriftyUntil is until when this dispatcher counts as short of CPU, and so spares itself the heartbeats of idle machines.
 	thriftyUntil time.Duration
@@ -66,7 +72,7 @@ func (c *congestion) sheds(queued, deadline time.Duration) bool {
 // isDormant reports whether the machine gets a heartbeat only every wire.ParkedHeartbeatEvery: it is parked, or it is idle while this
 // dispatcher is short of CPU. At the usual rate, the heartbeats of 2,500 idle machines take half of a core.
 func (w *worker) isDormant() bool {
-	return w.parked || (w.d.env.Now() < w.d.congestion.thriftyUntil && len(w.batches) == 0)
+	return w.parked || (len(w.batches) == 0 && w.d.env.Now() < w.d.congestion.thriftyUntil)
 }
 
 // hostsBusy reads each machine's own trips, since only some of the hosts may be.
@@ -83,12 +89,13 @@ func (d *Dispatcher) hostsBusy() bool {
 // pathsLengthened reports whether most machines' paths have just turned out to be longer than they were. Until a path has
 // the samples to show that, its extra delay looks like a queue.
 func (d *Dispatcher) pathsLengthened() bool {
-	var baselines []health.Weighted
+	baselines := d.scratch.delays[:0]
 	for _, w := range d.workers {
 		if w.serving && w.path.Trips().Known() {
 			baselines = append(baselines, health.Weighted{Delay: w.path.Trips().Baseline(), Weight: 1})
 		}
 	}
+	d.scratch.delays = baselines
 	c, now := &d.congestion, health.Median(baselines)
 	c.path = min(now, cmp.Or(c.path, now))
 	c.path += match.Scale(now-c.path, fastGain)
@@ -131,25 +138,33 @@ func (d *Dispatcher) reviewCongestion() {
 			c.busy = 0 // it was no shortage of CPU, and long batches would only leave no margin on the longer path
 		}
 	}
+	span := max(d.env.Now()-d.readiness.reviewed, reviewEvery)
+	most := mostBusy(max(d.readiness.load, float64(r.products)/span.Seconds()), d.readiness.capacity)
 	if meter, ok := d.env.(node.BusyMeter); ok {
 		own := meter.Busy()
-		c.carry.review(max(d.env.Now()-d.readiness.reviewed, reviewEvery), own, d.gate.Totals(), r)
+		c.carry.review(span, own, d.gate.Totals(), r)
 		c.carry.bind(d.readiness.capacity)
 		if c.own > busyLoop {
 			c.thriftyUntil = d.env.Now() + thriftyFor
 		}
-		c.own += 2 * fastGain * (own - c.own)
-		c.busy = min(c.busy+max(0, own-busyLoop)/(fullLoop-busyLoop), 1)
+		c.own, c.latestOwn = c.own+2*fastGain*(own-c.own), own
+		if own >= fullLoop {
+			most = 1
+		}
+		c.busy = max(c.busy, min(c.busy+max(0, own-busyLoop)/(fullLoop-busyLoop), most))
 	}
 	switch {
 	case c.Engaged():
 		c.busy = 1
-	case hostsBusy:
+	case hostsBusy && sample.Delay > 1:
 		c.busy = min(c.busy+fastGain, 1)
+	case hostsBusy && c.busy <= most:
+		c.busy = min(c.busy+fastGain, most)
 	default:
 		c.busy = max(c.busy-slowGain, 0)
 	}
 	c.hosts = match.Hosts{Load: c.busy, Jitter: d.network.Jitter(), Stall: d.network.Stall(), Wariness: c.wariness.level}
+	c.hosts.Fullness = min(max(c.own-fillingLoop, 0)/(filledLoop-fillingLoop), 1)
 	c.queued = sample.Delay > 1
 	if c.queued {
 		c.hosts.Load = 1 // for one review, since a stall can look the same
@@ -161,6 +176,12 @@ func (d *Dispatcher) reviewCongestion() {
 	if was == 1 && c.Engaged() {
 		d.env.Log().Warn("results come late and answers are lost, so this dispatcher parks machines", "queueing", queueing)
 	}
+}
+
+// mostBusy returns how busy the early signs of a shortage may make the hosts count, at a load on a cell of that capacity.
+func mostBusy(load, capacity float64) float64 {
+	fullness := (load/max(capacity, 1) - sparePool) / (fullPool - sparePool)
+	return spareBusy + (1-spareBusy)*min(max(fullness, 0), 1)
 }
 
 // applyConcurrencyLimit keeps the limit's share of each crew at work, the strongest first, and parks the rest. A crew with few machines

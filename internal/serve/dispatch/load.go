@@ -131,7 +131,7 @@ func (c *congestion) strained() bool { return c.hosts.Load >= 1 }
 // spill passes a query that this cell has no room for to one that has, or else refuses it.
 func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
 	if !q.passToRoom(now, rows, why, refusal) {
-		q.end(now, why)
+		q.refuse(now, why)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/tally"
 	"larkspur/internal/serve/route"
+	"larkspur/internal/serve/shadow"
 )
 
 // A cell takes only workers of the listed versions, and gives each query to the version that config.Table finds.
@@ -38,8 +39,9 @@ type listedModel struct {
 	first    bool   // it is the default model
 	target   uint64 // the wire.Target that names it, and no version
 	offered  tally.Offers
-	versions []*version // that the cell has
-	places   []uint32   // as in config.Summary; nil if there were none
+	versions []*version     // that the cell has
+	places   []uint32       // as in config.Summary; nil if there were none
+	mirror   *shadow.Mirror // nil unless it has a shadow version
 }
 
 // track is one listed version of a model, whether or not this cell has machines for it.
@@ -78,6 +80,11 @@ func (d *Dispatcher) adoptModels(skipped bool) {
 		return t
 	})
 	d.policy.relabel()
+	for _, t := range l.tracks {
+		if t.variance == 0 { // it is new, and would take every query for a flood until the next review
+			t.review(d, d.env.Now(), t.model.Workload, t.versions)
+		}
+	}
 	d.sortTracks(d.env.Now())
 	d.postShares()
 	if changed {
@@ -222,9 +229,10 @@ func (d *Dispatcher) sendRoutes(c node.Conn) {
 
 // assignment is the version that should score a query. It is zero for a query that has none.
 type assignment struct {
-	track *track
-	named bool   // the query names it, so no other version will do
-	owed  *track // the version that its shopper belongs to, unless it is named. Its sender may have chosen another.
+	track  *track
+	named  bool   // the query names it, so no other version will do
+	isCopy bool   // see shadow.go
+	owed   *track // the version that its shopper belongs to, unless it is named. Its sender may have chosen another.
 }
 
 // assign finds a query's version among the listed ones. The result has no track if there is none.
@@ -290,7 +298,7 @@ func (q *query) elsewhere(now time.Duration) bool {
 		return true
 	}
 	return !q.named && !d.policy.canScore(q) && slices.ContainsFunc(d.listing.tracks, func(t *track) bool {
-		return t.model == q.track.model && d.relayServes(t)
+		return t.model == q.track.model && !t.Apart && d.relayServes(t)
 	})
 }
 
@@ -341,7 +349,10 @@ func (l *listing) summarize(s *config.Summary) {
 			}
 			s.Places[m.Name], m.places = m.places, nil
 		}
-		if t.usage.Queries+t.usage.Diverted > 0 {
+		if t.Shadow > 0 {
+			t.usage.Shadow = t.model.mirror.TakeUsage()
+		}
+		if t.usage.Queries+t.usage.Diverted+t.usage.Shadow.Copies() > 0 {
 			s.Versions, t.usage = append(s.Versions, t.usage), config.VersionUsage{ModelID: t.usage.ModelID}
 		}
 	}

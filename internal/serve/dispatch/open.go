@@ -7,8 +7,10 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/memory"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/ingress"
+	"larkspur/internal/serve/pipeline"
 )
 
 // maxRefusing is how many queries a full dispatcher may hold, without their rows, until their refusals can leave.
@@ -26,6 +28,15 @@ type cellOf client
 // Open returns a query that has been checked and counted, and which is yet to be started.
 func (cell *cellOf) Open(now, due time.Duration, in *wire.Query) (_ ingress.ConnCall, shed []byte, _ error) {
 	c, d := (*client)(cell), cell.d
+	if c.copies != nil {
+		return c.openCopy(now, due, in)
+	}
+	if d.pipelines.Takes(in) {
+		party := c.partyOf(in)
+		back := wire.WayBack{Usual: c.link.Hop(), Margin: c.margin(in.Deadline)}.Within(in.Deadline)
+		return d.pipelines.Open(now, due, in, pipeline.Origin{Cell: cell, Party: party, Share: d.memoryShare(party), Back: back})
+	}
+	leftOut, lacksInputs := tensor.CutLeftOut(&in.Rows)
 	a, err := c.check(in)
 	party := c.partyOf(in)
 	switch {
@@ -50,13 +61,25 @@ func (cell *cellOf) Open(now, due time.Duration, in *wire.Query) (_ ingress.Conn
 	}
 	d.noteOffered(c, in, a.track)
 	c.countOrigin(in.Rows.Count)
-	return (*call)(d.open(now, c, party, in, a, due)), shed, nil
+	q := d.open(now, c, party, in, a, due)
+	if lacksInputs && a.track != nil { // they were chosen for this version
+		q.named, q.wanted = true, a.track.target
+	}
+	if shed == nil && a.track != nil && a.track.model.mirror != nil && !a.named && !c.relay {
+		return a.track.model.mirror.Watch(now, (*call)(q), in, leftOut), nil, nil
+	}
+	return (*call)(q), shed, nil
 }
 
-func (cell *cellOf) TurnedAway(outcome wire.Outcome) { cell.d.CountRefused(outcome, 1) }
-func (cell *cellOf) HasMachines() bool               { return cell.d.readiness.serving > 0 }
-func (cell *cellOf) Tenant() (*config.Tenant, bool)  { return cell.party.Tenant, cell.party.Revoked() }
-func (cell *cellOf) Close()                          { (*client)(cell).close() }
+func (cell *cellOf) TurnedAway(outcome wire.Outcome) {
+	if cell.copies == nil {
+		cell.d.CountRefused(outcome, 1)
+	}
+}
+
+func (cell *cellOf) HasMachines() bool              { return cell.d.readiness.serving > 0 }
+func (cell *cellOf) Tenant() (*config.Tenant, bool) { return cell.party.Tenant, cell.party.Revoked() }
+func (cell *cellOf) Close()                         { (*client)(cell).close() }
 
 // check returns the version that should score a query, or why the query is invalid.
 func (c *client) check(q *wire.Query) (assignment, error) {
@@ -71,7 +94,7 @@ func (c *client) check(q *wire.Query) (assignment, error) {
 		}
 		features = a.track.model.Features
 	}
-	if err := c.d.opts.CheckFormat(q.Rows.Format, features); err != nil && !q.Unpacked {
+	if err := c.d.opts.CheckFormat(q.Rows.Format, features); err != nil && !q.Unpacked && q.KeptBack == wire.NoShortage {
 		return a, err
 	}
 	return a, q.Check()

@@ -10,8 +10,7 @@ import (
 
 // reviewOutliers reviews each crew, and returns the share of long trips that is usual in this cell.
 func (d *Dispatcher) reviewOutliers() (usual float64) {
-	var shares []float64
-	anyOutlier := false
+	shares, anyOutlier := d.scratch.shares[:0], false
 	for _, w := range d.workers {
 		anyOutlier = anyOutlier || w.ejectedOutlier || w.countsAsOutlier()
 		if w.ejectedOutlier || w.serving {
@@ -23,6 +22,7 @@ func (d *Dispatcher) reviewOutliers() (usual float64) {
 			d.ejectOutliers(c)
 		}
 	}
+	d.scratch.shares = shares
 	slices.Sort(shares)
 	return outlier.Usual(shares)
 }

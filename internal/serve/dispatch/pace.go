@@ -3,6 +3,7 @@ package dispatch
 import (
 	"time"
 
+	"larkspur/internal/base/node/turns"
 	"larkspur/internal/serve/match"
 )
 
@@ -26,6 +27,11 @@ func turnGap(qps float64, deadline time.Duration, hostLoad float64) time.Duratio
 		return 0
 	}
 	return match.Scale(gap, 1+hostLoad)
+}
+
+// queryWeight returns how many light queries the mean one counts as towards a full turn.
+func (d *Dispatcher) queryWeight() float64 {
+	return turns.Weight(d.snapshot.Catalog.QueryBytes(d.snapshot.Workload.MeanSize()))
 }
 
 // pacingLoad is the hosts' load, as far as it should lengthen the turn gap. A refusal is due at once, and waits for two turns: one to

@@ -25,7 +25,13 @@ func (w *worker) duty() health.Duty {
 
 // timePing learns from how much later than the quickest a client's ping came.
 func (c *client) timePing(now, late time.Duration) {
-	c.d.host.notePing(c.gateway, late > c.d.share(health.LongTrip))
+	d := c.d
+	// A starved dispatcher's gateway sends its pings late. So one of those shows a stall of this host only as far as this loop was away.
+	if !c.gateway {
+		d.host.clients.note(late > d.share(health.LongTrip))
+	} else if c.conn.Peer().Name != d.env.Self().Name {
+		d.host.gateways.note(min(late, now-d.network.LastTurn) > d.share(health.LongTrip))
+	}
 	c.path.Observe(now, late)
 }
 
@@ -36,7 +42,8 @@ func (c *client) margin(deadline time.Duration) time.Duration {
 
 // measuredDelay sums up the network's delay for the controllers.
 func (d *Dispatcher) measuredDelay() catalog.Delay {
-	var machines, clients []health.Weighted
+	var clients []health.Weighted
+	machines := d.scratch.delays[:0]
 	for _, w := range d.workers {
 		if w.serving && w.path.Trips().Known() {
 			machines = append(machines, health.Weighted{Delay: w.path.RatedTrip(), Weight: w.weight})
@@ -45,5 +52,6 @@ func (d *Dispatcher) measuredDelay() catalog.Delay {
 	for _, c := range d.clients {
 		clients = append(clients, c.urgency.Take(c.link.Hop(), c.path.Allowance(d.shortest)))
 	}
+	d.scratch.delays = machines
 	return d.network.Delay(machines, clients)
 }

@@ -17,6 +17,8 @@ const maxPlacingWait = time.Second
 func (q *query) place(now time.Duration, rows *wire.Rows, passedHere bool) bool {
 	d := q.d
 	switch {
+	case q.isCopy:
+		return q.placeCopy(now)
 	case q.elsewhere(now):
 		q.passOn(rows)
 		return false
@@ -34,7 +36,7 @@ func (q *query) placeBy() time.Duration { return q.by(min(q.limit/2, maxPlacingW
 
 func (q *query) awaitsMachines(now time.Duration) bool {
 	d := q.d
-	rated := d.snapshot.RatedQPS > 0 && (d.readiness.serving == 0 || d.listing.split)
+	rated := d.snapshot.RatedQPS > 0 && (d.readiness.serving == 0 || d.listing.split) && (q.track == nil || !q.track.Unrated)
 	if now >= q.placeBy() {
 		return false
 	}

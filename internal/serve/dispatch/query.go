@@ -63,6 +63,7 @@ type query struct {
 	// hedged says that some of its products have been sent twice, so that scores may come twice too.
 	hedged   bool
 	guest    bool // another zone or cell has spilled it here
+	isStage  bool // as in wire.Query. No ration can hold it back, so it would take the part of the model's own callers
 	apart    bool // its tenant was confined when it was last to be sent. See confine.go.
 	surplus  bool // its tenant was over its share
 	retried  bool // after a failed batch
@@ -128,7 +129,7 @@ func (d *Dispatcher) open(now time.Duration, c *client, party *share.Party, in *
 	q.cause, q.retried, q.unscored = undecided, false, q.Size
 	q.passedOn = in.Unpacked // so that it counts in no summary, whose sizes it would falsify
 	q.wanted, q.assignment = in.ModelVersion, a
-	q.guest = in.Spill == wire.Guest
+	q.guest, q.isStage = in.Spill == wire.Guest, in.IsStage
 	q.lent, q.awaited, q.deferred, q.form = in, true, false, form{}
 	q.beginRecord(in, now-due)
 	return q

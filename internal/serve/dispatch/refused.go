@@ -9,5 +9,8 @@ func (d *Dispatcher) CountRefused(outcome wire.Outcome, queries uint64) {
 		d.tally.Withdraw(d.env.Now(), queries)
 		return
 	}
+	if outcome == wire.Overloaded || outcome == wire.Unavailable {
+		d.recent.shed += int(queries)
+	}
 	d.tally.Refuse(outcome, queries, d.snapshot != nil && !d.ingress.Reachable())
 }

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"time"
 
-	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/route"
@@ -32,7 +31,7 @@ func (d *Dispatcher) relayReady(now time.Duration) bool {
 	r := &d.relay
 	r.used = now
 	if r.router == nil {
-		r.router = route.New(relayEnv{d.env}, route.Options{Seeds: []string{d.addr}, Zone: d.opts.Zone, Except: d.env.Self().Name, Done: d.passedBack})
+		r.router = route.New(route.Announcing(d.env, kindRelaying), route.Options{Seeds: []string{d.addr}, Zone: d.opts.Zone, Except: d.env.Self().Name, Done: d.passedBack})
 		r.opened, r.seen, r.abroad = now, relayState{connecting: true}, abroad{}
 	}
 	return d.relayServes(nil)
@@ -78,6 +77,10 @@ func (q *query) passTo(to string, rows *wire.Rows) {
 
 // passWith is passTo for a wire.Target, with a strike.
 func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.Strike) {
+	if q.isCopy { // another cell would take it for a caller's
+		q.end(q.d.env.Now(), notRetried)
+		return
+	}
 	q.held, q.passedOn = q.held+1, true
 	if q.unplaced {
 		q.unplaced = false
@@ -141,24 +144,3 @@ func (r *relay) missesSome() bool {
 
 // kindRelaying is empty, and is the first frame that a relay sends to a dispatcher.
 const kindRelaying byte = 91
-
-// relayEnv is the Env of a relay's router. It makes each connection known as a relay's.
-type relayEnv struct{ node.Env }
-
-func (e relayEnv) Dial(addr string, role node.Role, h node.Handler) node.Conn {
-	return e.Env.Dial(addr, role, relayHandler{h})
-}
-
-type relayHandler struct{ node.Handler }
-
-func (h relayHandler) Opened(c node.Conn) {
-	c.Reserve(kindRelaying, 0, 0)
-	h.Handler.Opened(c)
-}
-
-// Receiving implements node.Receiver.
-func (h relayHandler) Receiving(c node.Conn) {
-	if r, ok := h.Handler.(node.Receiver); ok {
-		r.Receiving(c)
-	}
-}

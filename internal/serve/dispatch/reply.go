@@ -6,12 +6,17 @@ import (
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/health"
+	"larkspur/internal/serve/hostgate"
 )
 
 // Ready returns the shorter of the time that a scored query has taken, and the time that it has left. The second counts twice,
-// unless the hosts stall and have CPU to spare. Any other outcome is due at once.
+// unless the hosts stall and have CPU to spare. Any other outcome is due at once, but for a full loop's refusal to a client. A
+// write to every client in each turn would take a fifth of that loop, so it has time to spare until it is hostgate.Overdue.
 func (c *call) Ready(now time.Duration) (spare time.Duration) {
 	c.record.Ready(now - c.Arrived)
+	if c.cause == noRoom && !c.client.gateway {
+		return hostgate.Spare(now-c.Arrived, c.limit)
+	}
 	if c.cause != scored {
 		return 0
 	}
@@ -28,7 +33,10 @@ func (c *call) Reply(now time.Duration, r *wire.Reply) []payload.Ref {
 	if q.cause == scored && !q.client.hasRoomFor(q.answer.Size()) {
 		q.cause = unread
 	}
-	q.countOutcome(now)
+	q.owesMiss = false
+	if !q.isCopy {
+		q.countOutcome(now)
+	}
 	r.Outcome, r.Scored = causes[q.cause].outcome, q.scoredIfShort()
 	if q.cause != scored && q.cause != rejected {
 		r.Body = q.errorText()
@@ -67,7 +75,9 @@ func (q *query) countOutcome(now time.Duration) {
 	owedAnswer := why.outcome != wire.Duplicate && q.cause != rejected
 	missed := owedAnswer && (!q.inTime || q.isShort())
 	if !q.passedOn {
-		if why.outcome != wire.Duplicate {
+		if q.cause == laterStage { // its model had room, and would be rated lower for the miss
+			q.party.Count(now, false, true)
+		} else if why.outcome != wire.Duplicate {
 			q.countOffered(now, missed)
 			if q.track != nil {
 				q.count(missed, took)

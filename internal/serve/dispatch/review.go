@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/serve/dispatch/health"
 )
 
 const (
@@ -17,11 +18,19 @@ const (
 	standbyAfter = 10
 )
 
+// scratch has room for a figure of each machine. Reviews would otherwise make most of a large cell's garbage, and so its collections.
+type scratch struct {
+	delays []health.Weighted
+	shares []float64
+}
+
 // recent counts the queries since the last review.
 type recent struct {
 	queries, products int           // that arrived
 	shortest          time.Duration // of their deadlines
 	refused           int           // by the policy
+	shed              int           // by the host, in the cell or in the gateway beside it
+	rationed          int           // of those, without their rows
 	excess            int           // that there was no room for, in the cell or in their senders' shares
 	stock             int           // of the queries, those from gateways and relays
 	unplaced          int           // refused for want of any machine
@@ -71,6 +80,7 @@ func (d *Dispatcher) review() {
 	d.blame.Crashes.Sweep(now)
 	d.reviewWariness(span)
 	d.reviewCongestion()
+	d.reviewShadows()
 	d.reviewDemand(span)
 	d.reviewSpill(now)
 	d.reviewTenants(now)
@@ -79,7 +89,7 @@ func (d *Dispatcher) review() {
 	d.spreadMembership()
 	if pacer, ok := d.env.(node.Pacer); ok {
 		qps := max(float64(r.queries)/span.Seconds(), s.capacity/d.snapshot.Workload.MeanSize())
-		d.network.TurnGap = turnGap(qps, cmp.Or(r.shortest, d.shortest), d.pacingLoad()) // the policy hears of it through each path
+		d.network.TurnGap = turnGap(qps*d.queryWeight(), cmp.Or(r.shortest, d.shortest), d.pacingLoad()) // the policy hears of it through each path
 		pacer.Pace(d.network.TurnGap)
 	}
 	*r = recent{}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 )
 
@@ -87,8 +86,8 @@ func TestParkedMachinesAreReported(t *testing.T) {
 	}
 }
 
-func TestKnownIssueWeakHostsServeWhatTheyCan(t *testing.T) {
-	known.Issue(t, "the cell answers 59.5% in time")
+func TestWeakHostsServeWhatTheyCan(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := newRig(t, largePool)
 	// They keep up with 60% of the pool, which is 70% of this load.

@@ -14,16 +14,29 @@ func (d *Dispatcher) Gate() *hostgate.Gate { return d.gate }
 // shed passes a query through the host's gate, and returns why it must be refused, or nil. Its deadline began to run at due.
 func (c *client) shed(now, due time.Duration, of *share.Party, in *wire.Query) (cause []byte) {
 	d := c.d
-	if c.gateway && c.conn.Peer().Name == d.env.Self().Name { // its front has asked the gate already
+	if c.gateway && in.KeptBack == wire.NoShortage && c.conn.Peer().Name == d.env.Self().Name { // its front has asked the gate already
 		return nil
 	}
 	party, bytes := c.gateParty(of, in), int64(in.Rows.PayloadBytes())
-	if !d.gate.HasRoom(party, now-due-c.link.Hop(), in.Deadline) {
-		d.gate.ChargeRefusal(party, hostgate.Refusal(bytes))
+	c.noteArrival(wire.ShortOfCPU, 0, in.KeptBack)
+	switch {
+	case in.KeptBack == wire.ShortOfCPU:
+		d.gate.ChargeKeptBack(party)
 		return hostgate.Cause
+	case in.KeptBack == wire.ShortOfMachines:
+		d.gate.ChargeKeptBack(party)
+		cause = causeRationed
+	case !d.gate.HasRoom(party, now-due-c.link.Hop(), in.Deadline):
+		d.gate.ChargeRefusal(party, hostgate.Refusal(bytes))
+		c.noteNoRoom(now, wire.ShortOfCPU, 0)
+		return hostgate.Cause
+	default:
+		d.gate.Charge(party, hostgate.Query(bytes, 0), in.Deadline)
 	}
-	d.gate.Charge(party, hostgate.Query(bytes, 0), in.Deadline)
-	return nil
+	if !in.IsStage {
+		c.noteArrival(wire.ShortOfMachines, in.ModelVersion, in.KeptBack)
+	}
+	return cause
 }
 
 // gateParty returns whose account a query goes on: its tenant's, or without tenants, that of the stock caller or the connection.

@@ -1,6 +1,9 @@
 package dispatch
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A machine that could work is sidelined if it is ejected as an outlier (outliers.go), or parked (limit.go). Each model keeps its 99%
 // by itself, and one model's idle machines can't do another's work. So both decide for each crew apart, and neither takes a version's
@@ -50,8 +53,8 @@ func (d *Dispatcher) crews() []*crew {
 
 // isSidelined reports whether the machine is kept from work. It never is while it has the only copy of a version in a cell with others.
 // A cell with one version needs no such rule, since its weight falls with its machines, and its callers go elsewhere.
-func (w *worker) isSidelined() bool {
-	if !w.parked && !w.ejectedOutlier && !w.machine.Resting(w.d.env.Now()) {
+func (w *worker) isSidelined(now time.Duration) bool {
+	if !w.parked && !w.ejectedOutlier && !w.machine.Resting(now) {
 		return false
 	}
 	isOnlyCopy := func(h *holding) bool { return h.version == nil || len(h.version.machines) == 0 || h.isLast() }

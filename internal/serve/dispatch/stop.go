@@ -86,7 +86,7 @@ func (s *stop) hasDelivered(now time.Duration) bool { return !s.owesAnswers(now)
 // while a machine has its rows, and a silent one would keep it until dropAfter.
 func (s *stop) owesAnswers(now time.Duration) bool {
 	d := s.d
-	if s.receiving(now) {
+	if s.receiving(now) || d.pipelines.Running() > 0 {
 		return true
 	}
 	if d.queries.open > 0 && !s.emptied && now-s.began <= 2*d.longest+dropAfter {

@@ -16,7 +16,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 	now := d.env.Now()
 	s := d.tally.Take(now)
 	s.Full, s.Tenants, s.Waiting, s.InFlight = full, d.tenants.usage(), d.queries.open, d.batches.open
-	s.Slowest, s.Delay = d.log.TakeSlowest(now), d.measuredDelay()
+	s.Slowest, s.Delay, s.Logged = d.log.TakeSlowest(now), d.measuredDelay(), d.ingress.Log.TakeCounts()
 	s.BatchLimit, s.Busy, s.CPU = d.congestion.Share(), d.congestion.own, d.summarizeCPU(s.Span)
 	if d.snapshot != nil {
 		s.Version, s.NoRegistrars = d.snapshot.Version, !d.ingress.Reachable()
@@ -52,6 +52,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		m.Model.Signature = tensor.Brief(&m.Model, m.CallForEach, m.Unshared) // the rest is long, and controllers have no use for it
 	}
 	d.listing.summarize(&s)
+	s.Pipelines = d.pipelines.Usage()
 	return s
 }
 

@@ -149,12 +149,17 @@ func (c *client) partyOf(q *wire.Query) *share.Party {
 	return p
 }
 
+// memoryShare returns the party's part of the dispatcher's memory.
+func (d *Dispatcher) memoryShare(p *share.Party) float64 {
+	if !d.tenants.declared() {
+		return 1 / float64(len(d.clients))
+	}
+	return p.Share
+}
+
 // hasMemory reports whether the party may have another query open.
 func (d *Dispatcher) hasMemory(p *share.Party) bool {
-	part := p.Share
-	if !d.tenants.declared() {
-		part = 1 / float64(len(d.clients))
-	}
+	part := d.memoryShare(p)
 	return share.Fits(p.Open, int64(d.queries.open), memory.Bound[int64](maxOpenQueries), part) &&
 		share.Fits(p.Bytes, int64(d.queries.buffers.Bytes()), memory.Bound[int64](maxOpenBytes), part)
 }
@@ -183,10 +188,10 @@ func (q *query) countOffered(now time.Duration, missed bool) {
 		}
 	case q.track != nil:
 		q.track.model.offered.Add(q.limit, q.Listed(), missed)
-		q.client.urgency.Note(d.shortest, q.limit)
+		q.client.urgency.Note(d.shortest, q.limit, q.back.Margin)
 	default:
 		d.tally.Offered.Add(q.limit, q.Listed(), missed)
-		q.client.urgency.Note(d.shortest, q.limit)
+		q.client.urgency.Note(d.shortest, q.limit, q.back.Margin)
 	}
 }
 

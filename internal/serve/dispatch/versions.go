@@ -120,6 +120,7 @@ func (vs *versions) newPolicy(v *version) match.Policy {
 		return vs.shared.Version(v.workload, v.wholeTest())
 	}
 	types := vs.d.snapshot.Catalog
+	types.Real = types.Real || vs.d.snapshot.RealModel
 	if v.track != nil {
 		types.Types = types.TypesOf(v.track.Tag)
 	}
@@ -177,7 +178,7 @@ func (vs *versions) mayScore(v *version, q *query) bool {
 	case v.track == q.track:
 		return true
 	}
-	mayStandIn := !q.named && v.track != nil && v.track.model == q.track.model
+	mayStandIn := !q.named && v.track != nil && v.track.model == q.track.model && !v.track.Apart
 	return mayStandIn && vs.machinesOf(q.track) == 0
 }
 

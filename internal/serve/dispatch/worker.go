@@ -25,7 +25,6 @@ type worker struct {
 	config config.Machine // its state as last noted for the controllers
 	// usage counts the work of its type, for the summaries. It is nil until a hello has been welcomed.
 	usage    *config.Usage
-	learning learning
 	snapshot *config.Snapshot // in which its profile was last looked up
 	machine  *match.Machine   // nil until it attaches
 	path     path
@@ -49,6 +48,7 @@ type worker struct {
 	retireAt   time.Duration
 	reclaimAt  time.Duration     // if it has been warned
 	membership config.Membership // as it was last told
+	learning   learning          // only a result needs it, so it lies past what a batch prefetches
 }
 
 func (w *worker) Opened(node.Conn) {
@@ -253,7 +253,7 @@ func (w *worker) reconsider() {
 	}
 	state, served := w.state(now, retired), w.serving
 	filed := w.fileByConfig(now)
-	sidelined := retired || w.isSidelined()
+	sidelined := retired || w.isSidelined(now)
 	able := state == config.Serving && len(w.held) > 0 && filed
 	w.serve(able && !sidelined && !w.tooSlow())
 	if served && d.readiness.serving == 0 {

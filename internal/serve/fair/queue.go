@@ -61,6 +61,9 @@ func (q *Queue) Due(now time.Duration) bool { return now-q.servedAt >= tick || q
 // Idle reports whether the Queue has no machine time to divide.
 func (q *Queue) Idle() bool { return q.supply.Capacity == 0 }
 
+// Load is that of the latest Supply.
+func (q *Queue) Load() float64 { return q.supply.Load }
+
 // Serve pays debts for the time since the last call:
 //
 //	rate = max(Capacity, min(Capacity ÷ Load, Most)), or just Capacity if that is Scarce

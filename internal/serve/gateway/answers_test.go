@@ -253,36 +253,36 @@ func TestASlowLinkIsNotTakenForASilentOne(t *testing.T) {
 	})
 }
 
-// It needs real sockets. In virtual time all the answers are written at one instant, ahead of the warning that the stop waits on.
 func TestAStopWaitsForASlowReader(t *testing.T) {
-	t.Parallel()
-	const calls = 50
-	p, d := beforeAPadder(t, 80_000)
-	service, ends := askSlowly(t, d, calls)
-	go func() { // the client writes while it reads
-		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			_, _ = service.ServerLive(ctx, &pb.ServerLiveRequest{})
-			cancel()
+	inVirtualTime(t, func(t *testing.T) {
+		const calls = 100 // which take longer to read than a stop waits for its warning to be heeded
+		p, d := beforeAPadder(t, 80_000)
+		service, ends := askSlowly(t, d, calls)
+		go func() { // the client writes while it reads
+			for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				_, _ = service.ServerLive(ctx, &pb.ServerLiveRequest{})
+				cancel()
+			}
+		}()
+		tiny.Eventually(t, "all are scored", func() bool { return p.started.Load() == calls })
+		stopped, handedOver := make(chan struct{}), make(chan int64, 1)
+		d.Post(func() {
+			d.Gateway.StopWith(func(done func()) {
+				handedOver <- int64(len(ends))
+				done()
+			}, func() { close(stopped) })
+		})
+		if <-handedOver == calls {
+			t.Error("the dispatcher began to stop only after the last answer")
 		}
-	}()
-	tiny.Eventually(t, "all are scored", func() bool { return p.started.Load() == calls })
-	stopped, handedOver := make(chan struct{}), make(chan int64, 1)
-	d.Post(func() {
-		d.Gateway.StopWith(func(done func()) {
-			handedOver <- int64(len(ends))
-			done()
-		}, func() { close(stopped) })
+		<-stopped
+		for range calls {
+			if err := <-ends; err != nil {
+				t.Fatal(err)
+			}
+		}
 	})
-	if <-handedOver == calls {
-		t.Error("the dispatcher began to stop only after the last answer")
-	}
-	<-stopped
-	for range calls {
-		if err := <-ends; err != nil {
-			t.Fatal(err)
-		}
-	}
 }
 
 func TestAConnectionIsInUseUntilItsAnswerHasLeft(t *testing.T) {

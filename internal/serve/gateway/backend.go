@@ -43,6 +43,9 @@ type State struct {
 	byName map[string]*State
 	listed *config.Model
 	key    string
+	// models has the parts of a pipeline's models, and is nil in any other part. See pipelines.go.
+	models           []*State
+	takesOnlyTensors bool // it is a pipeline that names some
 }
 
 // Job is one query on its way through the loop.
@@ -95,7 +98,8 @@ func (j *Job) Sent() {
 
 // Holder keeps a job's ID from its result until its answer has reached the caller's host.
 type Holder interface {
-	// Until is when the hold lapses on the backend's clock, unless it is renewed. It may be called from any goroutine.
+	// Until is when the hold lapses on the backend's clock, unless it is renewed. It comes sooner if this host turns out
+	// to have slept, so ask each time. It may be called from any goroutine.
 	Until() time.Duration
 	// Release is called once, on the backend's loop.
 	Release()
@@ -110,19 +114,24 @@ func (j *Job) End(r *route.Result) {
 	j.forwarder.finish(j)
 }
 
-// keep copies a result into the job, since the result's body lasts only for the call that brought it. A prediction
-// becomes "overloaded" if there is no memory for it.
-func (j *Job) keep(r *route.Result) {
+// keep copies a result into the job, since the result's body lasts only for the call that brought it.
+func (j *Job) keep(r *route.Result) { j.keepIn(r, payload.Copy(r.Body)) }
+
+// keepIn is keep with a copy of the body, which it takes over. A prediction becomes "overloaded" if there is no memory for it.
+func (j *Job) keepIn(r *route.Result, body payload.Ref) {
+	var cause []byte
 	if j.misread(r) {
-		r = new(route.LocalResult(r.Handle, wire.Overloaded, causeUnknownModel))
-	} else if r.Outcome == wire.Predicted && !j.request.meter.cover(len(r.Body)) {
-		r = new(route.LocalResult(r.Handle, wire.Overloaded, causeNoRoomForAnswer))
+		cause = causeUnknownModel
+	} else if r.Outcome == wire.Predicted && !j.request.meter.cover(body.Len()) {
+		cause = causeNoRoomForAnswer
 	}
-	j.result = *r
-	earlier := j.buffer
-	j.buffer = payload.Copy(r.Body)
-	j.result.Body = j.buffer.Bytes()
-	earlier.Release()
+	if cause != nil {
+		body.Release()
+		r, body = new(route.LocalResult(r.Handle, wire.Overloaded, cause)), payload.Of(cause)
+	}
+	j.buffer.Release()
+	j.result, j.buffer = *r, body
+	j.result.Body = body.Bytes()
 }
 
 // Refuse ends the job with an outcome that no dispatcher gave.

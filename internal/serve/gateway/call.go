@@ -73,9 +73,9 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 		c.changeHands(who.tenant)
 		c.settle()
 	}
+	isUnaryQuery := c.listener == g.grpc && x.Field(":path") == pb.GRPCInferenceService_ModelInfer_FullMethodName
 	if who.denied == nil {
 		c.know(who.tenant)
-		isUnaryQuery := c.listener == g.grpc && x.Field(":path") == pb.GRPCInferenceService_ModelInfer_FullMethodName
 		if isUnaryQuery && x.MayTurnAway() && c.turnsAway(who.tenant) {
 			g.refusals[wire.Unavailable].Add(1)
 			c.noteStatus(codes.Unavailable)
@@ -83,7 +83,15 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 			return nil
 		}
 	}
-	base := &call{exchange: x, conn: c, identity: *who}
+	var base *call
+	var unary *unaryCall
+	if isUnaryQuery {
+		unary = c.front.spareCalls.Get()
+		base = &unary.own
+	} else {
+		base = new(call)
+	}
+	base.exchange, base.conn, base.identity = x, c, *who
 	base.sending.earliest = x.Earliest()
 	if !c.http1 { // which has one request at a time, so that MaxRESTConns bounds them
 		var hasRoom bool
@@ -102,7 +110,7 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 		base.bytes = bytes
 	}
 	if c.listener == g.grpc {
-		return g.openGRPC(base)
+		return g.openGRPC(base, unary)
 	}
 	return g.openREST(base)
 }

@@ -180,39 +180,41 @@ func TestACompressedMessageThatIsRefusedKeepsItsID(t *testing.T) {
 
 // Room runs out as a message arrives, as it is inflated, or as it is decoded.
 func TestCompressedMessagesKeepTheirIDsWhereverRoomRunsOut(t *testing.T) {
-	const queries, products = 20, 10_000
-	_, d := beforeAPadder(t, 12)
-	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context(), grpc.UseCompressor("gzip"))
-	random := make([]uint64, products)
-	for k := range random {
-		random[k] = wire.Key(fmt.Sprint(k))
-	}
-	for room := int64(1 << 10); room <= 512<<10; room += room / 2 {
-		release, open, refused := d.Gateway.FillBut(room), map[string]bool{}, 0
-		for i := range queries {
-			r := message(fmt.Sprint(room, "-", i))
-			r.Inputs[1].Datatype, r.Inputs[1].Shape, r.Inputs[1].Contents = "UINT64", []int64{products}, &pb.InferTensorContents{Uint64Contents: make([]uint64, products)}
-			if i%2 == 1 { // every other message barely shrinks
-				r.Inputs[1].Contents.Uint64Contents = random
-			}
-			open[r.GetId()] = true
-			_ = stream.Send(r)
+	inVirtualTime(t, func(t *testing.T) {
+		const queries, products = 20, 10_000
+		_, d := beforeAPadder(t, 12)
+		stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context(), grpc.UseCompressor("gzip"))
+		random := make([]uint64, products)
+		for k := range random {
+			random[k] = wire.Key(fmt.Sprint(k))
 		}
-		for range queries {
-			got, err := stream.Recv()
-			if id := got.GetInferResponse().GetId(); err != nil || !open[id] {
-				t.Fatalf("with room for %d bytes: got %.200v, %v", room, got, err)
+		for room := int64(1 << 10); room <= 512<<10; room += room / 2 {
+			release, open, refused := d.Gateway.FillBut(room), map[string]bool{}, 0
+			for i := range queries {
+				r := message(fmt.Sprint(room, "-", i))
+				r.Inputs[1].Datatype, r.Inputs[1].Shape, r.Inputs[1].Contents = "UINT64", []int64{products}, &pb.InferTensorContents{Uint64Contents: make([]uint64, products)}
+				if i%2 == 1 { // every other message barely shrinks
+					r.Inputs[1].Contents.Uint64Contents = random
+				}
+				open[r.GetId()] = true
+				_ = stream.Send(r)
 			}
-			delete(open, got.GetInferResponse().GetId())
-			if strings.HasPrefix(got.GetErrorMessage(), "unavailable") {
-				refused++
+			for range queries {
+				got, err := stream.Recv()
+				if id := got.GetInferResponse().GetId(); err != nil || !open[id] {
+					t.Fatalf("with room for %d bytes: got %.200v, %v", room, got, err)
+				}
+				delete(open, got.GetInferResponse().GetId())
+				if strings.HasPrefix(got.GetErrorMessage(), "unavailable") {
+					refused++
+				}
+			}
+			release()
+			if refused == 0 && room < 8*products {
+				t.Errorf("with room for %d bytes, nothing was refused", room)
 			}
 		}
-		release()
-		if refused == 0 && room < 8*products {
-			t.Errorf("with room for %d bytes, nothing was refused", room)
-		}
-	}
+	})
 }
 
 func TestAProxyWhoseOwnTokenIsRefusedSaysSoAndServesOtherTenants(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -121,6 +122,26 @@ func TestAnAnswerInTheKernelIsDroppedWithItsGateway(t *testing.T) {
 		u.gateway.CloseAndWait()
 		if u.arrives() {
 			t.Error("the answer arrived after the gateway had closed")
+		}
+	})
+}
+
+// shortened is a backend whose host turns out to have slept, just as each job goes back to its front.
+type shortened struct{ undelivered }
+
+func (s *shortened) Start(j *gateway.Job) {
+	s.undelivered.Start(j)
+	s.lapsed.Store(true)
+}
+
+func TestNoAnswerLeavesOnAHoldThatWasShortenedAfterItsResult(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := new(shortened)
+		s.bytes.Store(4)
+		conn := dial(t, before(t, func(loop node.Env) gateway.Backend { s.loop = loop; return s }).HTTP)
+		_, _ = io.WriteString(conn, post(body("a", 0)))
+		if status, text := readAnswer(t, conn); status != http.StatusServiceUnavailable {
+			t.Errorf("got %d: %s", status, text)
 		}
 	})
 }

@@ -26,7 +26,7 @@ func TestLargeJSONAnswersThatCannotBeginWithinTwoDeadlinesAreRefused(t *testing.
 		return r.StatusCode, began
 	}
 	alone := time.Hour
-	for range 5 {
+	for range 15 { // so that one of them has the host to itself
 		status, began := ask(time.Minute)
 		alone = min(alone, began)
 		if status != http.StatusOK {

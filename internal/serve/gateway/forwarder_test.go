@@ -168,8 +168,8 @@ func TestABurstOfLongQueriesHoldsUpNoShortOne(t *testing.T) {
 		t.Error("the short query should be answered while the burst is still being sent")
 	}
 	w.RunFor(200 * time.Millisecond)
-	if len(f.backend.(*pool).jobs) != 0 {
-		t.Errorf("%d queries of the burst have no answer", len(f.backend.(*pool).jobs))
+	if f.backend.(*pool).jobs.count() != 0 {
+		t.Errorf("%d queries of the burst have no answer", f.backend.(*pool).jobs.count())
 	}
 }
 

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+	"unsafe"
 
 	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/prefetch"
 	"larkspur/internal/base/process"
 	"larkspur/internal/base/sets"
+	"larkspur/internal/base/spares"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/hostgate"
 )
@@ -49,8 +51,9 @@ type front struct {
 	decoded                       map[*tenant]time.Duration // see hasHadItsTurn
 	overheads, strangersOverheads overheads
 
-	read     []*Job // in this turn, for the backend
-	outbound outbound
+	read       []*Job // in this turn, for the backend
+	outbound   outbound
+	spareCalls spares.List[unaryCall]
 
 	// releases is set only while there are answers to look after. Each time that an idle front wakes, the runtime's monitor
 	// thread goes back to its quickest pace (journal/bugs/idle-fronts.md).
@@ -148,6 +151,9 @@ func (f *front) submit(j *Job) {
 		j.conn.charge(j.tenant, j.request.meter.length, j.request.text, j.Query.Deadline)
 	}
 	f.g.startSpan(j)
+	if f.g.hooks.Log.Samples(j.Query.Key, &j.Query.Digest) {
+		f.g.openEntry(j)
+	}
 	f.read = append(f.read, j)
 }
 
@@ -182,6 +188,33 @@ func prefetchJobs(next []*Job) {
 	}
 }
 
+// prefetchLead is how many jobs ahead of its answer a job is first asked for.
+const prefetchLead = 2
+
+// prefetchAnswers asks for the memory of the jobs that follow the one at that index. Their calls have left the cache while they
+// were scored.
+func prefetchAnswers(jobs []*Job, at int) {
+	if at+prefetchLead < len(jobs) {
+		prefetch.Value(jobs[at+prefetchLead])
+	}
+	if next := at + 1; next >= 0 && next < len(jobs) {
+		j := jobs[next]
+		j.prefetchBytes()
+		prefetch.Value(j.request.exchange)
+		prefetchHolder(j.holder)
+		prefetch.Slice(unsafe.Slice(unsafe.StringData(j.request.id), len(j.request.id)))
+		if unary, ok := j.request.caller.(*unaryCall); ok {
+			prefetch.Value(unary)
+		}
+	}
+}
+
+func prefetchHolder(h Holder) {
+	if entry, ok := h.(*pooled); ok {
+		prefetch.Value(&entry.owner)
+	}
+}
+
 // prefetchBytes asks for the IDs of a job that has yet to be sent, or for the scores of one that has ended.
 func (j *Job) prefetchBytes() {
 	const usualBytes = 1 << 10
@@ -198,7 +231,10 @@ func (f *front) releaseIfDue() {
 	}
 	if done := f.outbound.review(f.g.env.Now()); len(done) > 0 {
 		f.g.env.Post(func() {
-			for _, h := range done {
+			for i, h := range done {
+				if next := i + 4; next < len(done) {
+					prefetchHolder(done[next])
+				}
 				h.Release()
 			}
 		})
@@ -237,8 +273,12 @@ func (f *front) handBack() {
 	f.loop.Post(func() {
 		f.g.forwarder.lag.waited(f.g.since(at) * time.Duration(len(jobs)) / frontLagDivisor)
 		f.releaseLater() // first, so that it is due after any pause that their reviews miss
-		for i, j := range jobs {
-			prefetchJobs(jobs[i+1:])
+		for i := -prefetchLead; i < len(jobs); i++ {
+			prefetchAnswers(jobs, i)
+			if i < 0 {
+				continue
+			}
+			j := jobs[i]
 			j.review(at, f.g.now())
 			f.outbound.add(j)
 			j.request.caller.answer(j)

@@ -21,6 +21,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/hostgate"
 	"larkspur/internal/serve/ingress"
+	"larkspur/internal/serve/predlog"
 	"larkspur/internal/serve/tracing"
 )
 
@@ -63,6 +64,8 @@ type Hooks struct {
 	Gate *hostgate.Gate
 	// Tracer records a span for each sampled query. Without one, a caller's trace is only passed on.
 	Tracer *tracing.Tracer
+	// Log is the prediction log, or nil.
+	Log *predlog.Log
 	// Explain tells what became of the query with that key.
 	Explain func(key uint64) []config.Explanation
 	// Refused is told of queries that the gateway ended, and that no dispatcher has counted with that outcome.

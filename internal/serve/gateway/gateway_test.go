@@ -193,28 +193,30 @@ func TestNoResponseWithoutRegistrarsAndARetryWorks(t *testing.T) {
 }
 
 func TestGRPC(t *testing.T) {
-	c := start(t, tiny.Options{})
-	service := dialGRPC(t, c.Dispatchers[0], insecure.NewCredentials())
-	r, err := service.ModelInfer(t.Context(), message("a"))
-	if err != nil || math.Float32frombits(binary.LittleEndian.Uint32(r.GetRawOutputContents()[0])) != -0.910400390625 {
-		t.Fatalf("got %v, %v", r, err)
-	}
-	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
-	if _, err := service.ModelInfer(t.Context(), message("a")); status.Code(err) != codes.AlreadyExists {
-		t.Errorf("a second copy got %v", err)
-	}
-	stream, _ := service.ModelStreamInfer(t.Context())
-	for _, id := range []string{"a", "b"} {
-		_ = stream.Send(message(id))
-	}
-	_ = stream.CloseSend()
-	got := map[string]string{}
-	for r, err := stream.Recv(); err == nil; r, err = stream.Recv() {
-		got[r.GetInferResponse().GetId()] = r.GetErrorMessage()
-	}
-	if len(got) != 2 || got["a"] != `duplicate ID: query "a"` || got["b"] != "" {
-		t.Errorf("the stream gave %q", got)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		c := start(t, tiny.Options{})
+		service := dialGRPC(t, c.Dispatchers[0], insecure.NewCredentials())
+		r, err := service.ModelInfer(t.Context(), message("a"))
+		if err != nil || math.Float32frombits(binary.LittleEndian.Uint32(r.GetRawOutputContents()[0])) != -0.910400390625 {
+			t.Fatalf("got %v, %v", r, err)
+		}
+		expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
+		if _, err := service.ModelInfer(t.Context(), message("a")); status.Code(err) != codes.AlreadyExists {
+			t.Errorf("a second copy got %v", err)
+		}
+		stream, _ := service.ModelStreamInfer(t.Context())
+		for _, id := range []string{"a", "b"} {
+			_ = stream.Send(message(id))
+		}
+		_ = stream.CloseSend()
+		got := map[string]string{}
+		for r, err := stream.Recv(); err == nil; r, err = stream.Recv() {
+			got[r.GetInferResponse().GetId()] = r.GetErrorMessage()
+		}
+		if len(got) != 2 || got["a"] != `duplicate ID: query "a"` || got["b"] != "" {
+			t.Errorf("the stream gave %q", got)
+		}
+	})
 }
 
 func TestStopAnswersWhatIsOpen(t *testing.T) {

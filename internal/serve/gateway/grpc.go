@@ -62,7 +62,8 @@ type grpcRequest struct {
 	traceparent                        []string
 }
 
-func (g *Gateway) openGRPC(base *call) httploop.Receiver {
+// openGRPC serves a call. If that is to ModelInfer, it lies within unary.
+func (g *Gateway) openGRPC(base *call, unary *unaryCall) httploop.Receiver {
 	c := grpcCall{call: base}
 	r := c.readHeaders()
 	if r.method != http.MethodPost || !strings.HasPrefix(r.contentType, "application/grpc") {
@@ -80,7 +81,8 @@ func (g *Gateway) openGRPC(base *call) httploop.Receiver {
 			c.finish(g.refused(f).status())
 			return base
 		}
-		return &unaryCall{inferCall: inferCall{grpcCall: c}}
+		unary.grpcCall = c
+		return unary
 	case pb.GRPCInferenceService_ModelStreamInfer_FullMethodName:
 		return newStreamCall(c)
 	case xds.Method:

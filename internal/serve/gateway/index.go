@@ -24,6 +24,11 @@ func (s *State) index(onlyReady bool) (entries []*pb.RepositoryIndexResponse_Mod
 			}
 		}
 	}
+	for i := range s.Routes.Pipelines {
+		if name := s.Routes.Pipelines[i].Name; s.of(name).runs("") {
+			entries = append(entries, &pb.RepositoryIndexResponse_ModelIndex{Name: name, Version: pipelineVersion, State: "READY"})
+		}
+	}
 	return entries
 }
 

@@ -79,11 +79,19 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	m := &j.request.meter
 	ids := payload.New(firstBufferBytes)
 	defer ids.Release()
-	j.Query, f = s.readQuery(ids.Bytes(), r, deadline)
+	j.request.classifies = s.takeClassification(r)
+	if s.isPipeline() {
+		j.Query, f = s.readForPipeline(ids.Bytes(), r, deadline)
+	} else {
+		j.Query, f = s.readQuery(ids.Bytes(), dropPositions(r), deadline)
+	}
 	if f != nil {
-		g.unfit.note(s.listed, r.Version, f)
+		if !s.isPipeline() {
+			g.unfit.note(s.listed, r.Version, f)
+		}
 		return f
 	}
+	j.Query.Top = r.Top
 	if !j.request.rest && !j.request.binary {
 		j.request.binary = s.answersRaw(r.Version)
 	}

@@ -4,7 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/predlog"
 	"larkspur/internal/serve/tracing"
 )
 
@@ -23,10 +25,12 @@ type caller interface {
 // request is what a job's front keeps of the request, for the answer. The backend's loop touches only its meter.
 type request struct {
 	caller   caller
+	exchange *httploop.Exchange // its caller's, for prefetchAnswers
 	meter    meter
-	span     *tracing.Span // nil unless it is recorded
-	until    time.Time     // the call's own deadline, if it has one
-	asked    time.Duration // the query's deadline, before the call's has shortened it
+	span     *tracing.Span  // nil unless it is recorded
+	entry    *predlog.Entry // nil unless it is sampled for the prediction log
+	until    time.Time      // the call's own deadline, if it has one
+	asked    time.Duration  // the query's deadline, before the call's has shortened it
 	id       string
 	binary   bool     // the scores are wanted as raw bytes
 	plain    []string // except these outputs
@@ -41,6 +45,8 @@ type request struct {
 
 	readFor   []wire.Model // see State.readFor
 	unchanged bool         // it goes as the model's own tensors
+	// classifies says that its best products are wanted as Triton's classes.
+	classifies bool
 }
 
 // spareJobs are empty. A flood's garbage would have the collector slow every loop several times a second.
@@ -50,7 +56,7 @@ var spareJobs = sync.Pool{New: func() any { return new(Job) }}
 func (c *call) newJob(by caller, size int64) *Job {
 	j := spareJobs.Get().(*Job)
 	j.conn, j.tenant, j.parent, j.collector, j.request.caller, j.request.until = c.conn, c.tenant, c.parent, c.conn.front, by, c.until
-	j.Token, j.sending = c.token, c.sending
+	j.Token, j.sending, j.request.exchange = c.token, c.sending, c.exchange
 	c.conn.front.g.unread.Add(1)
 	if c.refusal != nil {
 		j.request.failure = c.refusal.because(c.refusal.cause)
@@ -99,7 +105,9 @@ func (j *Job) decode(body []byte, f *failure) {
 	if f == nil {
 		f = j.request.caller.decode(j, body)
 	}
-	if f == nil && j.Shed == nil && !j.request.admitted {
+	if f != nil || j.Shed != nil || j.request.admitted {
+		j.request.text = 0
+	} else if j.request.text == 0 {
 		j.request.text = int64(j.request.caller.text(body))
 	}
 	if f != nil {
@@ -125,6 +133,10 @@ func (j *Job) Left() {
 	if j.holder != nil {
 		j.conn.front.outbound.left(j)
 	}
+	if unary, ok := j.request.caller.(*unaryCall); ok {
+		unary.over = true
+	}
+	j.request.entry.Close()
 	j.request.meter.release()
 	j.rows.Release()
 	j.buffer.Release()

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
@@ -39,6 +38,9 @@ func (s *State) divide(old *State) {
 		if name == part.listed.Name {
 			part.remember(cmp.Or(old, new(State)).byName[name])
 		}
+	}
+	for i := range routes.Pipelines {
+		s.addPipeline(&routes.Pipelines[i])
 	}
 }
 
@@ -93,9 +95,9 @@ func (s *State) checkListed(name, version string) *failure {
 	return notFound.because(fmt.Sprintf("no machine runs version %.64q of %q; the versions are %q", version, name, s.versions()))
 }
 
-// runs reports whether some machine runs a version, or with "", any.
+// runs reports whether some machine runs a version, or with "", any that answers callers.
 func (s *State) runs(version string) bool {
-	return slices.ContainsFunc(s.served(), func(m wire.Model) bool { return version == "" || m.Version == version })
+	return len(route.ForCallers(s.served(), s.listed, version)) > 0
 }
 
 // checkDescribed fails for a listed model or version whose tensors no machine has stated. Any description would be made up.

@@ -22,7 +22,7 @@ func (p *pool) Config(key uint64, done func(string, bool)) { p.router.Config(key
 // as taking ranking queries. Only an inquiry may call it.
 func (g *Gateway) statedConfig(s *State, name, version string) (config oip.Config, f *failure) {
 	backend, reaches := g.forwarder.backend.(configured)
-	if !reaches || s.ownSignature(name, version) == nil {
+	if !reaches || s.isPipeline() || s.ownSignature(name, version) == nil {
 		return "", s.checkDescribed(version)
 	}
 	if !s.runs(version) {

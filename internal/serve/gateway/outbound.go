@@ -18,10 +18,11 @@ const askEvery, askForMany = 400 * time.Millisecond, 16
 
 // outbound is a front's answers that have holders, and have yet to arrive.
 type outbound struct {
-	unsent []*Job
-	sent   []*conn // those whose unacknowledged is set
-	spare  []*unacknowledged
-	done   []Holder
+	unsent   []*Job
+	sent     []*conn // those whose unacknowledged is set
+	spare    []*unacknowledged
+	done     []Holder
+	lastDone int // how many the last review returned
 }
 
 // unacknowledged is the answers that one connection's socket has taken.
@@ -89,7 +90,7 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 			j.request.caller.cancel()
 		}
 	}
-	done, o.done = o.done, nil
+	done, o.done = append(make([]Holder, 0, o.lastDone+o.lastDone/4), o.done...), nil
 	o.sent = slices.DeleteFunc(o.sent, func(c *conn) (settled bool) {
 		u := c.unacknowledged
 		u.askAt = cmp.Or(u.askAt, now+askEvery)
@@ -103,6 +104,7 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 		c.unacknowledged, u.askAt, o.spare = nil, 0, append(o.spare, u)
 		return true
 	})
+	o.lastDone = len(done)
 	return done
 }
 

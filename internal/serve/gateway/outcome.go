@@ -45,6 +45,9 @@ func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
 	if f == nil && r.Outcome == wire.Predicted {
 		answer, f = j.modelsAnswer()
 	}
+	if j.request.entry != nil {
+		j.logOutcome(now, f, gone)
+	}
 	if f == nil && r.Outcome == wire.Predicted {
 		j.endSpan(nil)
 		g.statisticsOf(j.modelKey).note(r.Model.Version, j.arrived, now)
@@ -102,6 +105,9 @@ func (p *answerParts) parametersOf(r *route.Result, q *route.Query, a *tensor.An
 		}
 	}
 	p.parameters[1].Value = r.Dispatcher
+	if r.Ranked != nil {
+		return appendStages(p.parameters[:3:3], r.Ranked, q.Least > 0)
+	}
 	if q.Least == 0 || !a.ScoredRows(r.Rows(q.Rows.Count)) {
 		return p.parameters[:3]
 	}

@@ -6,6 +6,8 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/pipe"
 	"larkspur/internal/base/node/prefetch"
+	"larkspur/internal/base/payload"
+	"larkspur/internal/base/spares"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/registrar"
@@ -33,25 +35,27 @@ type pool struct {
 
 	detour    detour
 	overruled overruled
-	// jobs are the accepted ones that haven't ended, by handle. The router knows a job by that.
-	jobs       map[uint64]*pooled
-	lastHandle uint64
+	jobs      handles // the accepted ones that haven't ended
+	spare     spares.List[pooled]
+	scored    []scored // in this turn
 	pacing
 }
 
 func newPool(env node.Env, d Dispatcher) *pool {
-	p := &pool{env: env, dispatcher: d, ingress: d.Ingress, jobs: map[uint64]*pooled{}}
+	p := &pool{env: env, dispatcher: d, ingress: d.Ingress}
 	p.startPacing()
 	if d.Accept != nil {
 		env = pipe.New(env, d.Addr, d.Accept)
 	}
 	p.router = route.New(env, route.Options{Seeds: []string{d.Addr}, Home: d.Addr, Done: p.replied})
+	env.EachTurn(p.endScored)
 	return p
 }
 
 func (p *pool) Close() {
 	p.detour.close()
 	p.router.Close()
+	p.endScored()
 	p.ingress.Close()
 }
 
@@ -106,20 +110,19 @@ func (p *pool) Start(job *Job) {
 		}
 		return
 	}
-	p.lastHandle = (p.lastHandle + 1) & route.MaxHandle
-	q.Handle, q.Reserved = p.lastHandle, true
 	j := p.open(job)
-	p.jobs[q.Handle] = j
+	q.Handle, q.Reserved = p.jobs.add(j), true
 	if q.Generated {
 		p.ingress.Admit(now, &j.owner, nil)
 		return
 	}
 	request := registrar.Request{
-		Key: registrar.KeyOf(job.tenant.declared(), q.Key, q.Digest), Attempt: p.env.Rand().Uint32(), Sender: q.Sender, SentAfter: q.Sent, Stock: true,
+		Key: registrar.KeyOf(job.tenant.declared(), q.Key, q.Digest), Born: q.Digest.Born(), Attempt: p.env.Rand().Uint32(),
+		Sender: q.Sender, SentAfter: q.Sent, Stock: true,
 		// A query that is late already still gets a short try, so that it can be refused.
 		By: max(q.By(route.GiveUpReservedAfter(q.Deadline)), now+q.Deadline/4),
 	}
-	p.ingress.Admit(now, &j.owner, &ingress.ID{Request: request, Alone: len(p.jobs) == 1})
+	p.ingress.Admit(now, &j.owner, &ingress.ID{Request: request, Alone: p.jobs.count() == 1})
 }
 
 // sendNow gives the query to the router.
@@ -134,11 +137,47 @@ func (p *pool) shed(j *pooled, cause []byte) {
 	j.owner.End(p.env.Now(), wire.Overloaded)
 }
 
-// replied takes the router's result, which may come before the registrars' verdict or after it.
+// scored is a prediction that has come in this turn, and the buffer of its body.
+type scored struct {
+	result route.Result
+	body   payload.Ref
+}
+
+// replied takes the router's result, which may come before the registrars' verdict or after it. A job has left the cache while
+// it was scored, so predictions wait for the end of the turn, when their jobs can be fetched together.
 func (p *pool) replied(r *route.Result) {
-	if j := p.jobs[r.Handle]; j != nil { // or else it has been cancelled
-		prefetch.Value(j.Job) // it has left the cache while it was scored
+	j := p.jobs.find(r.Handle)
+	switch {
+	case j == nil: // it has been cancelled
+	case r.Outcome == wire.Predicted:
+		prefetch.Value(j)
+		p.scored = append(p.scored, scored{*r, payload.Copy(r.Body)})
+	default:
 		j.keep(r)
 		j.owner.End(p.env.Now(), j.result.Outcome)
 	}
+}
+
+// endScored follows the hook in which the home cell's replies come.
+func (p *pool) endScored() {
+	const lead = 3
+	for i := -lead; i < len(p.scored) && len(p.scored) > 0; i++ {
+		if ahead := i + lead; ahead < len(p.scored) {
+			if j := p.jobs.find(p.scored[ahead].result.Handle); j != nil {
+				prefetch.Value(j.Job)
+			}
+		}
+		if i < 0 {
+			continue
+		}
+		s := &p.scored[i]
+		if j := p.jobs.find(s.result.Handle); j != nil {
+			j.keepIn(&s.result, s.body)
+			j.owner.End(p.env.Now(), j.result.Outcome)
+		} else {
+			s.body.Release()
+		}
+	}
+	clear(p.scored)
+	p.scored = p.scored[:0]
 }

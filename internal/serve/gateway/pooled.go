@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"sync"
 	"time"
 
 	"larkspur/internal/base/config"
@@ -20,10 +19,8 @@ type pooled struct {
 	waiting bool          // it is in unsent
 }
 
-var spareEntries = sync.Pool{New: func() any { return new(pooled) }}
-
 func (p *pool) open(job *Job) *pooled {
-	j, q := spareEntries.Get().(*pooled), &job.Query
+	j, q := p.spare.Get(), &job.Query
 	j.Job, j.pool, j.due, j.waiting = job, p, q.By(q.Deadline), false
 	j.owner.Open(ingress.Terms{Due: q.Due, Deadline: q.Deadline, Back: q.Back, Shed: job.Shed}, j, j)
 	return j
@@ -56,7 +53,7 @@ func (j *pooled) Pinned(ok bool) bool { return ok }
 func (j *pooled) Respond(now time.Duration) {
 	job := j.Job
 	job.result.Outcome = j.owner.Check(now)
-	delete(j.pool.jobs, job.Query.Handle)
+	j.pool.jobs.remove(job.Query.Handle)
 	j.Job = nil
 	if j.owner.HoldUntilDelivered() {
 		job.HeldBy(j)
@@ -73,7 +70,7 @@ func (j *pooled) Until() time.Duration { return j.owner.Until() }
 func (j *pooled) Release() {
 	j.owner.Release()
 	if !j.waiting {
-		spareEntries.Put(j)
+		j.pool.spare.Put(j)
 	}
 }
 

@@ -47,29 +47,31 @@ func (encoded) Marshal(v any) (mem.BufferSlice, error) {
 // The messages are encoded before the cluster starts. It shares this process, and under the race detector the client's
 // own copy of 32 MB can hold up a garbage collection, and so the whole cluster, for a second.
 func TestMessagesOfEverySizeAndEncoding(t *testing.T) {
-	wants, messages := map[int]codes.Code{0: codes.OK, 5000: codes.OK, gateway.MaxBodyBytes - 200: codes.OK, gateway.MaxBodyBytes: codes.ResourceExhausted}, map[int][]byte{}
-	for padding := range wants {
-		r := message("")
-		r.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: 20e6}}}
-		b, _ := proto.Marshal(r)
-		messages[padding] = protowire.AppendBytes(protowire.AppendTag(b, 99, protowire.BytesType), make([]byte, padding))
-	}
-	d := start(t, tiny.Options{}).Dispatchers[0]
-	conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(encoded{encoding.GetCodecV2("proto")})))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	for _, options := range [][]grpc.CallOption{nil, {grpc.UseCompressor("gzip")}} {
-		for padding, want := range wants {
-			err := conn.Invoke(t.Context(), pb.GRPCInferenceService_ModelInfer_FullMethodName, messages[padding], new(pb.ModelInferResponse), options...)
-			if status.Code(err) != want {
-				t.Errorf("%d more bytes, %v: got %v, want %v", padding, options, err, want)
+	inVirtualTime(t, func(t *testing.T) {
+		wants, messages := map[int]codes.Code{0: codes.OK, 5000: codes.OK, gateway.MaxBodyBytes - 200: codes.OK, gateway.MaxBodyBytes: codes.ResourceExhausted}, map[int][]byte{}
+		for padding := range wants {
+			r := message("")
+			r.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: 20e6}}}
+			b, _ := proto.Marshal(r)
+			messages[padding] = protowire.AppendBytes(protowire.AppendTag(b, 99, protowire.BytesType), make([]byte, padding))
+		}
+		d := start(t, tiny.Options{}).Dispatchers[0]
+		conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(encoded{encoding.GetCodecV2("proto")})))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		for _, options := range [][]grpc.CallOption{nil, {grpc.UseCompressor("gzip")}} {
+			for padding, want := range wants {
+				err := conn.Invoke(t.Context(), pb.GRPCInferenceService_ModelInfer_FullMethodName, messages[padding], new(pb.ModelInferResponse), options...)
+				if status.Code(err) != want {
+					t.Errorf("%d more bytes, %v: got %v, want %v", padding, options, err, want)
+				}
 			}
 		}
-	}
-	awaitIdle(t, d.Gateway)
+		awaitIdle(t, d.Gateway)
+	})
 }
 
 func TestStreamGoesOnAfterAMessageThatIsNotDecoded(t *testing.T) {

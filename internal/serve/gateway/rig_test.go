@@ -89,22 +89,6 @@ func served(ask asker, id string) reply {
 	})
 }
 
-// untilPremiseHolds sets a scenario up again for as long as it finds that the host has spoilt its timing.
-func untilPremiseHolds(t *testing.T, play func() (held bool)) {
-	t.Helper()
-	for range 20 {
-		span := calm.Begin()
-		if play() || t.Failed() {
-			return
-		}
-		if !span.Disturbed() {
-			t.Fatal("the scenario took too long, though the host has not stalled")
-		}
-		t.Log("the host has spoilt the scenario's timing")
-	}
-	t.Fatal("the host is too slow for this scenario")
-}
-
 // awaitDropped waits for what the gateway does once a transfer has stood still for too long.
 func awaitDropped(t *testing.T, what string, holds func() bool) {
 	t.Helper()

@@ -264,13 +264,19 @@ func TestPatientQueriesTakeOnlyATurnsWorkOfAFrontInATurn(t *testing.T) {
 // OpenInquiries counts those that wait or are being answered.
 func (g *Gateway) OpenInquiries() int64 { return g.inquiries.count.Load() }
 
-// OnExplain has each search of the traces call that first. Call it on the loop.
+// OnExplain has each search of the traces call that first.
 func (g *Gateway) OnExplain(first func()) {
-	search := g.hooks.Explain
-	g.hooks.Explain = func(key uint64) []config.Explanation {
-		first()
-		return search(key)
-	}
+	changed := make(chan struct{})
+	g.env.Post(func() {
+		defer close(changed)
+		search := g.hooks.Explain
+		g.hooks.Explain = func(key uint64) []config.Explanation {
+			first()
+			return search(key)
+		}
+	})
+	<-changed
+	g.onFronts(func(*front) {}) // they read the hook too, and a request's arrival orders nothing for the race detector
 }
 
 // HoldInquiries takes their one place.

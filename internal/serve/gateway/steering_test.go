@@ -86,12 +86,17 @@ func TestACallerWhoseEveryCallFailsEjectsNoGateway(t *testing.T) {
 
 func TestANewChannelsFirstCallIsAnswered(t *testing.T) {
 	c := start(t, tiny.Options{})
-	for range 100 {
+	var open [10]*grpc.ClientConn // under the race detector, the heartbeats of a hundred can take all of a slow host
+	for i := range 100 {
+		if old := open[i%len(open)]; old != nil {
+			_ = old.Close()
+		}
 		steered := bubble.XDS(t, "", c.Dispatchers[0].GRPC)
 		conn := openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		if _, err := pb.NewGRPCInferenceServiceClient(conn).ModelInfer(t.Context(), message("")); err != nil {
 			t.Fatal(err)
 		}
+		open[i%len(open)] = conn
 	}
 }
 

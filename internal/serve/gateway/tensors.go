@@ -30,7 +30,7 @@ func (s *State) remember(old *State) {
 
 // candidates returns the versions of the state's model that may score a request for that version, which may be empty.
 func (s *State) candidates(version string) []wire.Model {
-	return route.Candidates(s.known, nil, version)
+	return route.ForCallers(s.known, s.listed, version)
 }
 
 func takesRanking(m wire.Model) bool {
@@ -63,9 +63,9 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	simulated := len(served) > 0 && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
 	choice := route.Choice{Model: s.model(), Version: version, Listed: s.listed, Served: served}
 	var err error
-	meantAsOwn := func() bool { return r.Model != Model || !isRanking(r) || s.goesAsSent(r, served) }
-	if !simulated && (!ranks || meantAsOwn()) {
+	if !simulated && (!ranks || s.meantAsOwn(r, served)) {
 		askForScores(r, served)
+		choice.AllInputs = ranks && isRanking(r) // or else it is converted
 		q, err = choice.Pack(&route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline})
 		ranks = ranks && err != nil && resemblesRanking(r) && !slices.ContainsFunc(served, takesAnyInputs)
 	}
@@ -108,6 +108,11 @@ func (j *Job) misread(r *route.Result) bool {
 	return j.request.guessed || j.readForOthers(&r.Model, func() *State { return j.conn.front.g.state.Load() })
 }
 
+// meantAsOwn reports whether a request for a model that takes ranking queries is tried as the model's own first.
+func (s *State) meantAsOwn(r *oip.Request, served []wire.Model) bool {
+	return r.Model != Model || !isRanking(r) || s.goesAsSent(r, served)
+}
+
 // goesAsSent reports whether a request for "ranker" that has a ranking query's tensors is meant as the model's own: if the model
 // takes any inputs, or if it is what the model declares, and either that is the model's own name, or its values are none of a ranking query's.
 func (s *State) goesAsSent(r *oip.Request, served []wire.Model) bool {
@@ -139,6 +144,9 @@ func (j *Job) modelsAnswer() (answer tensor.Answer, f *failure) {
 	}
 	if err != nil {
 		return answer, &failure{kind: modelError, cause: err.Error(), tallied: true}
+	}
+	if r.Ranked != nil {
+		answer.Outputs = withPositions(answer.Outputs, r.Ranked.Positions, j.request.classifies)
 	}
 	if j.request.rest {
 		if err := oip.CheckJSON(answer.Outputs, j.request.binary, j.request.plain); err != nil {

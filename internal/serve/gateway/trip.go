@@ -16,9 +16,11 @@ const (
 	timeEvery = 100 * time.Millisecond
 	// askTCPEvery is how often a busy HTTP/1.1 connection's round trip is read.
 	askTCPEvery = time.Second
-	// The trip raises the margin to 1/tripDivisor of the deadline at most. Past that, shorter batches add the packets that
-	// make trips longer still. At most 1/spreadDivisor is for uneven trips, as for the Go client.
-	tripDivisor, spreadDivisor = 4, 10
+	// Queues on the path raise the margin to 1/queuedDivisor of the deadline at most. Past that, shorter batches add the packets
+	// that make trips longer still. A path that is long when it is empty may take it to 1/pathDivisor.
+	queuedDivisor, pathDivisor = 4, 2
+	// At most 1/spreadDivisor is for uneven trips, as for the Go client.
+	spreadDivisor = 10
 	// The spread covers four trips of five, and 99 answers of 100 must be in time. So it counts spreadGain times, as the Go client's does.
 	spreadGain = 2
 )
@@ -27,7 +29,7 @@ const (
 func (c *conn) RoundTrip(d time.Duration) { c.trips.Observe(d) }
 
 // trip is what a connection's latest round trips took.
-type trip struct{ median, spread time.Duration }
+type trip struct{ baseline, median, spread time.Duration }
 
 // trip is asked for with each query.
 func (c *conn) trip(now time.Time) trip {
@@ -37,11 +39,13 @@ func (c *conn) trip(now time.Time) trip {
 			c.RoundTrip(quickest)
 		}
 	}
-	return trip{c.trips.Median(), c.trips.Spread()}
+	return trip{c.trips.Baseline(), c.trips.Median(), c.trips.Spread()}
 }
 
 // wayBack adds the trip to the gateway's own margin for a deadline.
 func (t trip) wayBack(own, deadline time.Duration) wire.WayBack {
-	margin := max(own, min(own+t.median+min(spreadGain*t.spread, deadline/spreadDivisor), deadline/tripDivisor))
+	besides := own + min(spreadGain*t.spread, deadline/spreadDivisor)
+	most := min(max(besides+t.baseline, deadline/queuedDivisor), deadline/pathDivisor)
+	margin := max(own, min(besides+t.median, most))
 	return wire.WayBack{Usual: min(t.median, margin), Margin: margin}
 }

@@ -64,15 +64,11 @@ func (c *inferCall) decode(j *Job, body []byte) *failure {
 			return g.shed(j, id, time.Time{})
 		}
 	}
-	if f := j.request.meter.takeWeight(oip.WeighProto(body)); f != nil {
-		return f
-	}
 	request := spareRequests.Get().(*oip.Request)
 	defer spareRequests.Put(request)
 	defer request.Reset()
-	_, err := oip.ReadProtoInto(request, body)
-	if err != nil {
-		return invalid.because(err.Error())
+	if f := j.readProto(request, body); f != nil {
+		return f
 	}
 	j.request.model = request.Model
 	if shed && len(request.ID) <= wire.MaxIDBytes {
@@ -81,17 +77,41 @@ func (c *inferCall) decode(j *Job, body []byte) *failure {
 	if request.Traceparent != nil {
 		j.parent = tracing.Parse(request.Traceparent)
 	}
-	if f := g.checkServed(request.Model, request.Version); f != nil {
+	return g.prepare(j, request)
+}
+
+// readProto reads a message into an empty request, if there is room for what that takes.
+func (j *Job) readProto(request *oip.Request, body []byte) *failure {
+	if scanned, usual := oip.ScanProto(request, body); usual {
+		j.request.text = int64(scanned.Text)
+		return j.request.meter.takeWeight(scanned.Weight, nil)
+	}
+	if f := j.request.meter.takeWeight(oip.WeighProto(body)); f != nil {
 		return f
 	}
-	return g.prepare(j, request)
+	if _, err := oip.ReadProtoInto(request, body); err != nil {
+		return invalid.because(err.Error())
+	}
+	return nil
 }
 
 // unaryCall is one ModelInfer call.
 type unaryCall struct {
 	inferCall
+	own    call // what inferCall points to, so that both are one allocation and one fetch from memory
 	judged bool // by its start
 	peeks  int
+	over   bool // its job has had its last use
+}
+
+// Done reuses the call, unless its job may yet answer it. A collection holds up a loop for longer than its queries can spare, so
+// steady load must leave little garbage.
+func (c *unaryCall) Done() {
+	c.call.Done()
+	if c.over && c.denied == nil {
+		c.exchange.Reuse()
+		c.conn.front.spareCalls.Put(c)
+	}
 }
 
 // maxPeeks bounds the work of a start that comes a byte at a time.

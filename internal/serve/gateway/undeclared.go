@@ -69,6 +69,9 @@ func askForScores(r *oip.Request, served []wire.Model) {
 
 // readFor returns the versions that were serving when a request was read, if a version of the other kind would have it read otherwise.
 func (s *State) readFor(r *oip.Request, q *route.Query) []wire.Model {
+	if s.isPipeline() { // its dispatcher reads the request for each version
+		return nil
+	}
 	served := s.candidates(r.Version)
 	if !q.Rows.Format.IsColumnar() || (r.Model == Model && slices.ContainsFunc(served, takesAnyInputs)) {
 		return served

@@ -22,3 +22,21 @@ func TestACallersRoundTripShortensTheDeadlineAndAddsNoAge(t *testing.T) {
 		t.Errorf("its cell had %v, which leaves no time for the round trip", left)
 	}
 }
+
+func TestTheWayBackFollowsALongPathButNotAQueue(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		trip
+		want time.Duration
+	}{
+		"near":           {trip{baseline: ms, median: ms}, 4 * ms},
+		"near, queueing": {trip{baseline: ms, median: 20 * ms}, 15 * ms},
+		"far":            {trip{baseline: 20 * ms, median: 20 * ms}, 23 * ms},
+		"far, queueing":  {trip{baseline: 20 * ms, median: 26 * ms}, 23 * ms},
+		"too far":        {trip{baseline: 50 * ms, median: 50 * ms}, 30 * ms},
+	} {
+		if got := c.wayBack(3*ms, 60*ms).Margin; got != c.want {
+			t.Errorf("%s: a margin of %v, want %v", name, got, c.want)
+		}
+	}
+}

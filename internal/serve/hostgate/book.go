@@ -34,6 +34,7 @@ const (
 type book struct {
 	accounts []account      // of those that owe something, or have just been refused
 	places   map[uint64]int // in accounts, by Party.ID
+	latest   int            // the place that find last returned, since a connection's queries come together
 	total    [kinds]Work
 	weight   float64 // of all the accounts
 
@@ -49,7 +50,11 @@ type account struct {
 
 // find returns nil for a party that has no account.
 func (b *book) find(p Party) *account {
+	if b.latest < len(b.accounts) && b.accounts[b.latest].ID == p.ID {
+		return &b.accounts[b.latest]
+	}
 	if place, owes := b.places[p.ID]; owes {
+		b.latest = place
 		return &b.accounts[place]
 	}
 	return nil
@@ -82,8 +87,9 @@ func (b *book) add(a account) *account {
 	return &b.accounts[len(b.accounts)-1]
 }
 
-// writeOff divides that much among the accounts by max-min fairness: what one doesn't need goes to the others.
-func (b *book) writeOff(now time.Duration, amount Work) {
+// writeOff divides that much among the accounts by max-min fairness: what one doesn't need goes to the others. An account that
+// floods gets its part of the lesser amount.
+func (b *book) writeOff(now time.Duration, amount, lesser Work, floods func(*account) bool) {
 	if len(b.accounts) == 0 {
 		return
 	}
@@ -94,10 +100,18 @@ func (b *book) writeOff(now time.Duration, amount Work) {
 		b.weights = append(b.weights, a.Share)
 	}
 	level := share.Level(float64(amount), b.demands, b.weights)
+	lesserLevel := level
+	if lesser < amount {
+		lesserLevel = share.Level(float64(lesser), b.demands, b.weights)
+	}
 	b.accounts, b.total, b.weight = before[:0], [kinds]Work{}, 0
 	clear(b.places)
 	for i, a := range before {
-		if paid := share.Allowance(a.Share, level); paid < b.demands[i] {
+		paid := share.Allowance(a.Share, level)
+		if floods(&before[i]) {
+			paid = share.Allowance(a.Share, lesserLevel)
+		}
+		if paid < b.demands[i] {
 			a.pay(Work(paid))
 			b.add(a)
 		} else if now < a.refusedTill {

@@ -56,6 +56,8 @@ const (
 	calmDeadlines = 2
 	// leastTurn is written off in every turn. If so little work fills a loop then something else is at fault, and refusing won't help.
 	leastTurn Work = 16
+	// But a tenant whose queue stands can't count on that. On a slow or starved host, it would make the others' turns far too long.
+	leastFloodersTurn Work = 1
 )
 
 // Cause is the text of a refusal. It must not be changed.
@@ -66,6 +68,11 @@ var Cause = []byte("this server is short of CPU")
 // Apply it only while a queue stands. Such a query would need a short batch of its own, which makes the next ones late too, and a
 // refusal still reaches its caller within a quarter of the deadline. After a mere burst or stall, it is better to try.
 func Overdue(waited, deadline time.Duration) bool { return waited > deadline/overdueDivisor }
+
+// Spare returns a time that falls from the whole deadline to 0, as a query's wait grows from 0 until it is Overdue.
+func Spare(waited, deadline time.Duration) time.Duration {
+	return max(deadline-overdueDivisor*waited, 0)
+}
 
 // Gate admits queries to one event loop. It is safe on any goroutine.
 type Gate struct {
@@ -112,18 +119,28 @@ func (g *Gate) TurnLength() time.Duration {
 	return g.usual / turnDivisor
 }
 
+// Busy returns the share of the last 20 ms that the loop was at work.
+func (g *Gate) Busy() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.meter.busy
+}
+
 // Review follows a turn. It takes the loop's clock and its total time at work, and reports whether anything is still owed.
 func (g *Gate) Review(now, worked time.Duration) (owed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	span, target := now-g.now, g.usual/turnDivisor
 	took := g.meter.review(span, worked)
-	g.now, g.turn = now, max(g.meter.fitsIn(target), leastTurn)
+	g.now, g.turn = now, g.meter.fitsIn(target)
 	if len(g.book.accounts) == 0 {
 		return false
 	}
 	gradient := math.Pow(float64(target)/float64(max(took, target/100)), gain)
-	g.book.writeOff(now, max(g.turn*Work(gradient*float64(span)/float64(target)), leastTurn))
+	amount := func(least Work) Work {
+		return max(max(g.turn, least)*Work(gradient*float64(span)/float64(target)), least)
+	}
+	g.book.writeOff(now, amount(leastTurn), amount(leastFloodersTurn), g.floods)
 	return len(g.book.accounts) > 0
 }
 
@@ -187,6 +204,22 @@ func (g *Gate) ChargeRefusal(p Party, work Work) {
 		g.meter.inTurn += work
 		g.book.charge(p, refusals, work)
 	}
+	// A flood that is left unread, or is refused by another gate, has not ended.
+	if a := g.book.find(p); g.floods(a) {
+		g.noteRefused(a)
+	}
+}
+
+// ChargeKeptBack counts the refusal of a query whose sender has kept its rows back. A tenant pays for it. A mere sender doesn't, since
+// it has no share to keep, and refusing its other queries would lower the ration that all senders have.
+func (g *Gate) ChargeKeptBack(p Party) {
+	if p.ID < FirstSender {
+		g.ChargeRefusal(p, keptBack)
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.totals.Refused += keptBack
 }
 
 // MayRefuse reports whether the loop has CPU even to refuse a party's queries. If not, the party's connections are best left unread.
@@ -222,9 +255,15 @@ func (g *Gate) stands(a *account) bool {
 	return g.now < a.refusedTill && a.refusedTill-a.refusedSince > (calmDeadlines+1)*g.usual
 }
 
+// floods reports whether the account is a tenant's, and its queue stands.
+func (g *Gate) floods(a *account) bool { return a.ID < FirstSender && g.stands(a) }
+
 func (g *Gate) limit(a *account) Work {
-	if g.stands(a) {
-		return g.turn * turnDivisor / standingDivisor
+	switch {
+	case g.floods(a):
+		return max(g.turn, leastFloodersTurn) * turnDivisor / standingDivisor
+	case g.stands(a):
+		return max(g.turn, leastTurn) * turnDivisor / standingDivisor
 	}
-	return g.turn * turnDivisor / burstDivisor
+	return max(g.turn, leastTurn) * turnDivisor / burstDivisor
 }

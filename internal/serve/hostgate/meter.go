@@ -15,6 +15,8 @@ const (
 	bytesPerQuery, textPerQuery = 16 << 10, 2 << 10
 	// refusal is a query that is read, and then neither decoded nor scored.
 	refusal Work = 0.25
+	// keptBack is the refusal of a query that has come without its rows.
+	keptBack Work = 0.08
 )
 
 // Query returns the work of a query whose body has that size, and that many bytes of text among them.

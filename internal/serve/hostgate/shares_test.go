@@ -39,7 +39,7 @@ func playTurns(b *book, r *rand.Rand, turns int, askers []*asker) (mostOwed Work
 			}
 		}
 		mostOwed = max(mostOwed, b.total[urgent])
-		b.writeOff(time.Second, turnWork)
+		b.writeOff(time.Second, turnWork, turnWork, func(*account) bool { return false })
 	}
 	return mostOwed
 }

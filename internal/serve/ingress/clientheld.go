@@ -10,6 +10,7 @@ import (
 
 var holders = [...]wire.Holder{
 	registrar.Won: wire.ThisAttempt, registrar.Duplicate: wire.AnotherAttempt, registrar.Unknown: wire.UnknownHolder, registrar.NoRoom: wire.UnknownHolder,
+	registrar.Used: wire.UnknownHolder, registrar.Untimely: wire.UnknownHolder,
 }
 
 // reserveForClient wins or renews an ID that the peer holds itself. The clock comes before the verdict, so the peer counts none by

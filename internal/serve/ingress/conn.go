@@ -135,6 +135,9 @@ func (c *Conn) admit(now time.Duration, in *wire.Query) error {
 	r := call.Request()
 	r.conn, r.tag, r.call = c, in.Tag, call
 	r.query.Open(Terms{Due: due, Deadline: in.Deadline, Back: in.Back, Shed: shed}, (*connCaller)(r), call)
+	if c.stage.Log.Samples(in.Key, &in.Digest) && !c.fromDispatcher {
+		r.entry = c.openEntry(now, in, &r.query.Terms)
+	}
 	c.replies.owed++
 	if !in.NeedsID() {
 		c.stage.Admit(now, &r.query, nil)
@@ -155,7 +158,7 @@ func (c *Conn) request(key uint64, digest wire.Digest, attempt uint32, sent, by 
 		sender = tenant.Sender()
 	}
 	return registrar.Request{
-		Key: registrar.KeyOf(tenant, key, digest), Attempt: attempt, Sender: sender,
+		Key: registrar.KeyOf(tenant, key, digest), Born: digest.Born(), Attempt: attempt, Sender: sender,
 		SentAfter: min(c.heard, c.clock.local(sent)) - wire.MaxFirstTrip, By: by, Stock: c.proxy != nil, Proxy: c.proxy,
 	}
 }

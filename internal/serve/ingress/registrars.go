@@ -23,6 +23,8 @@ type Survey interface {
 	MaxClients() int
 	SetStalls(share float64, report bool)
 	UsualStalls() (share float64, reporting int)
+	SetBusy(share float64)
+	UsualBusy() float64
 }
 
 // Survey needs a configuration.

@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/predlog"
 	"larkspur/internal/serve/registrar"
 )
 
@@ -33,6 +34,7 @@ type Request struct {
 	conn  *Conn
 	tag   uint64 // the peer's, which goes back in the reply
 	call  ConnCall
+	entry *predlog.Entry // nil unless it is sampled
 	query Query
 }
 
@@ -79,6 +81,13 @@ func (r *Request) write(now time.Duration) {
 	if !c.closed {
 		reply.Tag, reply.Version = r.tag, c.stage.snapshot.Version
 		reply.Send(c.conn, 0, pieces...)
+	}
+	if r.entry != nil {
+		if !c.closed {
+			r.entry.Respond(now-q.Due, reply, pieces...)
+		}
+		r.entry.Close()
+		r.entry = nil
 	}
 	*reply = wire.Reply{}
 	// A pin is made again until the client has read the reply, or has closed the connection.

@@ -7,11 +7,15 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/prefetch"
+	"larkspur/internal/serve/predlog"
 	"larkspur/internal/serve/registrar"
 )
 
 // Stage owns the queries of one process. All its methods run on its Env.
 type Stage struct {
+	// Log is the prediction log, or nil. It may be set only before the first call of Use.
+	Log *predlog.Log
+
 	env node.Env
 	// These are nil until the first call of Use.
 	snapshot *config.Snapshot
@@ -34,6 +38,7 @@ func New(env node.Env) *Stage {
 // Use takes each version of the cluster's configuration. With the first, the stage connects to the registrars.
 func (s *Stage) Use(snapshot *config.Snapshot) {
 	s.snapshot = snapshot
+	s.Log.Use(snapshot)
 	if s.reserver != nil {
 		return
 	}

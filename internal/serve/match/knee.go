@@ -32,6 +32,8 @@ const (
 	// A machine that is driven past a real knee meets it again within kneeAgain. Two slowdowns that are further apart say
 	// nothing of its share, unless it worked at nearShare of that or more in between.
 	kneeAgain, nearShare = 5 * time.Second, 0.9
+	// A machine has lost throughput if it scored leastLoss times what it now could, with every slot busy.
+	leastLoss = 1.2
 )
 
 // knee learns where a machine really starts to throttle, when its profile has that wrong.
@@ -50,6 +52,7 @@ type knee struct {
 	duty         float64
 	worked, seen time.Duration // the total time of its batches, and when the latest ended
 	idled        time.Duration // before the latest
+	output       output
 
 	cooldowns     int           // in the present test, or 0 if there is none
 	cooldownUntil time.Duration // no batch may start before this
@@ -60,6 +63,7 @@ type knee struct {
 	recent, settled      float64
 	quickAt, quickWorked time.Duration
 	quickNoise           float64
+	quickOutput          output
 
 	lowered            float64       // credit.share as it was last corrected
 	loweredAt, lapseAt time.Duration // when that was, and when it will be back at the profile's
@@ -72,16 +76,22 @@ type slowdown struct {
 	pace, duty float64
 	// waited is how long it had been slow by then, and waitedWork the time of its batches in that.
 	waited, waitedWork time.Duration
+	output             output
 }
 
-// noteWork corrects the credit for a finished batch, which was charged as lasting booked. It also lets old corrections
+// output is a reading of a machine's work: the products and the time of all its batches, and its recent products a second.
+type output struct{ products, seconds, rate float64 }
+
+// noteWork corrects the credit for a finished batch, which was charged as it was booked. It also lets old corrections
 // lapse.
-func (m *Machine) noteWork(booked, started, finished time.Duration) {
+func (m *Machine) noteWork(b *booking, started, finished time.Duration) {
 	k, c, took := &m.knee, &m.credit, finished-started
-	c.balance = max(-k.listed.limit-c.lastBatch, min(c.limit, c.balance+booked-took))
+	c.balance = max(-k.listed.limit-c.lastBatch, min(c.limit, c.balance+b.takes-took))
 	elapsed := max(0, finished-k.seen)
 	k.idled = started - k.seen
 	k.duty = (k.duty*float64(dutyMemory) + float64(took)/c.slots) / float64(dutyMemory+elapsed)
+	o, size := k.output, float64(b.size)
+	k.output = output{o.products + size, o.seconds + took.Seconds(), (o.rate*dutyMemory.Seconds() + size) / (dutyMemory + elapsed).Seconds()}
 	k.worked, k.seen = k.worked+took, k.seen+elapsed
 	if finished >= k.lapseAt {
 		c.share, c.limit = k.listed.share, k.listed.limit
@@ -94,7 +104,7 @@ func (m *Machine) noteWork(booked, started, finished time.Duration) {
 // noteSlowdown notes how things stand as the machine turns slower than its pace before.
 func (m *Machine) noteSlowdown(now time.Duration, before float64) {
 	k, c := &m.knee, &m.credit
-	k.latest = slowdown{now, k.worked, c.limit - c.balance, before, k.duty, 0, 0}
+	k.latest = slowdown{now, k.worked, c.limit - c.balance, before, k.duty, 0, 0, k.output}
 }
 
 // mayBeThrottled reports whether a knee could be the cause of that slowdown: the machine was busy, has slowed no more than
@@ -105,8 +115,18 @@ func (m *Machine) mayBeThrottled(now time.Duration) bool {
 		return false
 	}
 	s := &m.knee.latest
-	looksThrottled := m.pace.mean < maxStep*s.pace && s.duty > m.credit.share/2
+	looksThrottled := m.pace.mean < maxStep*s.pace && s.duty > m.credit.share/2 && !m.mayBeCrowded(s.output)
 	return looksThrottled && (m.Type.Burst != nil || m.isSteady())
+}
+
+// mayBeCrowded reports whether a slower pace may only be that of slots which compete for one device. A pause cures that too, so
+// each test would find a knee. But a crowded machine scores no fewer products a second than before, and a throttled one does.
+func (m *Machine) mayBeCrowded(before output) bool {
+	if m.Type.Slots == 1 || m.Type.Burst != nil {
+		return false
+	}
+	now := m.knee.output
+	return leastLoss*(now.products-before.products) >= before.rate*(now.seconds-before.seconds)/m.credit.slots
 }
 
 // expectsKnee reports whether a slowdown is tested before it has lasted. A whole pool meets a wrongly listed knee at once, and
@@ -140,11 +160,11 @@ func (m *Machine) watchNoisy(now, took time.Duration, multiple float64) {
 	k.recent += recentGain * (min(multiple, maxStep*k.recent) - k.recent)
 	if k.recent < slowStep*k.settled || k.recent > maxStep*k.settled || k.duty <= c.share/2 {
 		k.settled += (k.recent - k.settled) * min(1, float64(took)/c.slots/float64(longestSpell))
-		k.quickAt, k.quickWorked, k.quickNoise = now, k.worked, m.pace.noise
+		k.quickAt, k.quickWorked, k.quickNoise, k.quickOutput = now, k.worked, m.pace.noise, k.output
 		return
 	}
-	if shown := now < k.lapseAt && c.share < 1; shown || now >= k.quickAt+longestSpell {
-		k.latest = slowdown{now, k.worked, c.limit - c.balance, k.settled, k.duty, now - k.quickAt, k.worked - k.quickWorked}
+	if shown := now < k.lapseAt && c.share < 1; (shown || now >= k.quickAt+longestSpell) && !m.mayBeCrowded(k.quickOutput) {
+		k.latest = slowdown{now, k.worked, c.limit - c.balance, k.settled, k.duty, now - k.quickAt, k.worked - k.quickWorked, k.quickOutput}
 		m.pace.mean, m.pace.noise = k.recent, k.quickNoise // it has taken some of the change for noise
 		m.pace.refresh()
 		m.hiccup = hiccup{}
@@ -191,7 +211,7 @@ func (m *Machine) testKnee(now time.Duration, multiple float64) {
 
 // settle takes a pace for the machine's usual one, against which watchNoisy then looks for a slowdown.
 func (k *knee) settle(now time.Duration, pace float64) {
-	k.recent, k.settled, k.quickAt, k.quickWorked = pace, pace, now, k.worked
+	k.recent, k.settled, k.quickAt, k.quickWorked, k.quickOutput = pace, pace, now, k.worked, k.output
 }
 
 // lowerKnee corrects the credit after a cooldown has cured a slowdown.

@@ -258,7 +258,7 @@ func (m *Machine) Finish(t Ticket, started, finished time.Duration) {
 		return
 	}
 	took := finished - started
-	m.noteWork(b.takes, started, finished)
+	m.noteWork(&b, started, finished)
 	multiple := float64(max(took, 1)) / float64(b.profile)
 	if !m.learningOff && !m.shapes.observe(b.size, multiple > maxStep*m.pace.mean) {
 		m.learn(multiple, started, finished)

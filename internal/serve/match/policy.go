@@ -146,4 +146,6 @@ type Hosts struct {
 	Stall time.Duration
 	// Wariness rises from 0 to 1 while the cell scores more than it is rated for, and its answers are late.
 	Wariness float64
+	// Fullness rises from 0 to 1 as the dispatcher's own loop runs out of time. Each batch then takes the place of a query.
+	Fullness float64
 }

@@ -25,7 +25,7 @@ func (m *Machine) FinishProbe(t Ticket, started, finished time.Duration) {
 	if !ok {
 		return
 	}
-	m.noteWork(b.takes, started, finished)
+	m.noteWork(&b, started, finished)
 	fresh := newPace(m.Type)
 	multiple := float64(max(finished-started, 1)) / float64(b.profile)
 	fresh.mean = max(multiple, min(1, m.pace.mean))

@@ -24,6 +24,9 @@ func (r *Request) Proto() *pb.ModelInferRequest {
 	if !r.SentAt.IsZero() {
 		setInteger(p, "sent_at", r.SentAt.UnixMicro())
 	}
+	if r.Top > 0 {
+		setInteger(p, "top_products", int64(r.Top))
+	}
 	if r.LeastScored > 0 {
 		setParameter(p, "least_scored", &pb.InferParameter{ParameterChoice: &pb.InferParameter_DoubleParam{DoubleParam: r.LeastScored}})
 	}

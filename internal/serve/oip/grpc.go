@@ -92,11 +92,7 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 		case f.is(fieldID):
 			r.ID, err = text(f.bytes)
 		case f.is(fieldParameters):
-			p := readParameter(f.bytes)
-			err = r.adopt(p, &others)
-			if p.name == "traceparent" && p.kind == stringValue {
-				r.Traceparent = p.text
-			}
+			err = r.adoptProto(readParameter(f.bytes), &others)
 		case f.is(fieldInputs):
 			inputs = append(inputs, f.bytes)
 		case f.is(fieldRawInputs):
@@ -129,6 +125,14 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 	return r, err
 }
 
+// adoptProto is adopt for a gRPC request.
+func (r *Request) adoptProto(p parameter, others *passing) error {
+	if p.name == "traceparent" && p.kind == stringValue {
+		r.Traceparent = p.text
+	}
+	return r.adopt(p, others)
+}
+
 // Reset empties a request, and keeps the room of its inputs and their shapes.
 func (r *Request) Reset() {
 	for i := range r.Inputs {
@@ -142,13 +146,15 @@ func (r *Request) Reset() {
 }
 
 func text(b []byte) (string, error) {
-	switch {
+	switch name := usualName(b); {
+	case name != "":
+		return name, nil
 	case len(b) > maxTextBytes:
 		return "", fmt.Errorf("a name or an ID has %d bytes", len(b))
 	case !utf8.Valid(b):
 		return "", errNotUTF8
 	}
-	return intern(b), nil
+	return string(b), nil
 }
 
 // readParameter reads one entry in a map of InferParameter.

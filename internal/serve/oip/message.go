@@ -54,6 +54,7 @@ type Request struct {
 	Priority       uint64        // the parameter of that name; 0 if there is none
 	SentAt         time.Time     // the "sent_at" parameter; zero if there is none
 	LeastScored    float64       // the "least_scored" parameter; 0 if there is none
+	Top            int           // the "top_products" parameter; 0 if there is none
 	Inputs         []Tensor
 	Outputs        []string // the names asked for; none means all
 	// Options has the parameters that are for the model. Those that the cluster reads have the other fields.

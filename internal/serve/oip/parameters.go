@@ -159,6 +159,8 @@ func (r *Request) adopt(p parameter, others *passing) (err error) {
 		r.SentAt, err = sentAt(p.number)
 	case "least_scored":
 		r.LeastScored, err = p.leastScored()
+	case "top_products":
+		r.Top, err = p.top()
 	case "priority":
 		r.Priority = 0
 		if isNumber {
@@ -196,6 +198,18 @@ func (p parameter) leastScored() (float64, error) {
 		return 0, p.wrong("a number above 0 and at most 1")
 	}
 	return share, nil
+}
+
+// top converts the "top_products" parameter.
+func (p parameter) top() (int, error) {
+	if p.kind == noValue {
+		return 0, nil
+	}
+	isNumber := p.kind == integerValue || p.kind == unsignedValue || p.kind == floatValue
+	if !isNumber || p.number != math.Trunc(p.number) || p.number < 0 || p.number > wire.MaxProducts {
+		return 0, p.wrong(fmt.Sprintf("a whole number up to %d", wire.MaxProducts))
+	}
+	return int(p.number), nil
 }
 
 func (p parameter) wrong(want string) error {

@@ -90,7 +90,7 @@ func (r *Request) Write(h http.Header) []byte { return slices.Concat(r.WritePart
 // WriteParts is Write, without copying the raw inputs: the body is these slices, one after another.
 func (r *Request) WriteParts(h http.Header) [][]byte {
 	b := appendMember(append(make([]byte, 0, 512), '{'), "id", r.ID)
-	instructsCluster := r.Timeout > 0 || !r.SentAt.IsZero() || r.LeastScored > 0
+	instructsCluster := r.Timeout > 0 || !r.SentAt.IsZero() || r.LeastScored > 0 || r.Top > 0
 	if instructsCluster || r.Binary || !r.Parameters.IsZero() {
 		b = appendParameters(append(b, `"parameters":{`...), r.Parameters)
 		if r.Binary {
@@ -101,6 +101,9 @@ func (r *Request) WriteParts(h http.Header) [][]byte {
 		}
 		if r.LeastScored > 0 {
 			b = append(strconv.AppendFloat(append(b, `"least_scored":`...), r.LeastScored, 'g', -1, 64), ',')
+		}
+		if r.Top > 0 {
+			b = append(strconv.AppendInt(append(b, `"top_products":`...), int64(r.Top), 10), ',')
 		}
 		if !r.SentAt.IsZero() {
 			b = append(strconv.AppendInt(append(b, `"sent_at":`...), r.SentAt.UnixMicro(), 10), ',')

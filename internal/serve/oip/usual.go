@@ -111,7 +111,7 @@ func intern(text []byte) string {
 	return string(text)
 }
 
-var usualNames = [...]string{"binary_data_size", "binary_data_output", "timeout", "sent_at", "least_scored", "UINT64", "INT64", "FP32", "ranker", "shopper", "products", "features", "request_bytes", "content_type"}
+var usualNames = [...]string{"binary_data_size", "binary_data_output", "timeout", "sent_at", "least_scored", "UINT64", "INT64", "FP32", "ranker", "shopper", "products", "features", "request_bytes", "content_type", "top_products"}
 
 func (s *scanner) word(w string) bool {
 	if len(s.text) < len(w) || string(s.text[:len(w)]) != w {

@@ -14,15 +14,19 @@ const (
 
 func (h holder) isAnchored() bool { return h&anchored == anchored }
 
-// capacity is the most keys that the table can have.
+// capacity is the keys that the table has memory for, at BytesPerKey.
 func (t *table) capacity() int { return t.limit * len(t.shards) }
 
 // isCrowded reports whether the anchors take more than is set aside for them.
 func (t *table) isCrowded() bool { return t.anchors > t.capacity()/anchorDivisor }
 
-// anchor anchors a key, if the table has it. The disk gets the key even if it was anchored already.
+// anchor anchors a key, if the table has it in either tier. The disk gets the key even if it was anchored already.
 func (t *table) anchor(key Key) {
 	s, slot, found := t.find(key)
+	if !found && t.isOld(s, key) {
+		t.refresh(key)
+		s, slot, found = t.find(key)
+	}
 	if !found {
 		return
 	}
@@ -37,12 +41,15 @@ func (t *table) anchor(key Key) {
 
 // refresh makes a key young again, on the disk too. It adds the key if the table lacks it.
 func (t *table) refresh(key Key) {
-	if s, slot, found := t.find(key); found {
+	s, slot, found := t.find(key)
+	if found {
 		t.regrant(&s.slots[slot], s.slots[slot].holder()|shared)
-	} else {
-		t.merge(key, bare|shared, 0)
-		t.note(key, bare|shared, 0)
+		return
 	}
+	if fit, _ := t.merge(key, bare|shared, plainKey, 0); !fit {
+		t.addOld(s, key, 0)
+	}
+	t.note(key, bare|shared, 0)
 }
 
 // free lets a key expire, as if it had just been granted.
@@ -63,9 +70,9 @@ func (t *table) refreshAnchors(s *shard) {
 	}
 }
 
-// regrant gives an entry to a holder as of now, on the disk too.
+// regrant gives an entry to a holder as a plain key of now, on the disk too.
 func (t *table) regrant(e *entry, h holder) {
 	key := readKey(e.key[:])
-	*e = newEntry(key, h, t.now)
+	*e = newEntry(key, h, plainKey, t.now)
 	t.note(key, h, 0)
 }

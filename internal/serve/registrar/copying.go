@@ -29,7 +29,7 @@ func newCopying(r *recovery, lineup config.Lineup, self string) *copying {
 	c := &copying{recovery: r, lineup: lineup, own: node.Never}
 	for _, addr := range lineup.Voters() {
 		if addr != self {
-			s := &source{job: c, addr: addr, asked: node.Never, horizon: node.Never, reach: node.Never}
+			s := &source{job: c, addr: addr, asked: node.Never, horizon: node.Never, reach: node.Never, gap: noGap, unknown: noUnknown}
 			s.timer = r.env.NewTimer(s.step)
 			s.timer.Set(r.env.Now())
 			c.sources = append(c.sources, s)
@@ -147,6 +147,16 @@ type source struct {
 	copied bool
 	// inDoubt says that its copy may lack some grants. See doubt.go.
 	inDoubt bool
+	gap     gap     // that is being copied, or noGap
+	unknown unknown // the latest that any piece of its copy has shown, or that the gap leaves
+	cutOff  progress
+}
+
+// progress is how far a copy had come when its connection ended. It is zero if none was under way.
+type progress struct {
+	pieceHeader
+	horizon time.Duration
+	partial bool
 }
 
 // mayBegin reports whether a copy that begins now would do. One for a handover must have every key that the source granted before
@@ -173,8 +183,11 @@ func (s *source) step() {
 			s.conn, s.pieceHeader = r.server.dial(s.addr, s), pieceHeader{}
 		}
 		s.asked, s.copying = now, s.next != 0 || s.mayBegin()
+		if s.copying && s.next == 0 {
+			s.begin()
+		}
 		if s.copying {
-			le.PutUint32(s.conn.Reserve(kindCopy, numberBytes, 0), s.next)
+			le.AppendUint64(le.AppendUint32(s.conn.Reserve(kindCopy, questionBytes, 0)[:0], s.next), uint64(s.gap.since))
 		} else {
 			s.conn.Reserve(kindCopy, 0, 0)
 		}
@@ -187,7 +200,26 @@ func (s *source) step() {
 	}
 }
 
-// hangUp voids a copy that is under way, since the next connection may reach another run.
+// begin chooses what to copy. A copy that was cut off goes on if its source is still the same run, since a large one may never have an
+// unbroken connection for long enough.
+func (s *source) begin() {
+	was := s.cutOff
+	s.cutOff = progress{}
+	if was.next != 0 && was.run == s.run {
+		s.next, s.pastRecent, s.horizon, s.partial = min(was.next, places-1), was.pastRecent, was.horizon, was.partial // the trails go again
+		return
+	}
+	a := s.job.recovery.server.archive
+	s.gap = noGap
+	if !s.job.isHandover() {
+		s.gap = a.gapAt(&s.pieceHeader)
+	}
+	if s.gap != noGap {
+		s.unknown = s.unknown.and(a.proof.unknown)
+		a.server.keys.births.unknown = a.server.keys.births.unknown.and(s.unknown)
+	}
+}
+
 func (s *source) hangUp(redialAt time.Duration) {
 	if s.conn != nil {
 		s.conn.Close()
@@ -199,6 +231,9 @@ func (s *source) hangUp(redialAt time.Duration) {
 func (*source) Opened(node.Conn) {}
 
 func (s *source) Closed(node.Conn, error) {
+	if s.next != 0 {
+		s.cutOff = progress{s.pieceHeader, s.horizon, s.partial}
+	}
 	s.down = true
 	s.hangUp(s.job.recovery.env.Now() + heartbeatEvery)
 }
@@ -210,19 +245,29 @@ func (s *source) Frame(c node.Conn, kind byte, b []byte) {
 		return
 	}
 	expected := kind == kindKeys && s.asked != node.Never && len(b) >= keysHeader
+	if expected && s.copying {
+		s.unknown = s.unknown.and(r.server.keys.births.adopt(b[birthsAt:], now, r.server.keys.now))
+	}
 	if !expected || !r.server.keys.adoptAll(b[keysHeader:]) {
 		r.env.Log().Warn("a copy from another registrar is malformed, or has more keys than this one may keep", "addr", s.addr)
 		s.down = true
 		s.hangUp(now + redialAfter)
 		return
 	}
-	isFirst, wasPastRecent := s.next == 0, s.next != 0 && s.pastRecent
+	isFirst, wasPastRecent, asked := s.next == 0, s.next != 0 && s.pastRecent, s.asked
 	s.pieceHeader, s.asked, s.down = readPieceHeader(b), node.Never, false
 	if isFirst {
 		s.horizon, s.partial = now-min(s.remembers, Keep), s.remembers < Recent
+		if !s.gap.isWithin(&s.pieceHeader) {
+			s.gap.reach = node.Never
+		}
+	}
+	completeFrom := s.horizon
+	if s.gap.reach != node.Never {
+		completeFrom = s.gap.reach
 	}
 	if s.copying && s.pastRecent && !wasPastRecent {
-		s.reach = min(s.reach, max(s.horizon, now-recentKeys))
+		s.reach = min(s.reach, max(completeFrom, now-recentKeys))
 		s.job.moveHorizon()
 	}
 	switch {
@@ -231,14 +276,15 @@ func (s *source) Frame(c node.Conn, kind byte, b []byte) {
 	case !s.copying:
 		s.timer.Set(now + heartbeatEvery)
 	case s.next != 0:
-		s.timer.Set(now + pieceGap)
+		s.timer.Set(r.env.Now() + r.server.strain.restAfter(r.env.Now()-asked))
 	default:
-		r.env.Log().Info("copied a registrar's keys", "from", c.Peer().Name, "whole", !s.partial)
-		s.copied, s.reach = true, min(s.reach, max(s.horizon, now-Keep))
+		r.env.Log().Info("copied a registrar's keys", "from", c.Peer().Name, "whole", !s.partial, "only_the_gap", s.gap != noGap)
+		s.copied, s.reach = true, min(s.reach, max(completeFrom, now-Keep))
 		if s.short {
 			r.server.quota.spare = 0
 		}
 		s.hangUp(node.Never)
 		s.job.moveHorizon()
+		s.job.lowerFloor()
 	}
 }

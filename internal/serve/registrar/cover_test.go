@@ -61,7 +61,7 @@ func TestNoCopyWinsAsItsKeyExpires(t *testing.T) {
 		c.RunFor(ms) // the registrars see the winner's connections close, or they would keep its key for good
 		upset(c)
 		c.Run(expiry - 3*time.Second)
-		for c.Now() < expiry+3*time.Second {
+		for c.Now() < expiry+lingers+3*time.Second {
 			c.busy()
 			if c.stockVerdict(1, 7, c.Now()-seen) == Won || c.verdictOn(7, c.Now()-seen) == Won {
 				t.Fatalf("after %s, the copy won %v after the key's expiry", name, c.Now()-expiry)

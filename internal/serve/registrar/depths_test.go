@@ -10,7 +10,7 @@ func (c *cluster) busy() {
 	for _, s := range c.servers {
 		s.keys.idleLimit = 0
 		for i := range s.keys.shards {
-			if shard := &s.keys.shards[i]; shard.used > 0 {
+			if shard := &s.keys.shards[i]; shard.used+shard.old > 0 {
 				s.keys.sweep(shard)
 			}
 		}
@@ -27,7 +27,7 @@ func TestBusyRegistrarsCoverEveryWaitInARow(t *testing.T) {
 		upset(c)
 		c.Run(arrives)
 		c.busy()
-		if again, other := c.stockVerdict(1, 7, MaxProvedAge-time.Second), c.stockVerdict(1, 8, MaxProvedAge-time.Second); again != Duplicate || other != Won {
+		if again, other := c.stockVerdict(1, 7, MaxProvedAge-time.Second), c.stockVerdict(1, 8, MaxProvedAge-time.Second); again != Used || other != Won {
 			t.Errorf("%s: the copy is %v, and a new key as old is %v", name, again, other)
 		}
 	}

@@ -8,17 +8,18 @@ import (
 
 // A registrar writes its keys to a disk, so that a restart of a majority doesn't lose them.
 //
-// The invariant is that a disk only adds keys. It never moves the horizon, since no file can prove that it is the newest. So an
-// old, empty, damaged, full or dead disk lets no key be won that a registrar without a disk would refuse.
+// The invariant is that a disk only adds keys. It never moves the horizon by itself, since no file can prove that it is the newest. So an
+// old, empty, damaged, full or dead disk lets no key be won that a registrar without a disk would refuse. It can shorten the copies that
+// do move the horizon (gap.go).
 //
 // Two things do rest on a disk that has no gap, and that ends no earlier than any peer or reserver last heard its writer. They are
 // Server.Voting while a peer is down, and Reserver.Deep. See journal/keys-on-disk.md.
 
 // Disk keeps a registrar's keys, identity and keepsake, apart for each cluster. It may lose anything. No method waits for long.
 type Disk interface {
-	// Use has what follows kept for that cluster. It returns the identity that was kept, and a function that returns the files of
-	// blocks, newest first, until there are no more. That function may be slow, and is called off the node's goroutine.
-	Use(cluster uint64) (identity []byte, older func() (file []byte, ok bool))
+	// Use has what follows kept for that cluster. It returns the identity that was kept, and a function that lists the files of
+	// blocks, newest first. That function may be slow, and is called once, off the node's goroutine.
+	Use(cluster uint64) (identity []byte, list func() []File)
 	KeepIdentity(identity []byte)
 	// IsCopy reports whether that identity was copied from another disk, whose process may still have it.
 	IsCopy() bool
@@ -34,6 +35,14 @@ type Disk interface {
 	Keepsake(cluster string) []byte
 }
 
+// File is one of a Disk's files of blocks.
+type File struct {
+	Size int64
+	// Read returns as much as can be read, in that buffer if it likes, which it may overwrite. It may be slow. Several files are read at once,
+	// off the node's goroutine.
+	Read func(buffer []byte) []byte
+}
+
 const (
 	// A disk that gives nothing for deadAfter is never waited for again.
 	deadAfter = time.Minute
@@ -45,14 +54,11 @@ const (
 
 // archive is one cluster's keys on the disk.
 type archive struct {
-	server *Server
-	older  func() ([]byte, bool) // nil once all has been read
-	timer  node.Timer            // runs load
+	server  *Server
+	loading *loading   // nil once all has been read
+	timer   node.Timer // runs load
 	// silence is how long the disk has given nothing. It is counted in reviews, so no pause of the process adds to it.
-	silence   time.Duration
-	unloaded  []block       // of one file, newest first
-	expected  time.Duration // the stamp of the block that should be loaded next
-	givenBack map[Key]bool  // the keys whose next grant to be loaded was returned
+	silence time.Duration
 	// outlets has what the earlier runs knew of those, by ID, until all has been read.
 	outlets map[uint64]*storedOutlet
 	// trusted has those that it lists as present, for as long as nothing shows that it lacks some of their grants.
@@ -69,14 +75,25 @@ type archive struct {
 	hasAll      bool // as block.hasAll, with no gap since
 	isLacking   bool // a block is missing, from the last Keep before until
 	overtaken   bool // this address has had keys that went to no run on this disk
+
+	// These are for gap.go.
+	proof     *proof        // the newest, or nil
+	lacked    time.Duration // when the newest block that is missing was written, or longAgo
+	clock     steadiness
+	hasHadAll bool // of this run's changes, since the registrar has served no other cluster
 }
 
 // useDisk starts to load and keep the keys of the registrar's cluster, and returns the identity that it had there.
 func (s *Server) useDisk(cluster uint64) (identity []byte) {
-	a := &archive{server: s, from: node.Never, until: node.Never, givenBack: map[Key]bool{}, outlets: map[uint64]*storedOutlet{}}
+	offset := s.env.WallClock() - s.env.Now()
+	a := &archive{
+		server: s, from: node.Never, until: node.Never, outlets: map[uint64]*storedOutlet{},
+		lacked: longAgo, clock: steadiness{offset, longAgo}, hasHadAll: s.archive.timer == nil,
+	}
 	s.archive = a
 	if s.opts.Disk != nil {
-		identity, a.older = s.opts.Disk.Use(cluster)
+		a.loading = &loading{offset: offset, exactLeft: s.keys.idleLimit * len(s.keys.shards)}
+		identity, a.loading.list = s.opts.Disk.Use(cluster)
 		a.timer = s.env.NewTimer(a.load)
 		a.timer.Set(s.env.Now())
 	}
@@ -85,93 +102,31 @@ func (s *Server) useDisk(cluster uint64) (identity []byte) {
 
 // isLoading reports whether the registrar should wait for more keys from its disk.
 func (s *Server) isLoading() bool {
-	return s.archive.older != nil && s.archive.silence < deadAfter && !s.recovery.firstRun
-}
-
-// load puts some more keys in the table. It takes no longer than a piece of a copy does.
-func (a *archive) load() {
-	s := a.server
-	now := s.advance()
-	if a.silence < deadAfter {
-		a.silence = 0
-	}
-	for work := 0; len(a.unloaded) > 0; a.unloaded = a.unloaded[1:] {
-		if work >= pieceKeys {
-			a.timer.Set(s.env.Now() + 1) // in the next turn
-			return
-		}
-		k := &a.unloaded[0]
-		age := max(s.env.WallClock()-k.stamp, 0)
-		a.follow(k, now-age)
-		a.restore(k, int(min(age, 2*LongestMemory)/tickLength))
-		work += 1 + len(k.changes)/changeBytes
-	}
-	var blocks []block
-	older, more := a.older, false
-	s.env.Go(func() {
-		var file []byte
-		file, more = older()
-		blocks = soundBlocks(file)
-	}, func() {
-		a.unloaded = blocks
-		if more {
-			a.load()
-			return
-		}
-		a.noteGap(a.expected)
-		a.older, a.givenBack = nil, nil
-		a.resumeTrails()
-	})
+	return s.archive.loading != nil && s.archive.silence < deadAfter && !s.recovery.firstRun
 }
 
 // follow notes what the next block, which was written at that time, shows of the whole.
 func (a *archive) follow(k *block, written time.Duration) {
 	if a.last == 0 {
 		a.last, a.from, a.until, a.hasAll = k.stamp, written-k.reaches, written, k.hasAll
-	} else if k.stamp != a.expected {
-		a.noteGap(max(a.expected, k.stamp))
+	} else if k.stamp != a.loading.expected {
+		a.noteGap(max(a.loading.expected, k.stamp))
 	}
-	a.expected = k.follows
+	if a.proof == nil {
+		a.proof = readProof(k.proof, k.stamp-a.loading.offset)
+	}
+	a.loading.expected = k.follows
 }
 
 // noteGap takes the stamp of a block that is missing.
 func (a *archive) noteGap(stamp time.Duration) {
-	env := a.server.env
-	age := env.WallClock() - stamp
-	if stamp != 0 && age < Keep {
-		a.from, a.hasAll = max(a.from, env.Now()-age), false
+	if written := stamp - a.loading.offset; stamp != 0 {
+		a.lacked = max(a.lacked, written+clockSlack)
+		if a.server.env.Now()-written < Keep {
+			a.from, a.hasAll = max(a.from, written), false
+		}
 	}
 	a.isLacking = a.isLacking || a.isLate(stamp)
-	clear(a.givenBack)
-}
-
-// restore takes a block's changes, which are so many ticks old.
-func (a *archive) restore(k *block, ticks int) {
-	s, changes := a.server, k.changes
-	for i := range len(changes) / changeBytes {
-		end := len(changes) - i*changeBytes
-		if i%warmKeys == 0 {
-			s.keys.warm(changes[max(0, end-warmKeys*changeBytes):end], changeBytes)
-		}
-		b := changes[end-changeBytes:]
-		key, h, age := readKey(b), holder(le.Uint32(b[keyBytes:])), max(ticks+int(le.Uint16(b[keyBytes+numberBytes:]))-1, 0)
-		switch {
-		case le.Uint16(b[keyBytes+numberBytes:]) == markAge:
-			a.restoreMark(key, h, changes[:end-changeBytes], k.stamp)
-		case h == givenBack:
-			a.givenBack[key] = true
-		case len(a.givenBack) > 0 && a.givenBack[key]:
-			delete(a.givenBack, key)
-		case age > memoryTicks:
-		default:
-			if h.isAnchored() {
-				h = bare
-			}
-			if fit, _ := s.keys.merge(key, h|shared, age); !fit && age <= keepTicks {
-				a.overtaken = true
-			}
-		}
-	}
 }
 
 // write gives the disk the turn's changes, before the votes for them leave. With none, it still shows in each tick that the run lives.
@@ -184,13 +139,16 @@ func (a *archive) write() {
 	if len(t.changes) == 0 && a.tick == t.now {
 		return
 	}
-	if a.last == 0 && a.older != nil {
+	if a.last == 0 && a.loading != nil {
 		if len(t.changes) > maxUnwritten {
 			a.last, a.overtaken = s.env.WallClock(), true // of no block, so the next run sees a gap
 		}
 		return
 	}
-	k := block{s.env.WallClock(), a.last, s.hasKeysFor(), s.recovery.caughtUp() || (a.hasAll && a.credible()), t.changes}
+	k := block{s.env.WallClock(), a.last, s.hasKeysFor(), s.recovery.caughtUp() || (a.hasAll && a.credible()), t.births.high, nil, t.changes, false}
+	if a.tick != t.now {
+		k.proof = a.prove()
+	}
 	a.last, a.tick, a.scratch = k.stamp, t.now, k.encode(a.scratch)
 	s.opts.Disk.Append(a.scratch)
 	t.changes = t.changes[:0]
@@ -224,5 +182,5 @@ func (s *Server) hasKeysFor() time.Duration {
 func (s *Server) hasAllWithinReach() bool {
 	c := s.recovery.restart
 	copiedTheRest := c != nil && c.copies() > 0 && c.count(func(o *source) bool { return !o.copied && !o.down }) == 0
-	return s.recovery.caughtUp() || (copiedTheRest && s.archive.older == nil && s.archive.hasAll && s.archive.credible())
+	return s.recovery.caughtUp() || (copiedTheRest && s.archive.loading == nil && s.archive.hasAll && s.archive.credible())
 }

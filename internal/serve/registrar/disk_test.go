@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"bytes"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -27,16 +28,13 @@ type fakeDisk struct {
 	keepsakes map[string][]byte
 }
 
-func (d *fakeDisk) Use(uint64) ([]byte, func() ([]byte, bool)) {
-	unread := append(slices.Clone(d.files), make([][]byte, d.delay/virtual.WorkTime)...)
-	d.files = append(d.files, nil)
-	return d.identity, func() (file []byte, ok bool) {
-		ok = len(unread) > 0
-		if ok {
-			file, unread = unread[len(unread)-1], unread[:len(unread)-1]
-		}
-		return file, ok
+func (d *fakeDisk) Use(uint64) ([]byte, func() []File) {
+	var files []File
+	for _, file := range slices.Backward(append(slices.Clone(d.files), make([][]byte, d.delay/virtual.WorkTime)...)) {
+		files = append(files, File{int64(len(file)), func([]byte) []byte { return file }})
 	}
+	d.files = append(d.files, nil)
+	return d.identity, func() []File { return files }
 }
 
 func (d *fakeDisk) KeepIdentity(identity []byte) { d.identity, d.isCopy = identity, false }
@@ -50,7 +48,7 @@ func (d *fakeDisk) Append(block []byte) {
 	if last := &d.files[len(d.files)-1]; !d.isFull {
 		*last = append(*last, block...)
 	} else {
-		d.failed = soundBlocks(block)[0].stamp
+		d.failed = soundBlocks(nil, block)[0].stamp
 	}
 }
 
@@ -159,7 +157,7 @@ func TestADiskThatWasGivenUpIsNotWaitedForAgain(t *testing.T) {
 }
 
 func TestAKeyFromTheDiskKeepsItsAge(t *testing.T) {
-	for down, want := range map[time.Duration]Verdict{Keep - time.Minute: Duplicate, Keep: Won} {
+	for down, want := range map[time.Duration]Verdict{Keep - time.Minute: Used, Keep: Won} {
 		c := newDiskCluster(t, 1, 3, 1)
 		c.expect(0, 7, Won, ms)
 		c.nodes[0].Kill()
@@ -332,12 +330,13 @@ func TestADiskOnlyAddsKeys(t *testing.T) {
 }
 
 func FuzzBlocks(f *testing.F) {
-	sound := block{stamp: 2, follows: 1, reaches: Keep, hasAll: true, changes: make([]byte, 2*changeBytes)}.encode(nil)
+	sound := block{stamp: 2, follows: 1, reaches: Keep, hasAll: true, high: 3, proof: make([]byte, proofHeader), changes: make([]byte, 2*changeBytes)}.encode(nil)
 	f.Add(sound)
+	f.Add(must(os.ReadFile("testdata/written-by-ad381864.keys"))[:200])
 	f.Add(sound[:blockHeader+1])
 	f.Fuzz(func(t *testing.T, damage []byte) {
 		file := slices.Concat(sound, damage)
-		blocks := soundBlocks(file)
+		blocks := soundBlocks(nil, file)
 		for _, k := range blocks {
 			if !bytes.Contains(file, k.changes) || len(k.changes)%changeBytes != 0 {
 				t.Fatalf("it made up %v", k)
@@ -355,34 +354,9 @@ func TestDamageCostsOnlyItsOwnBlock(t *testing.T) {
 		flipped := slices.Clone(one)
 		flipped[at] ^= 0x10
 		for _, bad := range [][]byte{flipped, one[:at]} {
-			if got := len(soundBlocks(slices.Concat(one, bad, one))); got != 2 {
+			if got := len(soundBlocks(nil, slices.Concat(one, bad, one))); got != 2 {
 				t.Fatalf("with damage at byte %d, %d blocks are taken", at, got)
 			}
 		}
 	}
-}
-
-// BenchmarkLoading times a restart with 20 million keys on the disk.
-func BenchmarkLoading(b *testing.B) {
-	const files, blocks, keys = 100, 200, 1000
-	c := newDiskCluster(b, 1, 1, 1)
-	c.maxKeys = 0
-	full, random := new(fakeDisk), c.registrars[0].Rand()
-	for range files {
-		var file []byte
-		for range blocks {
-			t := table{notesChanges: true}
-			for range keys {
-				t.note(Key{Hash: random.Uint64()}, 1, 0)
-			}
-			file = append(file, block{stamp: 1, changes: t.changes}.encode(nil)...)
-		}
-		full.files = append(full.files, file)
-	}
-	for b.Loop() {
-		c.disks[0] = &fakeDisk{files: slices.Clone(full.files)}
-		s := c.restart(0)
-		c.RunUntil(time.Minute, func() bool { return s.archive.last != 0 && !s.isLoading() })
-	}
-	b.ReportMetric(float64(b.N*files*blocks*keys)/b.Elapsed().Seconds(), "keys/s")
 }

@@ -11,9 +11,11 @@
 //     link.record. A registrar that has restarted gets its memory back from the others. See recovery, and
 //     Reserver.counting.
 //
+// Under load an old key is kept only as a fingerprint (sweep.go), and a timed one not at all, since a floor refuses it (floor.go).
+//
 // Without the third rule, an attempt could win at registrars A and B, B could restart empty, and a retry could then win
 // at B and C. Two majorities share a memory only if an address stands for one process, in one cluster. See peers.go and
-// session.hearWord. A disk adds to the memory, and tells a restart from a replacement. See disk.go and identity.go, which also says when
+// session.hearWord. A disk adds to the memory, and tells a restart from a replacement. See disk.go, gap.go and identity.go, which also says when
 // replacements wait for the operator.
 //
 // The package has both ends. A Server is one registrar, and a Reserver is the part of a dispatcher or gateway that asks

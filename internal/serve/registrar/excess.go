@@ -38,7 +38,8 @@ type strain struct {
 	// excess is the share of the reservations that reservers are asked not to send, from 0 to 1.
 	excess float64
 
-	lag time.Duration // the sum since the last review
+	lag     time.Duration // the sum since the last review
+	meanLag time.Duration // as of then
 	// frames and keys are counted since the last review. lagging counts the reviews in a row that found a standing lag.
 	frames, keys, lagging int
 	// reviewed is when the last review was, and inTurns the loop's busy time as of then.
@@ -72,7 +73,15 @@ func (s *Server) noteLag(now, lag time.Duration, keys int) {
 	if t.excess == 0 && taken < 1 {
 		s.warn(now, "this registrar is short of CPU")
 	}
-	t.excess, t.lag, t.frames, t.keys, t.reviewed, t.inTurns = 1-taken, 0, 0, 0, now, inTurns
+	t.excess, t.meanLag, t.lag, t.frames, t.keys, t.reviewed, t.inTurns = 1-taken, lag, 0, 0, 0, now, inTurns
+}
+
+// restAfter returns how long a copy waits after a piece that took so long. It gives way to votes that lag, until it takes a third of the
+// time. Otherwise it would keep the loop full however many reservations were refused, and so nearly all would be.
+func (t *strain) restAfter(took time.Duration) time.Duration {
+	const longestRest = 2 // times the piece
+	rest := min(took, downAfter) * longestRest * min(t.meanLag, targetLag) / targetLag
+	return min(max(rest, pieceGap), downAfter)
 }
 
 // reviewExcess finds the least share that must be refused for a majority to take the rest.
@@ -91,9 +100,12 @@ func (c *Reserver) reviewExcess() {
 	}
 }
 
-// refuse ends a reservation in this turn, and reports whether it has. One for a client is spared: its query was accepted.
+// refuse ends a reservation in this turn if it is untimely or excess, and reports whether it has. One for a client is never excess: its query
+// was accepted.
 func (c *Reserver) refuse(cl reservation, now time.Duration) bool {
-	if c.excess == 0 || cl.holder&byClient != 0 || c.env.Rand().IntN(wholeShare) >= int(c.excess) {
+	if c.isUntimely(&cl) {
+		cl.cause = Untimely
+	} else if c.excess == 0 || cl.holder&byClient != 0 || c.env.Rand().IntN(wholeShare) >= int(c.excess) {
 		return false
 	}
 	if c.refused == nil {

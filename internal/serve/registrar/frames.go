@@ -48,7 +48,8 @@ const (
 	// kindHello, from a reserver or a registrar, holds a hello.
 	kindHello byte = iota + 1
 	// kindReservation, from a reserver: its clock (8 bytes), its report (12), the size of its spans (4), those
-	// spans (see spanBytes), then for each reservation its key (12), its sender (4) and its holder (4). With none it is a heartbeat.
+	// spans (see spanBytes), then for each reservation its key (12), its sender (4), its holder (4) and its birth (4).
+	// With none it is a heartbeat.
 	kindReservation
 	// kindCall, from a registrar, is empty, and kindPresent answers it with a presence. See peers.go.
 	kindCall
@@ -63,10 +64,10 @@ const (
 	// kindReminder holds the registrar's uptime (8 bytes), and goes to a reserver that has fallen silent. If its host is suspended,
 	// it then finds the time in its socket, beside the results that it would otherwise send on.
 	kindReminder
-	// kindCopy, from a registrar that copies, names the next place that it wants (4 bytes), or is empty to want none. The places are
-	// each shard's recent keys, then each shard's older ones, and last the outlets' trails.
+	// kindCopy, from a registrar that copies, names the next place that it wants (4 bytes) and its gap.since (8), or is empty to want none.
+	// The places are those of the recent keys, then those of the older ones, and last the outlets' trails.
 	kindCopy
-	// kindKeys answers it: a pieceHeader, and for each key itself (12 bytes) and its age in ticks (2).
+	// kindKeys answers it: a pieceHeader, the source's births, and for each key itself (12 bytes) and its label (2).
 	kindKeys
 	// kindLineup holds a config.Lineup as JSON. It goes ahead of the votes to a reserver that uses an earlier one.
 	kindLineup
@@ -86,13 +87,13 @@ const (
 const (
 	// These are the sizes of the frames' parts, in bytes.
 	reservationHeader = 8 + reportBytes + numberBytes
-	votesHeader       = 60 + seatBytes + reportBytes
-	reportBytes       = 12
+	votesHeader       = 72 + seatBytes + reportBytes
+	reportBytes       = 16
 	refusalBytes      = 9
 	giveBackHeader    = 4
 	numberBytes       = 4
 	givenBackBytes    = keyBytes + numberBytes
-	reservationBytes  = keyBytes + 2*numberBytes
+	reservationBytes  = keyBytes + 3*numberBytes
 	copiedBytes       = keyBytes + 2
 )
 
@@ -129,6 +130,9 @@ type hello struct {
 	Roster  uint64        `json:"roster,omitempty"`
 	Seat    seat          `json:"seat,omitzero"`
 	SeatAge time.Duration `json:"seat_age,omitempty"`
+	// High is the latest birth that the sender has heard of from this address. HighRun is the run that said it.
+	High    birth  `json:"high,omitempty"`
+	HighRun uint64 `json:"high_run,omitempty"`
 }
 
 // standing is what a registrar says of itself with each frame of votes.
@@ -154,7 +158,9 @@ type standing struct {
 	sinceLastRun  time.Duration // as member.sinceLastRun
 	sinceNewcomer time.Duration // since roster.lastNewcomer
 	// wallClock runs on through a restart, unlike uptime. See link.wallClockAgrees.
-	wallClock time.Duration
+	wallClock    time.Duration
+	high         birth         // as in births
+	sinceUnknown time.Duration // since its unknown.until
 }
 
 func (s *standing) put(b []byte) {
@@ -169,8 +175,10 @@ func (s *standing) put(b []byte) {
 	le.PutUint64(b[42:], uint64(s.sinceNewcomer))
 	le.PutUint64(b[50:], uint64(s.wallClock))
 	b[58], b[59] = flag(s.caughtUp), flag(s.needed)|flag(s.seemsDeep)<<1|flag(s.blank)<<2
-	s.seat.put(b[60:])
-	s.survey.put(b[60+seatBytes:])
+	le.PutUint32(b[60:], uint32(s.high))
+	le.PutUint64(b[64:], uint64(s.sinceUnknown))
+	s.seat.put(b[72:])
+	s.survey.put(b[72+seatBytes:])
 }
 
 func readStanding(b []byte) standing {
@@ -179,7 +187,7 @@ func readStanding(b []byte) standing {
 		stranded: b[22] != 0, ready: b[23] != 0, briefed: b[24] != 0, introduced: b[25] != 0,
 		oldest: readTime(b[26:]), sinceLastRun: readTime(b[34:]), sinceNewcomer: readTime(b[42:]),
 		wallClock: readTime(b[50:]), caughtUp: b[58] != 0, needed: b[59]&1 != 0, seemsDeep: b[59]&2 != 0, blank: b[59]&4 != 0,
-		seat: readSeat(b[60:]), survey: readReport(b[60+seatBytes:]),
+		high: birth(le.Uint32(b[60:])), sinceUnknown: readTime(b[64:]), seat: readSeat(b[72:]), survey: readReport(b[72+seatBytes:]),
 	}
 }
 
@@ -231,10 +239,12 @@ func (h holder) admits(reservation holder) bool {
 type vote uint8
 
 const (
-	granted vote = iota
-	held         // by an earlier reservation
-	passed       // not recorded, since the reservation was stale
-	full         // not recorded, since its sender has had its share of the room
+	granted  vote = iota
+	held          // by an earlier reservation
+	passed        // not recorded, since the reservation was stale
+	full          // not recorded, since its sender has had its share of the room
+	used          // not recorded, since the old set has its fingerprint
+	untimely      // not recorded, since its birth is under the floor, or ahead of the clock
 )
 
 var le = binary.LittleEndian

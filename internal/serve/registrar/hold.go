@@ -176,7 +176,7 @@ func (c *Reserver) addRenewal(cl reservation) {
 		c.renewing = c.newBatch()
 		c.renewing.renews = true
 	}
-	cl.holder, cl.contestEnds = cl.holder|shared|renewed, node.Never
+	cl.holder, cl.born, cl.contestEnds = cl.holder|shared|renewed, 0, node.Never
 	c.renewing.add(cl)
 	if len(c.renewing.reservations) == maxBatch {
 		c.flushRenewals()

@@ -332,7 +332,7 @@ func (s *Server) saveRecord(ended bool) {
 // Ended records that the registrar has stopped in good order, so that its folder keeps its identity on any host. It must be called
 // only once the node's loop has ended, since no vote may follow it.
 func (s *Server) Ended() {
-	if s.archive.timer != nil && s.archive.older == nil {
+	if s.archive.timer != nil && s.archive.loading == nil {
 		s.outlets.noteOrderlyStop()
 		s.archive.write()
 	}

@@ -23,7 +23,7 @@ func KeyOf(t *config.Tenant, key uint64, digest wire.Digest) Key {
 		name = t.Name
 	}
 	b := le.AppendUint64(make([]byte, 0, 128), key)
-	sum := sha256.Sum256(append(append(b, digest[:]...), name...))
+	sum := sha256.Sum256(append(append(b, digest.Hash()...), name...))
 	return Key{le.Uint64(sum[:]), le.Uint32(sum[8:])}
 }
 

@@ -68,3 +68,27 @@ func TestKnownIssueARegistrarWithALargeFolderServesWithin10sWhileAnotherIsDead(t
 	c.RunFor(10 * time.Second)
 	c.expect(0, 7, Won, ms)
 }
+
+// TestOneWitnessKeepsATimedIDFromWinningAgain has the same faults, but spares a node that has heard of the ID.
+func TestKnownIssueATimedIDOutlastsALossOfEveryTraceWithTheClocksSetBack(t *testing.T) {
+	known.Issue(t, "every node then sees just what it saw before the first attempt")
+	c := newClusterToday(t, 1, 3, 1)
+	r, born := c.timed(7), c.Now()
+	c.expectFor(0, r, Won)
+	c.nodes[0].Kill()
+	for i := range c.disks {
+		c.registrars[i].Kill()
+	}
+	late := c.joinAs("late")
+	c.setAllClocks(born - c.Now() - 30*time.Second)
+	for i := range c.disks {
+		c.disks[i] = new(fakeDisk)
+		c.start(i, false)
+	}
+	c.RunFor(time.Second)
+	c.giveIdentities(false)
+	c.RunFor(29 * time.Second)
+	if c.verdictFor(late, r) == Won {
+		t.Error("the key was won again")
+	}
+}

@@ -36,6 +36,7 @@ type link struct {
 	latest       lastVotes
 	earlier      lastVotes // that, as this connection was dialled
 	announcement uint64    // the first on this connection, or 0
+	high         highs
 	answers      answers
 	givenBack    []byte // of one batch, as in kindGiveBack, not yet sent
 	// clock follows the registrar's uptime against this host's clock.
@@ -86,6 +87,7 @@ func (l *link) send(b *batch) {
 		cl.key.put(at)
 		le.PutUint32(at[keyBytes:], cl.sender)
 		le.PutUint32(at[keyBytes+numberBytes:], uint32(cl.holder))
+		le.PutUint32(at[keyBytes+2*numberBytes:], uint32(cl.born))
 	}
 }
 
@@ -278,6 +280,7 @@ func (l *link) record(b *batch, f []byte) bool {
 		return false
 	}
 	l.standing = readStanding(f)
+	l.high.hear(l.standing.high, shown.Run)
 	l.hearUptime(l.standing.uptime)
 	for r := f[votesHeader:]; len(r) > 0; r = r[refusalBytes:] {
 		i := int(le.Uint32(r))
@@ -286,9 +289,15 @@ func (l *link) record(b *batch, f []byte) bool {
 		}
 		cl := &b.reservations[i]
 		cl.refused |= l.bit
-		cl.full = cl.full.with(l.bit, vote(r[4]) == full)
-		if vote(r[4]) == held {
+		switch vote(r[4]) {
+		case held:
 			cl.heldAt(l.bit, holder(le.Uint32(r[5:])))
+		case full:
+			cl.cause = max(cl.cause, NoRoom)
+		case used:
+			cl.cause = max(cl.cause, Used)
+		case untimely:
+			cl.cause = max(cl.cause, Untimely)
 		}
 	}
 	b.ticks[l.index] = l.standing.tick
@@ -303,6 +312,7 @@ func (l *link) record(b *batch, f []byte) bool {
 	if b.renews { // its memory doesn't matter. If its clock shows that the ID is still held, no other attempt can have won it
 		b.depths.note(l.bit, &standing{remembers: Keep, caughtUp: true})
 	}
+	l.weighBirths(b)
 	if !l.vouches(b, b.sentAfter, false) {
 		for i := range b.reservations {
 			l.weigh(b, &b.reservations[i])

@@ -78,13 +78,13 @@ func TestATableHasEveryKeyForAsLongAsItSays(t *testing.T) {
 				case isGranted:
 					ends[key] = set.now
 				}
-				if _, wasWon := ends[key]; !wasWon && set.has(key) {
+				if _, wasWon := ends[key]; !wasWon && set.recalls(key) {
 					t.Fatalf("key %v was only given back, and is recalled", key)
 				}
 			}
 		}
 		for key, end := range ends {
-			if time.Duration(set.now-end)*tickLength <= set.retains() && !set.has(key) {
+			if time.Duration(set.now-end)*tickLength <= set.retains() && !set.recalls(key) {
 				t.Fatalf("key %v was granted in tick %d, and the table is complete from %d", key, end, set.completeFrom)
 			}
 		}

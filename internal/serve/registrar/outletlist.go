@@ -13,7 +13,7 @@ const listHeader, listedBytes = 17, 8 + stateBytes
 // saveList gives the disk the list, if that may have changed. The earlier run's list stays until all of the disk has been read.
 func (a *archive) saveList() {
 	s := a.server
-	if !s.outlets.listChanged || a.older != nil {
+	if !s.outlets.listChanged || a.loading != nil {
 		return
 	}
 	s.outlets.listChanged = false

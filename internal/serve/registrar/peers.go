@@ -58,6 +58,7 @@ type peer struct {
 	probed             uint64        // the run that the latest new connection led to
 	accepted           uint64        // the run, or 0
 	unseated           time.Duration // when a run last stopped being accepted
+	high               highs
 }
 
 // presence is a registrar's answer to a call.
@@ -68,13 +69,16 @@ type presence struct {
 	accepts, caughtUp bool // it accepts the caller; as recovery.caughtUp
 	// identity is as tenure.shownAt, and yours is the latest that it knows at the caller's address.
 	identity, yours config.Identity
-	holds           bool   // that identity
-	disowns         bool   // the address by which it was called
-	replaced        string // posts
+	holds           bool // that identity
+	disowns         bool // the address by which it was called
+	uptime          time.Duration
+	// high is as in births, and yourHigh is the latest that it has heard of from another run at the caller's address.
+	high, yourHigh birth
+	replaced       string // posts
 }
 
 // presenceHeader is followed by the posts that the registrar knows to be replaced (8 bytes each).
-const presenceHeader, identityBytes = 28 + 2*identityBytes, 32
+const presenceHeader, identityBytes = 44 + 2*identityBytes, 32
 
 func appendIdentity(b []byte, i config.Identity) []byte {
 	return le.AppendUint64(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, i.ID), i.Since), i.Starts), i.Start)
@@ -195,7 +199,11 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 		own = 0
 	}
 	s, now, rival, accepts := ps.server, ps.server.env.Now(), longAgo, false
+	var yourHigh birth
 	if p := ps.at(addr); p != nil && run != s.run {
+		if p.high.run != run {
+			yourHigh = p.high.latest
+		}
 		rival, accepts = p.formerHeard, p.accepted == run
 		if p.last.run != run && !ps.isReplaced(addr, run) {
 			rival = p.rivalHeard()
@@ -205,6 +213,7 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b[:0], s.briefing.lineup.Founded), own), uint64(now-rival))
 	b = append(b, flag(accepts), flag(s.recovery.caughtUp() && s.briefing.briefed))
 	b = append(b, flag(s.tenure.held.Addr == n.you), flag(s.disowns(n.you)))
+	b = le.AppendUint32(le.AppendUint32(le.AppendUint64(b, uint64(now-s.started)), uint32(s.keys.births.high)), uint32(yourHigh))
 	b = appendIdentity(appendIdentity(b, s.tenure.shownAt(n.you)), s.tenure.known[addr])
 	for _, p := range ps.replaced {
 		b = le.AppendUint64(b, uint64(p))
@@ -280,6 +289,8 @@ func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 		p.meet(found.run)
 	}
 	p.last, p.heard, p.asked, p.down = found, asked, node.Never, false
+	p.high.hear(found.high, found.run)
+	s.keys.births.lack(found.yourHigh)
 	s.tenure.hear(found.identity)
 	s.tenure.hear(found.yours)
 	p.timer.Set(s.env.Now() + callEvery)
@@ -301,7 +312,8 @@ func (p *peer) read(kind byte, b []byte) (found presence, ok bool) {
 	found = presence{
 		cluster: le.Uint64(b), run: le.Uint64(b[8:]), sinceRival: readTime(b[16:]),
 		accepts: b[24] != 0, caughtUp: b[25] != 0, holds: b[26] != 0, disowns: b[27] != 0,
-		identity: readIdentity(b[28:], p.addr), yours: readIdentity(b[28+identityBytes:], p.self), replaced: string(b[presenceHeader:]),
+		uptime: readTime(b[28:]), high: birth(le.Uint32(b[36:])), yourHigh: birth(le.Uint32(b[40:])),
+		identity: readIdentity(b[44:], p.addr), yours: readIdentity(b[44+identityBytes:], p.self), replaced: string(b[presenceHeader:]),
 	}
 	claims := found.run != 0 && !found.disowns && found.cluster == p.server.briefing.lineup.Founded
 	return found, claims && !p.isReplaced(p.addr, found.run) && !p.isStray(found.run)

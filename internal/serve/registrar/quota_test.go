@@ -83,9 +83,9 @@ func TestRenewalsOfKeysThatAClientNeverWonCountAgainstItsShare(t *testing.T) {
 	c.maxKeys = 10_000
 	s := c.restart(0)
 	for key := range uint64(c.maxKeys) {
-		s.vote(Key{Hash: key}, byClient|shared|renewed, 1, nil, 0)
+		s.vote(Key{Hash: key}, byClient|shared|renewed, 0, 1, nil, 0)
 	}
-	if v, _ := s.vote(Key{Rest: 1}, 2, 2, nil, 0); v != granted {
+	if v, _ := s.vote(Key{Rest: 1}, 2, 0, 2, nil, 0); v != granted {
 		t.Errorf("another sender got vote %d", v)
 	}
 }

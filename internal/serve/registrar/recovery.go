@@ -54,6 +54,7 @@ func (r *recovery) caughtUp() bool {
 func (r *recovery) startAgain() {
 	r.stop()
 	r.restart, r.handover = nil, nil
+	r.server.keys.births.suspect(r.env.Now())
 	r.started, r.horizon, r.firstRun, r.copied = r.env.Now(), r.env.Now(), false, false
 }
 

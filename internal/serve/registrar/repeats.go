@@ -10,13 +10,13 @@ const (
 	waitCost, minRepeats = 0.25, 0.01
 )
 
-// Repeats follows the share of reservations that turn out to be duplicates, or find no room.
+// Repeats follows the share of reservations that turn out to be duplicates, or are refused for another reason that waiting would have shown.
 type Repeats struct{ share float64 }
 
 // Note takes one verdict.
 func (r *Repeats) Note(v Verdict) {
 	r.share -= repeatsGain * r.share
-	if v == Duplicate || v == NoRoom {
+	if v != Won && v != Unknown {
 		r.share += repeatsGain
 	}
 }

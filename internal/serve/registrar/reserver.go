@@ -20,9 +20,20 @@ const (
 	Duplicate                // another attempt has won the key, or is left to win it
 	Unknown                  // too few registrars answered in time; the query must not be accepted
 	NoRoom                   // like Unknown, but because its sender has had its share of the registrars' room
+	Used                     // like Unknown, but because an old key has its fingerprint. It is almost surely a repeat
+	Untimely                 // like Unknown, but because of the time that its ID carries
+	verdicts
 )
 
-func (v Verdict) String() string { return [...]string{"won", "duplicate", "unknown", "no room"}[v] }
+func (v Verdict) String() string {
+	return [verdicts]string{"won", "duplicate", "unknown", "no room", "used", "untimely"}[v]
+}
+
+// What a caller is told of a verdict.
+const (
+	CauseUsed     = "its ID seems to have been used over a minute ago, so another attempt may have had its response"
+	CauseUntimely = "the time in its ID is over 60 s ago, over 3 s ahead, or from before what the registrars remember. Make each ID as it is first sent, by a clock that is right"
+)
 
 // MaxRegistrars is the most registrars that a Reserver talks to. Any more count as unreachable.
 const MaxRegistrars = 16
@@ -53,6 +64,7 @@ func (v voters) with(one voters, in bool) voters { return v&^one | one*voters(fl
 type Request struct {
 	Key     Key
 	Attempt uint32 // it must differ from other attempts'
+	Born    uint32 // as wire.Digest.Born
 	// Sender says whose share of the room the key takes: its tenant's config.Tenant.Sender, or without tenants any number for its caller.
 	Sender uint32
 	// SentAfter is the earliest that the query may have been sent. Only the registrars count that remember a Window before then.
@@ -66,9 +78,13 @@ type Request struct {
 }
 
 func (c *Reserver) reservationOf(r *Request) reservation {
-	return reservation{
-		key: r.Key, holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter, sender: r.Sender, stock: r.Stock, outlet: c.outletOf(r),
+	cl := reservation{
+		key: r.Key, born: birth(r.Born), holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter, sender: r.Sender, stock: r.Stock,
 	}
+	if cl.born == 0 { // the floor covers a timed ID's answer, however long that waits
+		cl.outlet = c.outletOf(r)
+	}
+	return cl
 }
 
 // reservation is a Request or a renewal, from when it is asked for until its verdict.
@@ -85,6 +101,7 @@ type reservation struct {
 	outlet      uint64        // as outletOf
 	holder      holder
 	sender      uint32
+	born        birth // 0 in a renewal
 	stock       bool
 	answered    bool // it renews the key of an answer that is on its way to a stock client
 	tally
@@ -96,9 +113,10 @@ type tally struct {
 	held      voters // where an earlier reservation has it
 	rivalled  voters // where that is rival's
 	refused   voters // where it wasn't granted, for any reason
-	full      voters // where it wasn't for want of room
 	forgetful voters // that may have forgotten an attempt sent within Window of this one
 	byRoster  voters // that would be so, but for their last run's roster
+	// cause is the verdict that stands in for Unknown, if some refusal has a better reason.
+	cause Verdict
 	// ended says that it has had its verdict, or has been asked again in a later batch.
 	ended bool
 	lost  bool // it didn't win, so its grants go back
@@ -121,6 +139,7 @@ type batch struct {
 	lost        int
 	sent, stamp time.Duration // on the node's clock, and as node.Sleep stamps that
 	renews      bool          // it has only renewals
+	hasTimed    bool          // some reservation has a birth
 	soonest     time.Duration // no open reservation's time is up before this
 	// awaited has the registrars that still owe their votes.
 	awaited      voters
@@ -138,6 +157,7 @@ type batch struct {
 
 func (b *batch) add(cl reservation) {
 	b.open++
+	b.hasTimed = b.hasTimed || cl.born != 0
 	b.soonest, b.sentAfter = min(b.soonest, cl.by), min(b.sentAfter, cl.sentAfter)
 	b.reservations = append(b.reservations, cl)
 }

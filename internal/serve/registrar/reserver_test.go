@@ -41,8 +41,10 @@ type cluster struct {
 	servers      []*Server
 	replacements []*Server // of the first ones; see replaceBehindAPartition
 	maxKeys      int
-	names        map[[2]string]string // see point
-	disks        []*fakeDisk          // nil for a registrar that has none
+	names        map[[2]string]string     // see point
+	epoch        time.Duration            // the true wall clock as it began
+	clocks       map[string]time.Duration // see setClocks
+	disks        []*fakeDisk              // nil for a registrar that has none
 }
 
 func newCluster(t failer, seed uint64, registrars, reservers int) *cluster {
@@ -50,9 +52,14 @@ func newCluster(t failer, seed uint64, registrars, reservers int) *cluster {
 }
 
 func newClusterOn(t failer, seed uint64, disks []*fakeDisk, reservers int) *cluster {
+	return newClusterAt(t, seed, disks, reservers, 0)
+}
+
+func newClusterAt(t failer, seed uint64, disks []*fakeDisk, reservers int, epoch time.Duration) *cluster {
 	registrars := len(disks)
 	c := &cluster{World: virtual.NewWorld(seed), t: t, registrars: make([]*virtual.Node, registrars), disks: disks}
 	c.servers, c.names = make([]*Server, registrars), map[[2]string]string{}
+	c.epoch, c.clocks = epoch, map[string]time.Duration{}
 	for i := range registrars {
 		c.addrs = append(c.addrs, fmt.Sprint("registrar-", i))
 		c.start(i, true)

@@ -12,8 +12,8 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,13 +21,15 @@ import (
 	"time"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
+	"larkspur/internal/serve/registrar/oldkeys"
 )
 
 // credentialsEnv names the credentials' folder, and makes the test binary run as a registrar. With restartEnv it
-// is one that has restarted, at that address.
-const credentialsEnv, restartEnv = "REGISTRAR_BENCH_CREDENTIALS", "REGISTRAR_BENCH_RESTART"
+// is one that has restarted, at that address. With fullEnv it has a disk, and unless it has restarted, the old keys of so many IDs a second.
+const credentialsEnv, restartEnv, fullEnv = "REGISTRAR_BENCH_CREDENTIALS", "REGISTRAR_BENCH_RESTART", "REGISTRAR_BENCH_FULL"
 
 func TestMain(m *testing.M) {
 	if dir := os.Getenv(credentialsEnv); dir != "" {
@@ -48,6 +50,7 @@ func BenchmarkRealSockets(b *testing.B) {
 		{perSecond: 3_000_000, dispatchers: 160},
 	} {
 		for _, name := range []string{"steady", "mixed", "overload", "restart"} {
+			size.warmUp = warmUp
 			size.mixed, size.hurried, size.restarts = name == "mixed", name == "overload", name == "restart"
 			b.Run(fmt.Sprintf("%d/%s", size.perSecond, name), func(b *testing.B) {
 				for b.Loop() {
@@ -58,10 +61,21 @@ func BenchmarkRealSockets(b *testing.B) {
 	}
 }
 
+// BenchmarkFullCopy replaces one of three registrars that have 30 minutes of IDs by an empty one, under their load. It takes about 20 minutes,
+// 17 GB, and 10 GB of disk.
+func BenchmarkFullCopy(b *testing.B) {
+	o := offer{perSecond: 300_000, dispatchers: 16, restarts: true, warmUp: 10 * time.Second}
+	b.Setenv(fullEnv, strconv.Itoa(o.perSecond))
+	for b.Loop() {
+		o.play(b)
+	}
+}
+
 type offer struct {
 	perSecond, dispatchers int
 	mixed                  bool // half of the IDs come through gateways
 	hurried, restarts      bool
+	warmUp                 time.Duration
 }
 
 const (
@@ -79,7 +93,10 @@ func (o offer) play(b *testing.B) {
 	for range 3 {
 		p := startProcess(b, dir, "")
 		defer p.stop()
-		registrars, addrs = append(registrars, p), append(addrs, p.usage().Addr)
+		registrars = append(registrars, p)
+	}
+	for _, p := range registrars {
+		addrs = append(addrs, p.usage().Addr)
 	}
 	ctx, cancel := context.WithCancel(b.Context())
 	var running sync.WaitGroup
@@ -88,7 +105,7 @@ func (o offer) play(b *testing.B) {
 		senders[i] = o.newSender(dir, addrs)
 		running.Go(func() { must(0, senders[i].loop.Run(ctx)) })
 	}
-	time.Sleep(warmUp)
+	time.Sleep(o.warmUp)
 	before := registrars[0].usage()
 	began := time.Now()
 	if o.restarts {
@@ -98,6 +115,9 @@ func (o offer) play(b *testing.B) {
 			time.Sleep(heartbeatEvery)
 		}
 		b.ReportMetric(time.Since(began).Seconds(), "s-to-vote")
+		copier := registrars[2].usage()
+		b.ReportMetric(copier.CPU.Seconds(), "copier-cpu-s")
+		b.ReportMetric(float64(copier.PeakKB)/1e3, "copier-MB")
 	}
 	time.Sleep(measureFor - time.Since(began))
 	after := registrars[0].usage()
@@ -133,7 +153,7 @@ type sender struct {
 
 func (o offer) newSender(dir string, addrs []string) *sender {
 	s := &sender{loop: newLoop(dir, node.Dispatcher)}
-	s.from = s.loop.Now() + warmUp
+	s.from = s.loop.Now() + o.warmUp
 	for range o.dispatchers / senderLoops {
 		dispatcher, gateway := NewReserver(s.loop, addrs, s.count), NewReserver(s.loop, addrs, s.count)
 		if perSecond := float64(o.perSecond) / float64(o.dispatchers); o.mixed {
@@ -191,10 +211,18 @@ type usage struct {
 
 // serveBenchmark runs a registrar as its command does, and answers each line of its input with its usage.
 func serveBenchmark(dir string) {
-	runtime.GOMAXPROCS(1)
-	debug.SetGCPercent(10)
 	loop := newLoop(dir, node.Registrar)
-	s := must(New(loop, Options{MaxKeys: MaxKeys, LoadLasts: 2 * warmUp, Listen: cmp.Or(os.Getenv(restartEnv), "127.0.0.1:0"), Fresh: os.Getenv(restartEnv) == ""}))
+	o := Options{MaxKeys: MaxKeys, LoadLasts: 2 * warmUp, Listen: cmp.Or(os.Getenv(restartEnv), "127.0.0.1:0"), Fresh: os.Getenv(restartEnv) == ""}
+	perSecond, _ := strconv.Atoi(os.Getenv(fullEnv))
+	if perSecond > 0 {
+		o.MaxKeys, o.LoadLasts, o.Disk = KeysFor(1.05*float64(perSecond)), 0, writeOnlyDisk{new(fakeDisk), must(os.CreateTemp(dir, "keys"))}
+	}
+	memory.KeepHeapWarm(loop.Done(), min(int64(o.MaxKeys)*BytesPerKey, 8<<30))
+	s := must(New(loop, o))
+	if o.Fresh {
+		s.keys.fillAlike(perSecond)
+	}
+	runtime.GOMAXPROCS(sweepers)
 	must(0, syscall.SetNonblock(syscall.Stdin, true))
 	go func() {
 		defer loop.Stop()
@@ -208,6 +236,28 @@ func serveBenchmark(dir string) {
 		}
 	}()
 	must(0, loop.Run(context.Background()))
+}
+
+type writeOnlyDisk struct {
+	*fakeDisk
+	file *os.File
+}
+
+func (d writeOnlyDisk) Append(block []byte) { must(d.file.Write(block)) }
+
+// fillAlike is fillOld, with the same keys in every table.
+func (t *table) fillAlike(perSecond int) {
+	const keysAtOnce = 1 << 20
+	keys, random := perSecond*int((Keep-exactFor).Seconds()), rand.New(rand.NewPCG(1, 1))
+	loader := t.old.NewLoader(keys, t.capacity())
+	batches := []*oldkeys.Batch{loader.NewBatch()}
+	for i := range keys {
+		batches[0].Add(oldkeys.Print{Hash: random.Uint64()}, exactTicks+random.IntN(keepTicks-exactTicks), t.now)
+		if i%keysAtOnce == 0 || i == keys-1 {
+			loader.Take(batches, t.now, runtime.GOMAXPROCS(0))
+		}
+	}
+	t.takeLoaded(loader)
 }
 
 // peakKB is this process's most memory. Getrusage would count its parent's, from before the exec.

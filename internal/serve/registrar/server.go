@@ -14,8 +14,6 @@ const (
 	DefaultMaxKeys = 1 << 30
 	// MaxKeys is the most that Options.MaxKeys may be. It has room for 2,000,000 IDs a second.
 	MaxKeys = 1 << 32
-	// BytesPerKey is about the most memory that a process takes for each key, as its table grows.
-	BytesPerKey = 40
 )
 
 const (
@@ -110,7 +108,8 @@ func New(env node.Env, o Options) (*Server, error) {
 	s.refilled = s.started
 	maxKeys := cmp.Or(o.MaxKeys, DefaultMaxKeys)
 	s.keys = newTable(maxKeys, env.Rand())
-	s.quota = newQuota(RoomOf(maxKeys)*max(1, Keep.Seconds()/cmp.Or(o.LoadLasts, Keep).Seconds()), maxKeys)
+	s.keys.births.suspect(s.started)
+	s.quota = newQuota(roomWhile(maxKeys, cmp.Or(o.LoadLasts, Keep)), maxKeys)
 	s.recovery = recovery{server: s, env: env, started: s.started, horizon: s.started}
 	s.briefing, s.run = briefing{briefed: o.Fresh, heard: map[string]uint64{}}, env.Rand().Uint64()
 	s.peers, s.card = peers{server: s}, &card{Run: s.run}
@@ -177,6 +176,7 @@ func (s *Server) review() {
 	s.reviewTenure()
 	s.reviewReach(now)
 	s.outlets.review(now)
+	s.reviewFloor(now)
 	s.archive.silence += heartbeatEvery
 	if s.awaitsIdentity() {
 		s.warn(now, "this registrar "+whyNoTenure)
@@ -210,6 +210,7 @@ func (s *Server) advance() time.Duration {
 	if tick := uint32((now - s.started) / tickLength); tick != s.keys.now {
 		s.keys.advance(tick)
 	}
+	s.keys.births.guess = latestTaken(s.env.WallClock(), now-s.keys.births.unknown.until)
 	if now-s.refilled >= refillEvery {
 		s.quota.refill(now - s.refilled)
 		s.refilled = now
@@ -251,6 +252,7 @@ func (s *Server) unused() {
 // beFirstRun stops allowing for earlier runs.
 func (s *Server) beFirstRun() {
 	s.recovery.horizon, s.recovery.firstRun = s.started-LongestMemory, true
+	s.keys.births.unknown = noUnknown
 	s.roster.introduced = s.roster.joined
 }
 

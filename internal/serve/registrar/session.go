@@ -29,10 +29,11 @@ type session struct {
 	you, from string
 	run       uint64
 	copies    bool // it has asked for keys
-	// copyBegan is when it asked for the first keys, and trails is what it has yet to be sent of those.
-	copyBegan time.Duration
-	trails    trailCopy
-	pulse     pulse // of a reserver
+	// copyUntil is the time up to which it needs the outlets' trails, and trails is what it has yet to be sent of those.
+	copyUntil    time.Duration
+	trails       trailCopy
+	hasBegunCopy bool
+	pulse        pulse // of a reserver
 }
 
 func (*session) Opened(node.Conn) {}
@@ -86,6 +87,9 @@ func (n *session) greet(body []byte) {
 		return
 	}
 	n.you, n.run = h.You, h.Run
+	if h.HighRun != n.server.run {
+		n.server.keys.births.lack(h.High)
+	}
 	if n.conn.Peer().Role == node.Registrar {
 		n.from = h.From
 		if s := n.server; s.briefing.addr == "" || h.Lineup.Founded == s.briefing.lineup.Founded {
@@ -147,12 +151,17 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 	s.takeReport(n, r, now)
 	n.hearGateway(now-waited, now)
 	refusals, span := s.scratch[:0], spanReader{outlets: &s.outlets, spans: spans}
+	latest := birthAt(s.env.WallClock() + maxLead)
 	s.keys.each(reservations, reservationBytes, func(i int, key Key, rest []byte) {
 		span.advance()
 		v, rival, sender := passed, holder(0), le.Uint32(rest)
-		// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
-		if waited <= Patience {
-			v, rival = s.vote(key, holder(le.Uint32(rest[numberBytes:])), sender, span.outlet, now)
+		switch born := birth(le.Uint32(rest[2*numberBytes:])); {
+		case waited > Patience:
+			// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
+		case born > latest:
+			v = untimely
+		default:
+			v, rival = s.vote(key, holder(le.Uint32(rest[numberBytes:])), born, sender, span.outlet, now)
 		}
 		if v != granted {
 			refusals = le.AppendUint32(append(le.AppendUint32(refusals, uint32(i)), byte(v)), uint32(rival))
@@ -167,9 +176,9 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 	own := standing{
 		uptime: now - s.started, remembers: s.recovery.remembers(), tick: s.keys.now, excess: uint16(s.strain.excess * wholeShare),
 		stranded: s.recovery.stranded(), ready: s.Voting(), briefed: s.counts() && s.mayVote(), survey: s.overall, oldest: s.oldest(now),
-		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(), seemsDeep: s.archive.older == nil && s.hasKeysFor() >= Keep,
-		blank: s.isBlank(),
-		seat:  s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
+		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(), seemsDeep: s.archive.loading == nil && s.hasKeysFor() >= Keep,
+		blank: s.isBlank(), high: s.keys.births.high, sinceUnknown: now - s.keys.births.unknown.until,
+		seat: s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
 		sinceLastRun: n.member.sinceLastRun(now), sinceNewcomer: now - s.roster.lastNewcomer, wallClock: s.env.WallClock(),
 	}
 	own.put(b)
@@ -178,8 +187,8 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 
 // vote grants one key, or else returns the attempt that has it. A renewal's key was admitted when it was won, though
 // a client's word for that isn't taken.
-func (s *Server) vote(key Key, h holder, sender uint32, to *outlet, now time.Duration) (v vote, rival holder) {
-	v, rival = s.keys.grant(key, h, func() bool {
+func (s *Server) vote(key Key, h holder, born birth, sender uint32, to *outlet, now time.Duration) (v vote, rival holder) {
+	v, rival = s.keys.grant(key, h, born, func() bool {
 		return h&(renewed|byClient) == renewed || (s.outlets.admits(to, sender) && s.quota.take(sender))
 	})
 	if v == full {

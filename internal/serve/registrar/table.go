@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node/prefetch"
+	"larkspur/internal/serve/registrar/oldkeys"
 )
 
 const (
@@ -14,17 +15,20 @@ const (
 	tickLength  = 250 * time.Millisecond
 	keepTicks   = int(Keep / tickLength)
 	memoryTicks = int(LongestMemory / tickLength)
+	// exactFor is the least time for which a key stays exact after its last grant. It outlasts every query's deadline. See sweep.go.
+	exactFor   = 65 * time.Second
+	exactTicks = int(exactFor / tickLength)
 
-	// A shard has room for from smallShard to largeShard keys, as near as can be to a table of usualShards.
-	smallShard, largeShard, usualShards = 1 << 12, 1 << 15, 1 << 12
+	// A shard has room for from smallShard to about largeShard keys, as near as can be to a table of usualShards.
+	smallShard, largeShard, usualShards = 1 << 12, 1 << 18, 1 << 12
 	// A shard is swept when it is fullLoad full. It keeps its size if that leaves it from leastLoad to mostLoad full.
 	leastLoad, mostLoad, fullLoad = 0.5, 0.62, 0.8
-	// fullSweepTicks spaces the sweeps of a shard that is at its limit.
+	// fullSweepTicks spaces the sweeps of a shard that is at its limit, once they free next to nothing.
 	fullSweepTicks = 8
 	// Every shard is swept once in roundTicks at least, so that an idle table shrinks too.
 	roundTicks = 4096
-	// A table keeps keys that are older than Keep only up to idleKeys in all, which take about 200 MB.
-	idleKeys = 6 << 20
+	// Keys that are older than exactFor stay exact only up to idleKeys in all, which take about 200 MB, and up to an idleDivisor of the table.
+	idleKeys, idleDivisor = 6 << 20, 8
 	// warmKeys are fetched at a time. More would push the first out of the cache.
 	warmKeys = 64
 )
@@ -36,12 +40,21 @@ const (
 // rest. So memory follows the load, and no step is long. Every registrar sees the same keys, and what stalled one would stall all.
 type table struct {
 	random     *rand.Rand
-	multiplier uint64 // random: clients choose their IDs, and could otherwise choose one shard
-	shards     []shard
-	limit      int     // of each shard's keys
-	idleLimit  int     // each shard's part of idleKeys
-	now        uint32  // the tick
-	entries    []entry // scratch space
+	multiplier uint64  // random: clients choose their IDs, and could otherwise choose one shard
+	shards     []shard // a power of two
+	old        *oldkeys.Set
+	births     births
+	limit      int    // each shard's part of the capacity
+	idleLimit  int    // each shard's part of idleKeys
+	now        uint32 // the tick
+	// due has the shards that wait for the sweepers.
+	due      []*shard
+	sweepers []*table
+	// These are scratch space.
+	entries []entry
+	ages    []int
+	hashes  [warmKeys]uint64
+	guesses [warmKeys]int
 	// No key whose last grant was in the tick completeFrom, or later, has been dropped for want of room.
 	completeFrom int64
 	// changes has what the disk has yet to be given, in order, if the table notesChanges.
@@ -53,44 +66,60 @@ type table struct {
 type shard struct {
 	slots      []entry
 	used, room int // slots, and how many may be before a sweep
+	left       int // were used after its last sweep
 	// swept is the tick of its last sweep.
 	swept   uint32
+	index   uint16
+	isDue   bool
 	anchors int // of its keys
+	old     int // keys that it has in the old set
 }
 
 // entry is a key. Its fields are bytes, so that it takes 18 and has no padding.
 type entry struct {
 	key [keyBytes]byte
 	by  [numberBytes]byte // its holder
-	// granted is the tick of its last grant, with the bit inUse. It wraps after 136 minutes, by when a sweep has dropped the key.
+	// granted is the tick of its last grant: 15 bits of it under the bit inUse, or for a timed key 14 under the bit timedKey. It wraps after
+	// 136 or 68 minutes, by when a sweep has dropped the key.
 	granted uint16
 }
 
 const inUse = 1 << 15
 
-func newEntry(key Key, h holder, tick uint32) (e entry) {
+func newEntry(key Key, h holder, k kind, tick uint32) (e entry) {
 	key.put(e.key[:])
 	le.PutUint32(e.by[:], uint32(h))
 	e.granted = uint16(tick) | inUse
+	if k == timedKey {
+		e.granted = uint16(tick)&^inUse | uint16(timedKey)
+	}
 	return e
 }
 
 func (e *entry) holder() holder { return holder(le.Uint32(e.by[:])) }
 
+func (e *entry) kind() kind { return kind(^e.granted>>1) & timedKey }
+
 func newTable(maxKeys int, random *rand.Rand) *table {
-	shards := max(min(maxKeys/smallShard, usualShards), maxKeys/largeShard, 1)
+	wanted := min(max(min(maxKeys/smallShard, usualShards), maxKeys/largeShard, 1), oldkeys.Parts)
+	shards, multiplier := 1<<(bits.Len(uint(wanted))-1), random.Uint64()|1
 	limit := maxKeys / shards
-	return &table{
-		random: random, multiplier: random.Uint64() | 1, shards: make([]shard, shards),
-		limit: limit, idleLimit: min(limit/4, idleKeys/shards), completeFrom: -int64(memoryTicks),
+	t := &table{
+		random: random, multiplier: multiplier, shards: make([]shard, shards), old: oldkeys.New(multiplier), births: births{unknown: noUnknown},
+		limit: limit, idleLimit: min(limit/idleDivisor, idleKeys/shards), completeFrom: -int64(memoryTicks),
 	}
+	for i := range t.shards {
+		t.shards[i].index = uint16(i)
+	}
+	return t
 }
 
 // advance starts a later tick, and sweeps the shards whose turn it is.
 func (t *table) advance(tick uint32) {
+	t.births.advance(t.now, tick)
 	t.now = tick
 	for i := int(tick % roundTicks); i < len(t.shards); i += roundTicks {
-		if s := &t.shards[i]; s.used > 0 && tick-s.swept >= roundTicks/2 {
+		if s := &t.shards[i]; s.used+s.old > 0 && tick-s.swept >= roundTicks/2 {
 			t.sweep(s)
 		}
 	}
@@ -103,10 +132,10 @@ func (t *table) retains() time.Duration {
 
 // home returns a key's shard, and the slot at which the search for it starts.
 func (t *table) home(hash uint64) (*shard, int) {
-	high, low := bits.Mul64(hash, t.multiplier)
-	index, rest := bits.Mul64(high^low, uint64(len(t.shards)))
+	high, place := bits.Mul64(hash, t.multiplier)
+	index, rest := bits.Mul64(place, uint64(len(t.shards))) // as the old set chooses its parts
 	s := &t.shards[index]
-	slot, _ := bits.Mul64(rest, uint64(len(s.slots)))
+	slot, _ := bits.Mul64(rest^high, uint64(len(s.slots)))
 	return s, int(slot)
 }
 
@@ -115,6 +144,7 @@ func (t *table) each(records []byte, stride int, visit func(i int, key Key, rest
 	for i := range len(records) / stride {
 		rest := records[i*stride:]
 		if i%warmKeys == 0 {
+			t.sweepDue()
 			t.warm(rest[:min(len(rest), warmKeys*stride)], stride)
 		}
 		visit(i, readKey(rest), rest[keyBytes:stride])
@@ -123,15 +153,28 @@ func (t *table) each(records []byte, stride int, visit func(i int, key Key, rest
 
 // warm fetches the slots of many keys, so that their cache misses overlap.
 func (t *table) warm(records []byte, stride int) {
-	const usualSearch = 8 // slots
-	for ; len(records) >= stride; records = records[stride:] {
-		s, i := t.home(le.Uint64(records))
-		prefetch.Slice(s.slots[i:min(i+usualSearch, len(s.slots))])
+	hashes := t.hashes[:len(records)/stride]
+	for i := range hashes {
+		hashes[i] = le.Uint64(records[i*stride:])
+		index, _ := bits.Mul64(hashes[i]*t.multiplier, uint64(len(t.shards)))
+		prefetch.Value(&t.shards[index])
 	}
+	for _, hash := range hashes {
+		t.warmSlot(hash)
+	}
+	t.old.Warm(hashes, t.guesses[:])
+}
+
+func (t *table) warmSlot(hash uint64) {
+	const usualSearch = 10 // slots
+	s, i := t.home(hash)
+	prefetch.Slice(s.slots[i:min(i+usualSearch, len(s.slots))])
 }
 
 // age returns how many ticks ago a key was last granted.
-func (t *table) age(e *entry) int { return int((uint16(t.now) - e.granted) &^ inUse) }
+func (t *table) age(e *entry) int {
+	return int((uint16(t.now) - e.granted) &^ (inUse | uint16(e.kind())))
+}
 
 // find returns the key's slot. If it isn't found, that is a slot which it may take, or -1 if the shard has no room.
 func (t *table) find(key Key) (s *shard, slot int, found bool) {
@@ -150,7 +193,7 @@ func (t *table) find(key Key) (s *shard, slot int, found bool) {
 // place is find, but makes room if it can.
 func (t *table) place(key Key) (s *shard, slot int, found bool) {
 	s, slot, found = t.find(key)
-	if slot < 0 && (s.room < t.limit || t.now-s.swept >= fullSweepTicks) {
+	if slot < 0 && (s.room < t.exactLimit(s) || s.used-s.left > s.left/32 || t.now-s.swept >= fullSweepTicks) {
 		t.sweep(s)
 		return t.find(key)
 	}
@@ -158,26 +201,40 @@ func (t *table) place(key Key) (s *shard, slot int, found bool) {
 }
 
 // grant gives the key to a holder, unless another attempt has it, which it then returns. A new key is granted only if admit agrees.
-// A grant that is made again needs no room, so a full table renews as well as any.
-func (t *table) grant(key Key, h holder, admit func() bool) (v vote, rival holder) {
+// A grant that is made again needs no room, so a full table renews as well as any. A renewal's sender has won, so whatever
+// the old set or the floor may stand for is its own.
+func (t *table) grant(key Key, h holder, born birth, admit func() bool) (v vote, rival holder) {
 	s, slot, found := t.place(key)
-	if !found {
-		if slot < 0 || !admit() {
-			return full, 0
+	var old holder
+	if found {
+		old = s.slots[slot].holder()
+		if !old.admits(h) {
+			return held, old & (attemptMask | bare)
 		}
-		s.put(slot, newEntry(key, h, t.now))
-		t.note(key, h, 0)
-		return granted, 0
 	}
-	old := s.slots[slot].holder()
-	if !old.admits(h) {
-		return held, old & (attemptMask | bare)
+	// A grant that has yet to be renewed may be a loser's, from before the winner's key was loaded or copied.
+	switch isWinners := (h|old)&renewed != 0; {
+	case !isWinners && t.isOld(s, key):
+		return used, 0
+	case !isWinners && born != 0 && born <= t.births.floor():
+		return untimely, 0
+	case !found && (slot < 0 || !admit()):
+		return full, 0
 	}
-	if old&bare == 0 || old.isAnchored() {
-		h = old | h&(byClient|renewed)
+	k := plainKey
+	if born != 0 || (found && h&renewed != 0) {
+		k = timedKey
+		t.births.note(born, 0, t.now)
 	}
-	s.slots[slot] = newEntry(key, h|shared, t.now)
-	t.note(key, h|shared, 0)
+	if found {
+		if old&bare == 0 || old.isAnchored() {
+			h = old | h&(byClient|renewed)
+		}
+		h, k = h|shared, k&s.slots[slot].kind() // it stays timed only if both are
+	}
+	s.put(slot, newEntry(key, h, k, t.now))
+	t.note(key, h, k.at(0))
+	t.noteFilling(s)
 	return granted, 0
 }
 
@@ -188,30 +245,30 @@ func (t *table) giveBack(key Key, tick uint32) bool {
 	if !found || t.now-tick != uint32(t.age(&s.slots[slot])) || s.slots[slot].holder()&shared != 0 {
 		return false
 	}
-	s.slots[slot] = newEntry(key, givenBack, tick)
+	s.slots[slot] = newEntry(key, givenBack, plainKey, tick)
 	t.note(key, givenBack, 0)
 	return true
 }
 
-func (t *table) note(key Key, h holder, age int) {
+func (t *table) note(key Key, h holder, l label) {
 	if t.notesChanges {
-		b := le.AppendUint32(le.AppendUint64(t.changes, key.Hash), key.Rest)
-		t.changes = le.AppendUint16(le.AppendUint32(b, uint32(h)), uint16(age))
+		t.changes = appendChange(t.changes, key, h, l)
 	}
 }
 
 // adopt takes a key of that age from another registrar, and reports whether there was room.
-func (t *table) adopt(key Key, age int) bool {
-	fit, isNews := t.merge(key, bare|shared, age)
+func (t *table) adopt(key Key, k kind, age int) bool {
+	fit, isNews := t.merge(key, bare|shared, k, age)
 	if isNews {
-		t.note(key, bare|shared, age)
+		t.note(key, bare|shared, k.at(age))
 	}
 	return fit
 }
 
 // merge takes a key that was granted earlier. Another's grant that it meets becomes bare, since that may be a loser's, who would give
 // it back. One that has been renewed is the winner's, and stays. It is news unless the table had it at about that age, or younger.
-func (t *table) merge(key Key, h holder, age int) (fit, isNews bool) {
+// If a plain key and a timed one meet, the plain one stays.
+func (t *table) merge(key Key, h holder, k kind, age int) (fit, isNews bool) {
 	s, slot, found := t.place(key)
 	if slot < 0 {
 		return false, false
@@ -221,14 +278,15 @@ func (t *table) merge(key Key, h holder, age int) (fit, isNews bool) {
 	}
 	isNews = !found
 	if e := &s.slots[slot]; found {
-		isNews, age = age < t.age(e)-settledTicks, min(age, t.age(e))
+		k &= e.kind()
+		isNews, age = age < t.age(e)-settledTicks || k != e.kind(), min(age, t.age(e))
 		if met := e.holder(); met&renewed != 0 || (met^h)&(attemptMask|bare) == 0 {
 			h = met | shared
 		} else {
 			h = bare | shared
 		}
 	}
-	s.put(slot, newEntry(key, h, t.now-uint32(age)))
+	s.put(slot, newEntry(key, h, k, t.now-uint32(age)))
 	return true, isNews
 }
 
@@ -242,45 +300,6 @@ func (t *table) within(s *shard, ticks int) []entry {
 		n += int(flag(e.granted != 0) & flag(t.age(e) <= ticks) & flag(e.holder() != givenBack))
 	}
 	return entries[:n]
-}
-
-// kept returns the keys that outlast a sweep: all within Keep, and the latest of the older ones as far as there is room.
-func (t *table) kept(s *shard) []entry {
-	if needed := t.within(s, keepTicks); len(needed) == s.used {
-		return needed
-	} else if len(needed) >= t.idleLimit {
-		t.completeFrom = int64(t.now) - int64(keepTicks)
-		return needed
-	}
-	all := t.within(s, memoryTicks)
-	if len(all) <= t.idleLimit {
-		return all
-	}
-	slices.SortFunc(all, func(a, b entry) int { return t.age(&a) - t.age(&b) })
-	t.completeFrom = max(t.completeFrom, int64(t.now)-int64(t.age(&all[t.idleLimit]))+1)
-	return all[:t.idleLimit]
-}
-
-// sweep drops a shard's old keys. A new size is drawn at random, or all shards would fill and be swept at once.
-func (t *table) sweep(s *shard) {
-	const spareSlots = 8
-	t.refreshAnchors(s)
-	entries := t.kept(s)
-	if load := float64(len(entries)) / float64(len(s.slots)-spareSlots); load >= leastLoad && load <= mostLoad {
-		clear(s.slots)
-	} else {
-		load = leastLoad + t.random.Float64()*(mostLoad-leastLoad)
-		s.slots = slices.Grow([]entry(nil), int(float64(len(entries))/load)+spareSlots)
-		s.slots = s.slots[:cap(s.slots)] // the allocator rounds sizes up
-	}
-	s.used, s.room, s.swept = len(entries), min(int(fullLoad*float64(len(s.slots))), t.limit), t.now
-	for k := range entries {
-		_, i := t.home(le.Uint64(entries[k].key[:]))
-		for s.slots[i].granted != 0 {
-			i = s.after(i)
-		}
-		s.slots[i] = entries[k]
-	}
 }
 
 func (s *shard) after(slot int) int {

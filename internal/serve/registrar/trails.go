@@ -11,10 +11,10 @@ import (
 
 // The outlets' trails (outlets.go) must outlast this registrar's process, so they go to its disk, and to each registrar that copies it.
 //
-// On the disk they are marks among the table's changes. A mark has the age markAge, which no key reaches, so a reader that knows nothing of
-// marks skips them. In place of a holder it has its kind, and in place of a key an outlet's ID and a number.
+// On the disk they are marks among the table's changes. A mark has the label markLabel, which no key has.
+// In place of a holder it has its kind, and in place of a key an outlet's ID and a number.
 
-const markAge = 1<<16 - 1
+const markLabel = 1<<16 - 1
 
 // The kinds of marks.
 const (
@@ -26,6 +26,8 @@ const (
 	markState
 	// markData has 12 bytes in place of a key.
 	markData
+	// markBlock has the length of a block's proof in place of an ID, and its high. See blocks.go.
+	markBlock
 )
 
 const (
@@ -48,7 +50,7 @@ func readOutletState(b []byte) outletState {
 func (ol *outlets) noteGrants(o *outlet, from int) {
 	t := ol.server.keys
 	if changes := (len(t.changes) - from) / changeBytes; changes > 0 {
-		t.note(Key{o.id, uint32(changes)}, markGrants, markAge)
+		t.note(Key{o.id, uint32(changes)}, markGrants, markLabel)
 	}
 }
 
@@ -56,7 +58,7 @@ func (ol *outlets) noteGrants(o *outlet, from int) {
 func (ol *outlets) noteSettled(o *outlet) {
 	env := ol.server.env
 	until := env.WallClock() - max(env.Now()-o.settled, 0)
-	ol.server.keys.note(Key{o.id, uint32(until.Milliseconds())}, markSettled, markAge)
+	ol.server.keys.note(Key{o.id, uint32(until.Milliseconds())}, markSettled, markLabel)
 }
 
 func (ol *outlets) noteIfDue(o *outlet, now time.Duration) {
@@ -71,9 +73,9 @@ func (ol *outlets) note(o *outlet) { ol.noteUnder(o, ol.server.opts.Boot) }
 func (ol *outlets) noteUnder(o *outlet, boot uint64) {
 	t := ol.server.keys
 	for b := range slices.Chunk(le.AppendUint64(o.appendState(nil), boot), keyBytes) {
-		t.note(readKey(b), markData, markAge)
+		t.note(readKey(b), markData, markLabel)
 	}
-	t.note(Key{Hash: o.id}, markState, markAge)
+	t.note(Key{Hash: o.id}, markState, markLabel)
 	o.noteAt, ol.listChanged = ol.server.env.Now()+renoteEvery, true
 }
 
@@ -113,7 +115,7 @@ func (a *archive) restoreMark(mark Key, kind holder, before []byte, stamp time.D
 		o.settled = max(o.settled, stamp-age)
 	case kind == markGrants && !o.ended && stamp > o.settled:
 		for b := range slices.Chunk(last(int(mark.Rest)), changeBytes) {
-			if le.Uint16(b[keyBytes+numberBytes:]) != markAge {
+			if le.Uint16(b[keyBytes+numberBytes:]) != markLabel {
 				o.keys = append(o.keys, readKey(b))
 			}
 		}
@@ -135,9 +137,11 @@ func (a *archive) resumeTrails() {
 	a.isLacking, s.outlets.listChanged = a.isLacking || a.isLate(s.opts.Disk.FailedUntil()), true
 	for _, id := range slices.Sorted(maps.Keys(a.outlets)) {
 		stored := a.outlets[id]
-		slices.SortFunc(stored.keys, func(x, y Key) int { return cmp.Or(cmp.Compare(x.Hash, y.Hash), cmp.Compare(x.Rest, y.Rest)) })
 		o := s.outlets.merge(id, stored.outletState)
-		s.outlets.inherit(o, slices.Clone(slices.Compact(stored.keys)), s.started)
+		if o.settled < s.started {
+			slices.SortFunc(stored.keys, func(x, y Key) int { return cmp.Or(cmp.Compare(x.Hash, y.Hash), cmp.Compare(x.Rest, y.Rest)) })
+			s.outlets.inherit(o, slices.Clone(slices.Compact(stored.keys)), s.started)
+		}
 		if stored.hasState && !stored.absent {
 			a.trusted = append(a.trusted, o)
 		}

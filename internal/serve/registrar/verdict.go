@@ -23,7 +23,7 @@ const (
 // Steps that aren't verdicts yet.
 const (
 	// wait says that the votes which are still owed may decide it.
-	wait Verdict = Unknown + 1 + iota
+	wait Verdict = verdicts + iota
 	// askAgain says that the votes have split, and that this is the attempt which goes on.
 	askAgain
 )
@@ -94,8 +94,8 @@ func (c *Reserver) settle(b *batch) {
 			b.soonest = min(b.soonest, cl.by)
 			continue
 		}
-		if v == Unknown && cl.full != 0 {
-			v = NoRoom
+		if v == Unknown {
+			v = max(v, cl.cause)
 		}
 		c.expect(b.reservations[i:])
 		cl.ended = true

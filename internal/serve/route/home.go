@@ -17,6 +17,7 @@ import (
 // and a burst at one gateway is shared by the whole pool at once. journal/stock-path.md has the measurements.
 const (
 	// homeBurst is the bucket's depth, in time that the cell needs to score it. A cell absorbs that without refusing.
+	// It goes by the whole cell for each version too, or chance alone would send half of a quiet version's queries away.
 	homeBurst = 3 * time.Millisecond
 	// homeSlack is the share of its capacity that the home cell takes beyond its fair rate. It is less than a rating
 	// leaves spare, and keeps a light load at home altogether.
@@ -55,7 +56,7 @@ func (h *home) keeps(q *Query, now time.Duration) bool {
 	if h.outlet == nil || h.outlet.share == 0 || h.outlet.weight == 0 {
 		return false
 	}
-	h.tokens, h.filled = min(h.tokens+h.rate*(now-h.filled).Seconds(), h.outlet.weight*homeBurst.Seconds()), now
+	h.tokens, h.filled = min(h.tokens+h.rate*(now-h.filled).Seconds(), h.outlet.link.weight*homeBurst.Seconds()), now
 	if h.tokens <= 0 {
 		return false
 	}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -107,4 +108,43 @@ func TestAStepAtEveryGatewayLoadsTheCellsEvenlyAndSoonStaysAtHome(t *testing.T) 
 			t.Errorf("%s: once they had come, the cells got %.3f", name, got)
 		}
 	}
+}
+
+// Each cell has 4,000 products a second for a version of which it is sent 3,000, in queries of 200 that come at random.
+func TestAQuietVersionsQueriesStayAtHome(t *testing.T) {
+	const weight, intake, size = 4000, 3000, 200
+	r := newRig(Options{}, 2e6, 2e6)
+	for i, s := range r.stubs {
+		split, addr := &quietStub{stub: s, weight: weight, intake: intake}, fmt.Sprint("quiet", i)
+		if _, err := s.Listen(addr, func(node.Conn) node.Handler { return split }); err != nil {
+			t.Fatal(err)
+		}
+		r.membership.Dispatchers[i].Addr = addr
+	}
+	router := New(r.client, Options{Seeds: []string{"quiet0"}, Home: "quiet0", Done: func(*Result) {}})
+	r.RunFor(time.Second)
+	got := r.shares(func() {
+		for key := range uint64(600) {
+			r.RunFor(time.Duration(r.client.Rand().ExpFloat64() * size / intake * float64(time.Second)))
+			r.client.Post(func() {
+				router.Send(&Query{Key: key + 1, Due: r.client.Now(), Deadline: 60 * ms, Rows: wire.Rows{Count: size}, ModelVersion: wire.Target("ads", "1")})
+			})
+		}
+	})
+	if got[0] < 0.95 {
+		t.Errorf("the cells got %.3f", got)
+	}
+}
+
+// quietStub is a stub with a small weight for the second of twoModels.
+type quietStub struct {
+	*stub
+	weight float64
+	intake wire.Intake
+}
+
+func (s *quietStub) Opened(c node.Conn) {
+	s.stub.Opened(c)
+	node.SendJSON(c, wire.KindRoutes, twoModels)
+	(&wire.Shares{Whole: true, List: []wire.Share{{Target: wire.OtherVersions}, {Target: wire.Target("ads", "1"), Weight: s.weight, Intake: s.intake}}}).Send(c)
 }

@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/delay"
 	"larkspur/internal/serve/outlier"
+	"larkspur/internal/serve/ration"
 )
 
 // Silence is counted in pings, not in time, so that a client which was itself paused blames no one.
@@ -63,6 +64,8 @@ type link struct {
 	greeted bool
 	traces  bool  // the dispatcher has sent wire.KindTrace on this connection
 	err     error // why the last connection ended
+
+	rations ration.Card // of this connection
 
 	reply wire.Reply // kept, so that parsing needn't allocate the model's name again
 	// models are the versions that its cell serves. Only a dispatcher's router is told them.
@@ -336,7 +339,7 @@ func (l *link) drop(err error) {
 	r := l.router
 	l.conn.Close()
 	l.conn, l.err, l.opened, l.greeted, l.live, l.quiet, l.verdictsOwed = nil, err, false, false, false, 0, 0
-	l.refusing, l.roundPing = false, 0
+	l.refusing, l.roundPing, l.rations = false, 0, ration.Card{}
 	for _, o := range l.outlets {
 		o.level = level{}
 	}
@@ -430,6 +433,8 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 		if err == nil {
 			l.verdict(v)
 		}
+	case wire.KindRation:
+		err = l.rations.Hear(l.heard, body)
 	case wire.KindTrace:
 		l.traces = true
 	case wire.KindWon:

@@ -68,6 +68,7 @@ type Query struct {
 	Back     wire.WayBack
 	Rows     wire.Rows // only lent to Send
 	Least    int       // as in wire.Query
+	Top      int       // likewise
 	// To is a dispatcher's name, or Random. If it is empty, the router chooses.
 	To string
 	// Reserved says that the sender, which must be a dispatcher, reserves the ID itself.
@@ -275,15 +276,16 @@ func (r *Router) send(q *Query, now time.Duration) {
 	*w = wire.Query{
 		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Digest: q.Digest, Attempt: r.attempts,
 		Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Back: q.Back, Reserved: q.Reserved, Strike: q.Strike,
-		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Least: q.Least, Trace: q.Trace,
+		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Least: q.Least, Top: q.Top, Trace: q.Trace,
 	}
 	w.Spill, p.narrowing = placed.spill, q.narrowing
 	if r.versions.split && q.To == "" {
 		w.ModelVersion, p.preferred = r.versions.targetOf(q)
 	}
+	l.rations.Apply(now, w)
 	p.waiting = !l.greeted || l.hasBulkBacklog()
 	if p.waiting {
-		l.waitingBytes += q.Rows.PayloadBytes()
+		l.waitingBytes += w.Rows.PayloadBytes()
 	} else {
 		l.write(w, p.dated, placed.hold)
 	}
@@ -486,7 +488,7 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 		r.end(p, wire.Unavailable, causeUnread) // the query has been open all this while, and a repeat may have had a response
 		return
 	}
-	if w.Outcome == wire.Overloaded || w.Scored > 0 {
+	if w.Outcome == wire.Overloaded || w.Short() {
 		l.main.fullUntil = l.heard + fullFor
 	}
 	r.versions.vet(p, &r.result.Reply)

@@ -43,19 +43,38 @@ func Candidates(served []wire.Model, model *config.Model, version string) []wire
 	return slices.DeleteFunc(slices.Clone(served), other)
 }
 
+// ForCallers is Candidates for the served versions of one model, which may be nil. A version that is apart is one only if it is named, so it has no say in
+// how other queries are read or packed.
+func ForCallers(served []wire.Model, model *config.Model, version string) []wire.Model {
+	if version == "" && model.IsApart("") {
+		return slices.DeleteFunc(slices.Clone(served), func(m wire.Model) bool { return model.IsApart(m.Version) })
+	}
+	return Candidates(served, nil, version)
+}
+
 // Choice is what a query may be scored by.
 type Choice struct {
 	Model, Version string        // that it names, as in wire.Target
 	Listed         *config.Model // that model, if it is known
 	Served         []wire.Model  // its Candidates
+	Pipeline       bool          // it names a pipeline, and no model
+	AllInputs      bool          // a version must take every input of the query
 }
 
 // Pack is PackTensors, and sets the query's ModelVersion too. A listed version that can't take the tensors of one of its
 // shoppers' queries leaves it to the heaviest that can. One with no weight only stands in for one with no machine.
 func (c *Choice) Pack(t *Tensors) (Query, error) {
+	if c.Pipeline {
+		q, err := t.pack(func() (tensor.Part, error) { return tensor.AsSent(t.Inputs, t.Outputs, t.Options) })
+		q.ModelVersion = wire.Target(c.Model, c.Version)
+		return q, err
+	}
 	q, fitting, err := PackTensors(t, c.Served)
 	noChoice := c.Listed == nil || c.Listed.Open() || c.Version != ""
 	if noChoice || (err == nil && fitting == "") {
+		if err != nil && c.Version != "" {
+			q, err = c.packDeclared(t, c.Served)
+		}
 		q.ModelVersion = wire.Target(c.Model, c.Version)
 		if c.Version == "" && fitting != "" {
 			q.Narrow(c.Model, fitting)
@@ -66,12 +85,31 @@ func (c *Choice) Pack(t *Tensors) (Query, error) {
 	if c.Listed.VersionFor(shopper) == nil {
 		return q, cmp.Or(err, ErrNotServing)
 	}
-	target, err := c.prefer(shopper, func(served []wire.Model) (err error) {
-		q, _, err = PackTensors(t, served)
+	target, err := c.Prefer(shopper, func(served []wire.Model) (err error) {
+		q, err = c.packDeclared(t, served)
 		return err
 	})
 	q.ModelVersion = target
 	return q, err
+}
+
+// packDeclared is PackTensors for the machines of one version, with only the inputs that it declares, if callers may send others.
+func (c *Choice) packDeclared(t *Tensors, served []wire.Model) (Query, error) {
+	own, mayHaveOthers := *t, c.Listed != nil && c.Listed.TakesOthersInputs() && !c.AllInputs
+	var others []tensor.Tensor
+	if mayHaveOthers && len(served) > 0 && len(t.Inputs) <= tensor.MaxTensors {
+		own.Inputs, others = tensor.SignatureOf(&served[0]).Declared(t.Inputs)
+	}
+	q, _, err := PackTensors(&own, served)
+	if err != nil || others == nil {
+		return q, err
+	}
+	q.Rows.Shopper = t.shopper(q.Key) // which one of the others may give
+	if c.Version != "" || !c.Listed.Shadow().Copies(q.Key) {
+		others = nil
+	}
+	tensor.MarkLeftOut(&q.Rows, others)
+	return q, nil
 }
 
 var errOtherInputs = errors.New("the version takes other inputs")
@@ -89,15 +127,15 @@ func (c *Choice) RankingTarget(rows *wire.Rows) uint64 {
 	}
 	hasChoice := len(c.Served) > 1 && c.Listed != nil && !c.Listed.Open()
 	if hasChoice && c.Version == "" && refusal(c.Served) != nil {
-		if target, err := c.prefer(rows.Shopper, refusal); err == nil {
+		if target, err := c.Prefer(rows.Shopper, refusal); err == nil {
 			return target
 		}
 	}
 	return wire.Target(c.Model, c.Version)
 }
 
-// prefer returns the wire.Preferred of the first version whose machines try accepts: the shopper's own, and then the heaviest.
-func (c *Choice) prefer(shopper uint64, try func(served []wire.Model) error) (uint64, error) {
+// Prefer returns the wire.Preferred of the first version whose machines try accepts: the shopper's own, and then the heaviest.
+func (c *Choice) Prefer(shopper uint64, try func(served []wire.Model) error) (uint64, error) {
 	own, order := c.Listed.VersionFor(shopper), slices.Clone(c.Listed.Versions)
 	if own == nil {
 		return 0, ErrNotServing
@@ -130,12 +168,21 @@ func (c *Choice) prefer(shopper uint64, try func(served []wire.Model) error) (ui
 // PackTensors is Ranking.Pack for a model's own tensors, which the rows point at. served holds the versions that may score the query. If they don't
 // all take it, it returns the one that the query must name.
 func PackTensors(t *Tensors, served []wire.Model) (q Query, version string, err error) {
+	q, err = t.pack(func() (part tensor.Part, err error) {
+		part, version, err = t.fit(served)
+		return part, err
+	})
+	return q, version, err
+}
+
+// pack returns the query for the tensors, as read divides them.
+func (t *Tensors) pack(read func() (tensor.Part, error)) (q Query, err error) {
 	if len(t.ID) > wire.MaxIDBytes {
-		return q, "", errLongID(t.ID)
+		return q, errLongID(t.ID)
 	}
-	part, version, err := t.fit(served)
+	part, err := read()
 	if err != nil {
-		return q, "", err
+		return q, err
 	}
 	q = Identify(t.ID)
 	q.Deadline, q.Rows.Count = t.Deadline, part.Rows
@@ -143,7 +190,7 @@ func PackTensors(t *Tensors, served []wire.Model) (q Query, version string, err 
 		q.Rows = part.Pack()
 	}
 	q.Rows.Shopper, q.Rows.Buffer = t.shopper(q.Key), t.Buffer
-	return q, version, (&wire.Query{Deadline: q.Deadline, Rows: q.Rows}).Check()
+	return q, (&wire.Query{Deadline: q.Deadline, Rows: q.Rows}).Check()
 }
 
 func errLongID(id string) error {

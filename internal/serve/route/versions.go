@@ -52,6 +52,7 @@ type track struct {
 	preferred uint64 // its wire.Preferred
 	weight    int
 	dormant   bool
+	apart     bool
 	siblings  *[]*track // the heaviest first
 }
 
@@ -84,7 +85,7 @@ func decodeListing(body []byte) (listing, error) {
 		}
 		t := &track{
 			index: len(l.tracks), id: m.Name + "/" + v.Version, target: wire.Target(m.Name, v.Version),
-			preferred: wire.Preferred(m.Name, v.Version), weight: v.Weight, dormant: v.Dormant, siblings: siblings[m.Name],
+			preferred: wire.Preferred(m.Name, v.Version), weight: v.Weight, dormant: v.Dormant, apart: v.Apart, siblings: siblings[m.Name],
 		}
 		l.tracks = append(l.tracks, t)
 		*t.siblings = append(*t.siblings, t)
@@ -187,7 +188,7 @@ func (v *versions) trackFor(q *Query) (t *track, named bool) {
 	}
 	if ok && !named {
 		for _, other := range *t.siblings {
-			if v.spreaders[other.index].leadsToMachines() {
+			if !other.apart && v.spreaders[other.index].leadsToMachines() {
 				return other, false
 			}
 		}
@@ -265,10 +266,12 @@ func (r *Router) listCellModels(more []wire.Model) []wire.Model {
 			models = append(models, l.models...)
 		}
 	}
-	slices.SortFunc(models, func(a, b wire.Model) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(a.Signature, b.Signature))
-	})
+	slices.SortFunc(models, compareModels)
 	return slices.Compact(models)
+}
+
+func compareModels(a, b wire.Model) int {
+	return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(a.Signature, b.Signature))
 }
 
 // CellFor finds a cell for a query for an open model, whose cells may run different versions. It reports whether

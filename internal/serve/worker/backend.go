@@ -65,6 +65,8 @@ type Job struct {
 	// Done belongs to whoever started the job.
 	Done func(j *Job, at time.Duration, err error)
 
+	vacate           func(j *Job)
+	vacated          time.Duration // when it left its slot, if that was before its end
 	from             *link
 	id, version      uint64 // as in wire.Batch
 	unsplit          bool
@@ -85,6 +87,14 @@ func (j *Job) Fits(t *catalog.Type) error {
 		return fmt.Errorf("%w: a batch on %s needs 1 to %d products, and this one has %d", errSize, t.Name, most, j.Products)
 	}
 	return nil
+}
+
+// Vacate frees the job's slot now, while the backend goes on checking its scores. Its result then says that it has finished now, and
+// the rest of its time counts as the way back. It is called at most once, before Finish and on the same goroutine.
+func (j *Job) Vacate() {
+	if j.vacate != nil {
+		j.vacate(j)
+	}
 }
 
 // Finish frees the job's slot as of a time no later than now, and answers the batch. See Failure.

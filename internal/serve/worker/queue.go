@@ -32,6 +32,8 @@ type queue struct {
 	backend                  Backend
 	store                    store
 	running, waiting, spares []*Job
+	vacated                  []*Job // they have left their slots, and haven't finished
+	now                      func() time.Duration
 	held                     int
 	heldResults              heldResults
 }
@@ -42,7 +44,7 @@ func (q *queue) warm(products int) {
 	const usualRow, usualParts = 4, 32 // bytes in a row, and parts in a batch
 	for range min(2*q.backend.Slots(), maxSpares) {
 		size := min(maxSpareScores, usualRow*products+1024)
-		j := &Job{Done: q.finish, Scores: slices.Repeat([]byte{1}, size)}
+		j := &Job{Done: q.finish, vacate: q.vacate, Scores: slices.Repeat([]byte{1}, size)}
 		j.Parts = slices.Repeat([]wire.Rows{{Count: 1}}, usualParts)
 		q.spares = append(q.spares, j)
 	}
@@ -54,11 +56,12 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Batch, error) {
 	if n := len(q.spares); n > 0 {
 		j, q.spares = q.spares[n-1], q.spares[:n-1]
 	} else {
-		j = &Job{Done: q.finish}
+		j = &Job{Done: q.finish, vacate: q.vacate}
 	}
 	frame, batch := node.Hold(from.conn, body), wire.Batch{Parts: j.Parts}
 	err := batch.Parse(frame.Bytes())
-	*j = Job{Parts: batch.Parts, Scores: j.Scores[:0], FlushDelay: min(batch.FlushDelay, maxFlushDelay), Done: j.Done, from: from, id: batch.ID, frame: frame}
+	*j = Job{Parts: batch.Parts, Scores: j.Scores[:0], FlushDelay: min(batch.FlushDelay, maxFlushDelay), Done: j.Done, vacate: j.vacate}
+	j.from, j.id, j.frame = from, batch.ID, frame
 	j.Alone, j.Control, j.unsplit, j.version = batch.Alone, batch.Control, batch.Unsplit, batch.Version
 	for i := range j.Parts {
 		j.Products += j.Parts[i].Count
@@ -73,7 +76,7 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Batch, error) {
 // holds reports whether a job of that version waits or runs.
 func (q *queue) holds(version uint64) bool {
 	isOf := func(j *Job) bool { return j.version == version }
-	return slices.ContainsFunc(q.running, isOf) || slices.ContainsFunc(q.waiting, isOf)
+	return slices.ContainsFunc(q.running, isOf) || slices.ContainsFunc(q.waiting, isOf) || slices.ContainsFunc(q.vacated, isOf)
 }
 
 func (q *queue) add(j *Job) {
@@ -108,9 +111,18 @@ func (q *queue) start(j *Job, at time.Duration) {
 	q.backend.Start(j)
 }
 
-func (q *queue) finish(j *Job, at time.Duration, err error) {
+func (q *queue) vacate(j *Job) {
 	i := slices.Index(q.running, j)
-	q.running = slices.Delete(q.running, i, i+1)
+	q.running, q.vacated, j.vacated = slices.Delete(q.running, i, i+1), append(q.vacated, j), q.now()
+	q.fillSlots(j.vacated)
+}
+
+func (q *queue) finish(j *Job, at time.Duration, err error) {
+	if i := slices.Index(q.running, j); i >= 0 {
+		q.running = slices.Delete(q.running, i, i+1)
+	} else {
+		q.vacated, at = slices.DeleteFunc(q.vacated, func(other *Job) bool { return other == j }), j.vacated
+	}
 	if err != nil {
 		q.fail(j, j.Started, at, err)
 	} else {
@@ -120,7 +132,11 @@ func (q *queue) finish(j *Job, at time.Duration, err error) {
 		}
 		q.end(j, j.Started, at, result)
 	}
-	// The next batch starts when the slot freed, not now: a late timer must not cost the machine capacity.
+	q.fillSlots(at)
+}
+
+// fillSlots starts the next batches as of when their slot freed, not now: a late timer must not cost the machine capacity.
+func (q *queue) fillSlots(at time.Duration) {
 	for len(q.waiting) > 0 && len(q.running) < q.backend.Slots() {
 		next := q.take(0)
 		q.start(next, max(at, next.arrived))

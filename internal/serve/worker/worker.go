@@ -69,7 +69,7 @@ func New(env node.Env, o Options) *Worker {
 	if o.Seeds == nil && o.Membership.Version == 0 {
 		o.Seeds = o.Membership.Dispatchers
 	}
-	w := &Worker{env: env, options: o, queue: queue{backend: o.Backend}, reclaimAt: node.Never}
+	w := &Worker{env: env, options: o, queue: queue{backend: o.Backend, now: env.Now}, reclaimAt: node.Never}
 	w.queue.heldResults.timer = env.NewTimer(func() { w.queue.release(w.queue.heldResults.until) })
 	w.queue.store = store{loader: o.Loader, memoryGB: o.MemoryGB, oneServer: o.OneServer, inUse: w.queue.holds, changed: w.reportHoldings}
 	if o.Loader == nil {

@@ -15,7 +15,12 @@
 package bubble
 
 import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
 	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -32,6 +37,9 @@ type World struct {
 	network kernel.Network
 	callers *Host
 	conns   []*Conn
+	http    *http.Client
+	servers sync.Map // each *Host that Listen has added, by its address
+	lifts   []func() // of those hosts' overlays
 
 	mu     sync.Mutex
 	queued []func()
@@ -66,18 +74,35 @@ func Test(t *testing.T, play func(*testing.T)) {
 			time.Sleep(windDown)
 			w.Do(w.network.Close)
 			close(ended)
+			for _, lift := range w.lifts {
+				lift()
+			}
 			worlds.Delete(t)
 		})
 		w.callers = w.NewHost(Loopback)
+		dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return w.callers.Dial(ctx, addr, 0) }
+		w.http = &http.Client{Transport: &http.Transport{DialContext: dial}}
 		play(t)
 	})
+}
+
+// TestProcesses is Test for nodes with goroutines of their own. A real process takes those with it when it is killed, so it is no
+// failure if some are left waiting.
+func TestProcesses(t *testing.T, play func(*testing.T)) {
+	t.Helper()
+	defer func() {
+		if p := recover(); p != nil && !strings.Contains(fmt.Sprint(p), "blocked goroutines remain") {
+			panic(p)
+		}
+	}()
+	Test(t, play)
 }
 
 const (
 	// cores gives a gateway several fronts.
 	cores = 4
 	// windDown is how long the test's goroutines have to end. synctest fails a test that leaves any.
-	windDown = 10 * time.Second
+	windDown = 10 * time.Minute
 )
 
 // Loopback is the address of every node, and of the test's own connections.

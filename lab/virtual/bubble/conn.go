@@ -92,9 +92,9 @@ func (c *Conn) Write(b []byte) (n int, err error) {
 	return n, err
 }
 
-// change runs fn on the world's goroutine, and has the calls that wait look again.
+// change has fn run on the world's goroutine before any later call, and has those that wait look again. A node's callback may use it.
 func (c *Conn) change(fn func()) error {
-	c.world.Do(func() {
+	c.world.post(func() {
 		fn()
 		wakeAll{c}.Raise()
 	})
@@ -103,6 +103,7 @@ func (c *Conn) change(fn func()) error {
 
 func (c *Conn) close() {
 	c.unread = nil
+	c.socket.Acknowledge() // as Linux's FIN does
 	c.socket.Close()
 }
 
@@ -111,6 +112,12 @@ func (c *Conn) Close() error { return c.change(c.close) }
 
 // CloseWrite is as net.TCPConn's.
 func (c *Conn) CloseWrite() error { return c.change(c.socket.CloseWrite) }
+
+// Unacknowledged implements overlay.Conn.
+func (c *Conn) Unacknowledged() (bytes int) {
+	c.world.Do(func() { bytes = c.socket.Pending() + c.socket.Unacknowledged() })
+	return bytes
+}
 
 // SetLinger is as net.TCPConn's, for 0.
 func (c *Conn) SetLinger(seconds int) error {

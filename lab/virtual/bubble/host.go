@@ -38,6 +38,14 @@ func Dial(ctx context.Context, t testing.TB, addr string) (net.Conn, error) {
 
 // Dial connects with a receive buffer of that many bytes, or of the usual size if it is 0.
 func (h *Host) Dial(ctx context.Context, addr string, receiveBuffer int) (net.Conn, error) {
+	c, err := h.dial(ctx, addr, receiveBuffer)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (h *Host) dial(ctx context.Context, addr string, receiveBuffer int) (*Conn, error) {
 	to, err := netip.ParseAddrPort(addr)
 	if err != nil {
 		return nil, err
@@ -64,11 +72,13 @@ func (h *Host) Cut(from node.Role) (heal func()) {
 }
 
 // Listen binds a free port.
-func (h *Host) Listen() (net.Listener, error) {
+func (h *Host) Listen() (net.Listener, error) { return h.listen("127.0.0.1:0") }
+
+func (h *Host) listen(addr string) (net.Listener, error) {
 	const backlog = 4096
 	l := &listener{accepted: make(chan *Conn, backlog)}
 	var err error
-	h.world.Do(func() { l.port, _, err = h.process.Listen(nil, "127.0.0.1:0", 0) })
+	h.world.Do(func() { l.port, _, err = h.process.Listen(nil, addr, 0) })
 	if err != nil {
 		return nil, err
 	}

@@ -48,3 +48,12 @@ func (c *Conn) TryRead(to []byte, bytes int) ([]byte, error) {
 	to, _, _ = c.read(to, bytes)
 	return to, nil
 }
+
+// Acknowledge sends at once the acknowledgement that is being delayed, if one is.
+func (c *Conn) Acknowledge() {
+	c.process.kernel.Post(func() {
+		if c.told < c.received && !c.broken && !c.sentEnd {
+			(*tcp)(c).sendSegment(nil, 0)
+		}
+	})
+}

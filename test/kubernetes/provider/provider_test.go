@@ -33,7 +33,7 @@ func TestContract(t *testing.T) {
 					Provider: r.Provider, Neighbor: r.newProvider("theirs"), Post: r.loop.Post, Wait: time.Sleep,
 					Type: "box", InstanceTypes: []string{"box"}, Price: price, Many: 260, Running: r.running,
 					SetCapacity: func(pods int) {
-						r.shell(fmt.Sprint("kubectl create quota few --hard pods=", pods, "; kubectl wait quota/few --for 'jsonpath={.status.used.pods}=0'"))
+						r.shell(fmt.Sprint("kubectl create quota few --hard pods=", pods, "; kubectl wait --timeout 5m quota/few --for 'jsonpath={.status.used.pods}=0'"))
 					},
 					Reclaim: func(id string) {
 						r.awaitNodes()
@@ -181,10 +181,10 @@ func TestAPodHasItsZoneAndItsVersion(t *testing.T) {
 func TestARefusalHasItsKind(t *testing.T) {
 	t.Parallel()
 	for script, want := range map[string]provider.Error{
-		"kubectl delete podtemplate box":                                                                        provider.ErrUnknownType,
-		"kubectl delete serviceaccount worker":                                                                  provider.ErrInvalid,
-		"kubectl annotate podtemplate box --overwrite larkspur/usd-per-hour=NaN":                                provider.ErrInvalid,
-		"kubectl create quota none --hard pods=0; kubectl wait quota/none --for jsonpath={.status.used.pods}=0": provider.ErrQuota,
+		"kubectl delete podtemplate box":                                         provider.ErrUnknownType,
+		"kubectl delete serviceaccount worker":                                   provider.ErrInvalid,
+		"kubectl annotate podtemplate box --overwrite larkspur/usd-per-hour=NaN": provider.ErrInvalid,
+		"kubectl create quota none --hard pods=0; kubectl wait --timeout 5m quota/none --for jsonpath={.status.used.pods}=0": provider.ErrQuota,
 	} {
 		t.Run(string(want), func(t *testing.T) {
 			r := newRig(t)
@@ -333,7 +333,9 @@ func TestItKeepsUpWith4000Pods(t *testing.T) {
 	r := newRig(t)
 	var calls atomic.Int64
 	r.door.Play(func(w http.ResponseWriter, call *http.Request, server http.Handler) {
-		calls.Add(1)
+		if !call.URL.Query().Has("watch") { // which is renewed by the clock
+			calls.Add(1)
+		}
 		server.ServeHTTP(w, call)
 	})
 	step := func(what string, mostCalls int64, do func()) {

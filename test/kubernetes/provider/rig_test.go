@@ -27,7 +27,7 @@ import (
 
 const (
 	price    = catalog.Dollar / 10
-	patience = time.Minute
+	patience = 5 * time.Minute
 	// taint announces a node's end, with a notice of taintNotice.
 	taint, taintNotice = "example.com/ending", 90 * time.Second
 )
@@ -240,7 +240,7 @@ func (r *rig) lead() chan provider.Notice {
 func (r *rig) expectNotice(notices chan provider.Notice, id string, most time.Duration) {
 	r.Helper()
 	r.await("a notice", func() bool { return len(notices) > 0 })
-	if n := <-notices; n.ID != id || n.Left > most || n.Left < most-patience {
+	if n := <-notices; n.ID != id || n.Left > most || n.Left < most-time.Minute {
 		r.Fatalf("the notice is %+v, and not %v for %s", n, most, id)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -96,7 +97,7 @@ func (c *Cluster) startControlPlane() {
 		--token-auth-file=tokens.csv --authorization-mode=RBAC --service-cluster-ip-range=`+serviceCIDR+`
 		--service-account-key-file=sa.key --service-account-signing-key-file=sa.key --service-account-issuer=https://kubernetes.default.svc
 		--feature-gates=PodTopologyLabelsAdmission=true --disable-admission-plugins=TaintNodesByCondition`)
-	for limit := time.Now().Add(time.Minute); ; time.Sleep(syncEvery) {
+	for limit := time.Now().Add(5 * time.Minute); ; time.Sleep(syncEvery) {
 		_, err := Get[core.Service](c.API, Services, "default", "kubernetes")
 		if err == nil {
 			break
@@ -146,6 +147,22 @@ func (c *Cluster) Mishaps(namespace string) []string {
 	c.kubelet.mu.Lock()
 	defer c.kubelet.mu.Unlock()
 	return c.kubelet.mishaps[namespace]
+}
+
+// FewestRunning returns the fewest of some pods of a namespace whose containers ran at once, since a time.
+func (c *Cluster) FewestRunning(namespace string, counts func(*core.Pod) bool, since time.Time) int {
+	c.kubelet.mu.Lock()
+	defer c.kubelet.mu.Unlock()
+	running, fewest := 0, math.MaxInt
+	for _, change := range c.kubelet.changes {
+		if change.pod.Namespace == namespace && counts(change.pod) {
+			if change.at.After(since) {
+				fewest = min(fewest, running)
+			}
+			running += change.by
+		}
+	}
+	return min(fewest, running)
 }
 
 func newNode(zone string) *core.Node {

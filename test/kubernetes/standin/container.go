@@ -26,6 +26,7 @@ type container struct {
 	pod      *pod
 	process  *exec.Cmd
 	exited   chan struct{}
+	started  atomic.Bool
 	stopping atomic.Bool
 	ready    atomic.Bool
 }
@@ -40,6 +41,7 @@ func startContainer(p *pod, spec core.Container) *container {
 	c.process.Stdout, c.process.Stderr = log, log
 	c.process.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNS | syscall.CLONE_NEWPID | syscall.CLONE_NEWUTS}
 	check(c.process.Start())
+	began := time.Now()
 	go func() {
 		err := c.process.Wait()
 		isJob := p.Labels[batch.JobNameLabel] != "" // whose command rightly fails if it is refused or interrupted
@@ -48,7 +50,7 @@ func startContainer(p *pod, spec core.Container) *container {
 			expected = err == nil
 		}
 		stoppedBadly := func() bool { return err != nil && !isJob && c.stopping.Load() && !p.cutShort.Load() }
-		if !expected || stoppedBadly() {
+		if !expected || (stoppedBadly() && !c.wasStoppedBeforeMain(began, log.Name())) {
 			p.kubelet.noteMishap(p, fmt.Sprintf("%s exited: %v", c.Name, err))
 		}
 		c.ready.Store(false)
@@ -56,6 +58,15 @@ func startContainer(p *pod, spec core.Container) *container {
 	}()
 	go c.probe()
 	return c
+}
+
+// wasStoppedBeforeMain reports whether SIGTERM ended it before its own code could handle that. Go's runtime then exits with 2 and
+// says nothing, since the signal can't kill process 1. Only a container with no startup probe to wait for is stopped so early.
+func (c *container) wasStoppedBeforeMain(began time.Time, log string) bool {
+	const slowestStart = 10 * time.Second
+	info, err := os.Stat(log)
+	saidNothing := err == nil && info.Size() == 0
+	return c.StartupProbe == nil && c.process.ProcessState.ExitCode() == 2 && saidNothing && time.Since(began) < slowestStart
 }
 
 // runsFirst reports whether it is an init container that must end before the next one starts.
@@ -130,6 +141,7 @@ func (c *container) probe() {
 			return
 		}
 	}
+	c.started.Store(true)
 	go c.repeat(c.LivenessProbe, func(live bool) {
 		if !live {
 			c.pod.kubelet.noteMishap(c.pod, c.Name+" failed its liveness probe")
@@ -165,7 +177,21 @@ func (c *container) passes(probe *core.Probe) bool {
 	return err == nil && response.Body.Close() == nil && response.StatusCode < http.StatusBadRequest
 }
 
+// awaitStart returns once the container has passed its startup probe, or can't. Until then it may not have set up its signals.
+func (c *container) awaitStart() {
+	for c.StartupProbe != nil && !c.pod.cutShort.Load() && !c.started.Load() && !c.passes(c.StartupProbe) {
+		select {
+		case <-c.exited:
+			return
+		case <-c.pod.grace.Done():
+			return
+		case <-time.After(syncEvery):
+		}
+	}
+}
+
 func (c *container) stop() {
+	c.awaitStart()
 	c.stopping.Store(true)
 	if c.pod.grace.Err() == nil {
 		_ = c.process.Process.Signal(syscall.SIGTERM) // it may have exited

@@ -23,6 +23,14 @@ type kubelet struct {
 	mu      sync.Mutex
 	pods    map[types.UID]*pod  // ended ones too
 	mishaps map[string][]string // by namespace
+	changes []change            // in order
+}
+
+// change is the start of a pod's containers, or their end.
+type change struct {
+	pod *core.Pod
+	at  time.Time
+	by  int // the number of pods that run
 }
 
 func newKubelet(c *Cluster, images map[string]Image) *kubelet {
@@ -73,4 +81,10 @@ func (k *kubelet) noteMishap(p *pod, what string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.mishaps[p.Namespace] = append(k.mishaps[p.Namespace], fmt.Sprintf("%s: %s", p.Name, what))
+}
+
+func (k *kubelet) noteChange(p *pod, by int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.changes = append(k.changes, change{p.Pod, time.Now(), by})
 }

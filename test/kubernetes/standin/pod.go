@@ -61,6 +61,7 @@ func (p *pod) run() {
 			return
 		}
 	}
+	p.kubelet.noteChange(p, 1)
 	for _, spec := range slices.Concat(p.Spec.InitContainers, p.Spec.Containers) {
 		c := startContainer(p, spec)
 		p.containers = append(p.containers, c)
@@ -113,6 +114,9 @@ func (p *pod) deleteWithin(grace time.Duration) {
 func (p *pod) end() {
 	for _, c := range slices.Backward(p.containers) {
 		c.stop()
+	}
+	if len(p.containers) > 0 {
+		p.kubelet.noteChange(p, -1)
 	}
 	p.markEnded()
 	_ = p.sandbox.Process.Kill()

@@ -24,3 +24,14 @@ func Outer[T, First any](p *First) {
 	var outer *T
 	lines(unsafe.Pointer(p), min(maxBytes, unsafe.Sizeof(*outer)))
 }
+
+// Boxed fetches the first two lines of what the pointer in an interface points to.
+func Boxed(pointer any) {
+	const twoLines = 128
+	lines((*[2]unsafe.Pointer)(unsafe.Pointer(&pointer))[1], twoLines)
+}
+
+// Between fetches a struct up to one of its fields.
+func Between[T, Field any](p *T, end *Field) {
+	lines(unsafe.Pointer(p), min(maxBytes, uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(p))))
+}

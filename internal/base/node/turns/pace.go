@@ -14,7 +14,12 @@ const (
 	// A loop waits no longer than it takes for turnBytes to be read and written. Beside so many a wake-up costs nothing, and more
 	// would fill the sockets' buffers and leave the cache.
 	turnBytes = 1 << 20
+	// eventBytes take about as long to move as an event takes. So a few thousand wide queries a second make a loop busy.
+	eventBytes = 8 << 10
 )
+
+// Weight returns how many light events one with so many bytes stands for.
+func Weight(bytes float64) float64 { return max(1, bytes/eventBytes) }
 
 // Load measures how much a loop has to do. The loop adds to Events and Bytes as it works.
 type Load struct {
@@ -30,7 +35,8 @@ type Load struct {
 func (l *Load) Gap(now, pace time.Duration) time.Duration {
 	l.Events++
 	if span := now - l.began; span >= loadSpan {
-		rate := float64(l.Events) / span.Seconds()
+		events := float64(l.Events)
+		rate := events * Weight(float64(l.Bytes)/events) / span.Seconds()
 		longest := time.Duration(float64(span) * turnBytes / float64(max(l.Bytes, turnBytes/1000)))
 		*l = Load{began: now, share: min(max((rate-quietRate)/(busyRate-quietRate), 0), 1), longest: longest}
 	}

@@ -5,7 +5,10 @@ import { bar, byId, count, drawTable, html, percent, usd, warning } from "./draw
 /**
  * @typedef {{version: string, weight: number, goal: number, rated_qps: number, serving: number, usd_per_hour: number,
  *   bill_share: number, offered_qps: number, refused_qps: number, rejected_qps: number, over_rating?: boolean,
- *   recent: {queries: number, missed: number, p50_ms: number, p99_ms: number}, copies?: Copies}} ModelVersion
+ *   recent: {queries: number, missed: number, p50_ms: number, p99_ms: number}, copies?: Copies, shadow?: Shadow}} ModelVersion
+ * @typedef {{p50_ms: number, p99_ms: number, mean_score: number}} Side
+ * @typedef {{share: number, answered: number, skipped: number, rejected: number, failed: number, not_finite: number, error?: string,
+ *   own: Side, callers: Side, averaged: number, mean_difference: number, ranked: number, agreement: number, same_best_10: number}} Shadow
  * @typedef {{memory_gb: number, held: number, loading?: number, failed?: number, zones?: string[]}} Copies
  * @typedef {{total_gb: number, used_gb: number}} Memory
  * @typedef {{version: string, phase: string, detail?: string}} Rollout
@@ -113,7 +116,33 @@ export function drawModels(models, memory) {
     { title: "of bill", cell: (v) => percent(v.bill_share) },
     { title: "notes", text: true, cell: notes },
   ]);
+  drawShadows(rowsOf(shown));
   return new Set(shown.map((m) => m.name));
+}
+
+/** @type {(x: number) => string} */
+const fourDigits = (x) => String(Number(x.toPrecision(4)));
+
+/** @param {Row[]} rows */
+function drawShadows(rows) {
+  const shadows = rows.flatMap((v) => (v.shadow ? [{ ...v.shadow, id: v.id }] : []));
+  byId("shadowed").hidden = shadows.length === 0;
+  drawTable("shadows", shadows, [
+    { title: "version", text: true, cell: (s) => s.id },
+    { title: "share", cell: (s) => percent(s.share) },
+    { title: "answered", cell: (s) => count(s.answered) },
+    { title: "skipped", cell: (s) => count(s.skipped) },
+    { title: "rejected", cell: (s) => warning(s.rejected) },
+    { title: "failed", cell: (s) => warning(s.failed) },
+    { title: "not finite", cell: (s) => warning(s.not_finite) },
+    { title: "median", cell: (s) => (s.answered > 0 ? `${s.own.p50_ms} (${s.callers.p50_ms}) ms` : "") },
+    { title: "p99", cell: (s) => (s.answered > 0 ? `${s.own.p99_ms} (${s.callers.p99_ms}) ms` : "") },
+    { title: "mean score", cell: (s) => (s.averaged > 0 ? `${fourDigits(s.own.mean_score)} (${fourDigits(s.callers.mean_score)})` : "") },
+    { title: "difference", cell: (s) => (s.averaged > 0 ? fourDigits(s.mean_difference) : "") },
+    { title: "agreement", cell: (s) => (s.ranked > 0 ? s.agreement.toFixed(3) : "") },
+    { title: "same best 10", cell: (s) => (s.ranked > 0 ? percent(s.same_best_10) : "") },
+    { title: "last error", text: true, cell: (s) => s.error ?? "" },
+  ]);
 }
 
 /** @type {(v: Row) => Node} */

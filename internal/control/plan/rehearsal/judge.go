@@ -12,6 +12,20 @@ const Allowance = 0.006
 // promised is the share that a rating may miss. It takes the place of Allowance for a Cell that is judged ByQueries.
 const promised = 0.01
 
+// That margin stands for the luck of the hours that a trial lacks. At a low rate a trial has many more windows, and past
+// marginSteps they need only keep the promise. Otherwise the smallest pools would be rated for days, and the others for hours.
+// A window of under fewQueries keeps the margin, since that is only a query or two. So does a cell of over fewMachines, where a higher
+// rating lets a tenant's undeclared large queries into its share. See journal/small-pools-of-real-models.md.
+const marginSteps, fewQueries, fewMachines = 100, 500, 2
+
+// allowanceAt returns the share that may be missed in the window which starts at that step.
+func (j *judge) allowanceAt(step int) float64 {
+	if step > marginSteps && !j.strict {
+		return promised
+	}
+	return Allowance
+}
+
 // A window is the promise's 10 s, or for a Minor cell, at least as long as windowQueries take to come. It slides by a tenth of itself.
 const (
 	windowSteps   = 10
@@ -24,13 +38,14 @@ type judge struct {
 	trial    *trial
 	from, to time.Duration
 	step     time.Duration // by which a window slides
+	strict   bool          // every window keeps the margin
 	types    []Usage
 
 	// lost is set once one window has more misses than it may have, however the rest of it goes.
 	lost           bool
 	recent         []*query // missed in the latest window
 	recentProducts int
-	mayMiss        float64 // products
+	offered        float64 // the most products that a window is likely to have
 	misses         int
 }
 
@@ -50,8 +65,13 @@ func newJudge(t *trial, qps float64) *judge {
 	if t.cell.Minor {
 		j.step = max(shortestStep, seconds(windowQueries/qps)/windowSteps)
 	}
+	machines := 0
+	for _, count := range t.cell.Counts {
+		machines += count * len(t.cells)
+	}
+	j.strict = machines > fewMachines || qps*(windowSteps*j.step).Seconds() < fewQueries
 	// The fifth more covers a window that happens to be offered more than the mean.
-	j.mayMiss = 1.2 * Allowance * qps * t.cell.Workload.MeanSize() * min(j.to-j.from, windowSteps*j.step).Seconds()
+	j.offered = 1.2 * qps * t.cell.Workload.MeanSize() * min(j.to-j.from, windowSteps*j.step).Seconds()
 	return j
 }
 
@@ -79,7 +99,7 @@ func (j *judge) missed(q *query) {
 	for j.recent[0].Arrived < q.Arrived-windowSteps*j.step {
 		j.recent, j.recentProducts = j.recent[1:], j.recentProducts-j.recent[0].size
 	}
-	j.lost = j.lost || float64(j.recentProducts) > j.mayMiss
+	j.lost = j.lost || float64(j.recentProducts) > j.allowanceAt(int((q.Arrived-j.from)/j.step))*j.offered
 }
 
 func (j *judge) result() Result {
@@ -107,7 +127,9 @@ func (j *judge) result() Result {
 		step.add(one)
 		steps[int((q.Arrived-j.from)/j.step)] = step
 	}
-	r := Result{Misses: all.misses(), ProductMisses: all.productMisses(), WorstWindow: j.worstWindow(steps), Types: j.types}
+	r := Result{Misses: all.misses(), ProductMisses: all.productMisses(), Types: j.types}
+	var allowed bool
+	r.WorstWindow, allowed = j.judgeWindows(steps)
 	for i := range groups {
 		r.WorstGroup = max(r.WorstGroup, groups[i].misses())
 	}
@@ -116,7 +138,7 @@ func (j *judge) result() Result {
 		r.Median = waits[len(waits)/2]
 	}
 	served := all.products - all.missedProducts
-	r.Held = all.queries > 0 && r.WorstWindow <= Allowance && r.WorstGroup <= Allowance
+	r.Held = all.queries > 0 && allowed && r.WorstGroup <= Allowance
 	if j.trial.cell.ByQueries {
 		r.Held = all.queries > 0 && r.Misses <= promised
 		served = all.products * (1 - r.Misses)
@@ -126,8 +148,10 @@ func (j *judge) result() Result {
 	return r
 }
 
-func (j *judge) worstWindow(steps map[int]tally) float64 {
-	worst, last := 0.0, max(0, int((j.to-j.from)/j.step)+1-windowSteps)
+// judgeWindows returns the highest share that a window missed, and whether each stayed within its allowance.
+func (j *judge) judgeWindows(steps map[int]tally) (worst float64, allowed bool) {
+	allowed = true
+	last := max(0, int((j.to-j.from)/j.step)+1-windowSteps)
 	for step, t := range steps {
 		if t.missedQueries == 0 {
 			continue
@@ -137,10 +161,11 @@ func (j *judge) worstWindow(steps map[int]tally) float64 {
 			for i := range windowSteps {
 				window.add(steps[first+i])
 			}
-			worst = max(worst, window.misses(), window.productMisses())
+			missed := max(window.misses(), window.productMisses())
+			worst, allowed = max(worst, missed), allowed && missed <= j.allowanceAt(first)
 		}
 	}
-	return worst
+	return worst, allowed
 }
 
 // onCredit returns the products that were served by running above a sustained share, which can't go on.

@@ -31,19 +31,22 @@ func (c *ClientPath) Allowance(deadline time.Duration) time.Duration {
 // Urgency is how much one client's path matters to the rating. The rating takes the delay out of the shortest deadline, so a query
 // with a longer one counts for less, and for as much less delay. With s = shortest / deadline for each query:
 //
-//	weight = sum(s²)    delay that counts = delay × sum(s³) / sum(s²)
-type Urgency struct{ weight, scaled float64 }
+//	weight = sum(s²)    delay that counts = sum(s³ × delay) / sum(s²)
+//
+// A query's delay includes its way back from the client to its caller, which is nearly all of it if the client is a gateway.
+type Urgency struct{ weight, scaled, back float64 }
 
-// Note takes a query that the pool is rated for.
-func (u *Urgency) Note(shortest, deadline time.Duration) {
+// Note takes a query that the pool is rated for, and the margin of its wire.WayBack.
+func (u *Urgency) Note(shortest, deadline, back time.Duration) {
 	s := min(1, float64(shortest)/float64(deadline))
-	u.weight, u.scaled = u.weight+s*s, u.scaled+s*s*s
+	u.weight, u.scaled, u.back = u.weight+s*s, u.scaled+s*s*s, u.back+s*s*s*float64(back)
 }
 
 // Take returns what the round trip on a client's path counts for in Network.Delay, and starts again.
 func (u *Urgency) Take(hop, allowance time.Duration) (counted Weighted) {
 	if u.weight > 0 {
-		counted = Weighted{match.Scale(2*hop+max(0, allowance-assumedAllowance), u.scaled/u.weight), u.weight}
+		back := time.Duration(u.back / u.scaled)
+		counted = Weighted{match.Scale(2*hop+max(0, allowance+back-assumedAllowance), u.scaled/u.weight), u.weight}
 	}
 	*u = Urgency{}
 	return counted

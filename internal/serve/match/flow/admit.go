@@ -28,6 +28,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 		p.expressUntil = now + expressMemory
 	}
 	p.plan.noteQuery(q, p.work(q.Listed()), admitted)
+	p.refusals.Note(q, admitted)
 	if admitted {
 		if q.MayBeCut() {
 			e.trimmable = true
@@ -58,12 +59,12 @@ func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int) bool {
 	case p.hasRivals() && !p.rivalsLeaveRoom(now, e, ahead):
 		return false
 	case p.whole:
-		return float64(ahead-p.idleProducts(now)) <= room
+		return float64(p.beyondIdle(now, ahead)) <= room
 	case p.sheds(patience) && p.wasHeldUp(now, e, usable):
 		// In an overload, a query that a stall has held up would take the place of a fresh one. A wary cell prefers that,
 		// since only a fresh one can still be refused at once.
 		return false
-	case patience < 1 && len(p.mix.tiers) > 0 && float64(p.queue.products-p.idleProducts(now)) > p.room(p.mix.usual-p.transit()):
+	case patience < 1 && len(p.mix.tiers) > 0 && float64(p.beyondIdle(now, p.queue.products)) > p.room(p.mix.usual-p.transit()):
 		return false // in an overload all classes have one limit, or each could shut the others out
 	case e.Query.Standing == match.Borrowing && !e.Query.Shortens && !p.hasRivals() && p.slots > fewSlots && !p.lends(now):
 		return false
@@ -75,7 +76,7 @@ func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int) bool {
 	default:
 		// Among many slots one is always about to free, so they drain the queue at an even rate.
 		even := !p.large(e) && now >= p.unevenUntil
-		return (float64(ahead) <= room || float64(ahead-p.idleProducts(now)) <= room) &&
+		return (float64(ahead) <= room || float64(p.beyondIdle(now, ahead)) <= room) &&
 			(even || p.plan.holds(p, now, e, index, ahead, usable) || p.worthTrying(e, usable))
 	}
 }
@@ -114,18 +115,26 @@ func (p *Policy) worthTrying(e *entry, usable time.Duration) bool {
 	return float64(e.work) <= rate*usable.Seconds()
 }
 
-// idleProducts returns how many products the machines that are ready now will take at the next Match. Without them, the
-// queries that come together after a stall would look like a backlog.
-func (p *Policy) idleProducts(now time.Duration) int {
-	if p.idle < 0 {
-		p.idle = 0
-		for _, g := range p.groups {
-			for m := range g.readyBy(now) {
-				if !m.overdue(now) {
-					p.idle += g.full.size * max(1, m.FreeBy(m.FreeAt(now)))
-				}
+// beyondIdle returns how many of those products would be left by the machines that are ready now, at the next Match. Without
+// them, the queries that come together after a stall would look like a backlog.
+func (p *Policy) beyondIdle(now time.Duration, products int) int {
+	if products > 0 && (p.idle < 0 || (p.idle < products && !p.idleIsAll)) {
+		p.idle, p.idleIsAll = p.countIdle(now, 2*products)
+	}
+	return max(0, products-max(p.idle, 0))
+}
+
+// countIdle adds up what the machines that are ready will take, until it has enough. A large cell can have hundreds of them.
+func (p *Policy) countIdle(now time.Duration, enough int) (products int, all bool) {
+	for _, g := range p.groups {
+		for m := range g.readyBy(now) {
+			if products >= enough {
+				return products, false
+			}
+			if !m.overdue(now) {
+				products += g.full.size * max(1, m.FreeBy(m.FreeAt(now)))
 			}
 		}
 	}
-	return p.idle
+	return products, true
 }

@@ -22,7 +22,7 @@ const (
 // lends reports whether a large cell's queue is short enough for borrowed work.
 func (p *Policy) lends(now time.Duration) bool {
 	limit := min(p.room(p.mix.usual-p.transit()), owedShare*p.capacity*p.mix.usual.Seconds())
-	return float64(p.queue.products) <= limit || float64(p.queue.products-p.idleProducts(now)) <= limit
+	return float64(p.queue.products) <= limit || float64(p.beyondIdle(now, p.queue.products)) <= limit
 }
 
 // padded returns the entry that a plan must hold for a query to be admitted. A plan that only just holds is lost to any

@@ -22,6 +22,9 @@ const (
 const (
 	// A batch that is under fullShare of its size waits to fill, for at most fillShare of its first query's time.
 	fullShare, fillShare = 0.9, 0.12
+	// A small cell whose machines are under spareBusy busy has no use for the time that this would save, if one more
+	// batch costs less than the shortest wait. A dearer one would delay the queries behind it.
+	spareBusy = 0.5
 	// Delay must not make more batches, whose CPU would make more delay. So a batch that is cut to keep its margin keeps
 	// minCut of its length, and in a busy cell a query that has waited is saved only by rescueSize of the usual batch.
 	minCut, rescueSize = 0.8, 0.5
@@ -47,6 +50,10 @@ func (p *Policy) choose(now time.Duration, s *slot) (index, size int) {
 	s.leaveRivalsTime()
 	// Only products that an earlier Match left waiting are a backlog. The rest have just arrived.
 	backlog := min(p.pressure.backlog, p.queue.products)
+	if p.pins {
+		index, size = p.firstBatch(s, p.queue.entries, backlog)
+		return index, p.runnable(s, index, size)
+	}
 	index, best := p.youngest(s, backlog)
 	if best.size == 0 {
 		return 0, 0
@@ -57,14 +64,19 @@ func (p *Policy) choose(now time.Duration, s *slot) (index, size int) {
 		return 0, 0
 	}
 	size = p.yield(now, s, index, p.leaveRoom(now, s, e, p.batchFor(s, e, backlog)).size)
+	return index, p.lastResort(s, e, p.runnable(s, index, size))
+}
+
+// runnable returns the size to send, for a batch from an index of the queue on. On some machines, a batch that the queue can't fill
+// may take longer than the full one.
+func (p *Policy) runnable(s *slot, index, size int) int {
 	if size > 0 && (s.group.table.dips || s.PrefersSizes()) {
-		// On such a machine, a batch that the queue can't fill may take longer than the full one.
 		size = s.Fit(max(1, p.queue.count(index, size)))
-		for size > 0 && s.group.Curve.Time(size) > s.left(e.deadline) {
+		for size > 0 && s.group.Curve.Time(size) > s.left(p.queue.entries[index].deadline) {
 			size = size * 15 / 16
 		}
 	}
-	return index, p.lastResort(s, e, size)
+	return size
 }
 
 // lastResort returns a larger size for a query that waits alone, if batches of that size would make it late: each round
@@ -208,5 +220,9 @@ func (p *Policy) fillUntil(g *group, index, size, reserved int) time.Duration {
 		return p.deferUntil(g, e, size)
 	}
 	saved := max(retryEvery, p.groups[0].fixedCost, g.fixedCost)
+	hasTimeToSpare := p.slots <= fewSlots && p.pressure.busy < spareBusy && p.hostLoad == 0
+	if hasTimeToSpare && saved == retryEvery {
+		return -node.Never
+	}
 	return min(e.deadline-p.transit()-2*g.table.quickest, e.queued+min(saved, match.Scale(e.deadline-e.queued, fillShare*p.pressure.load())))
 }

@@ -39,7 +39,9 @@ type Policy struct {
 	hosts    match.Hosts
 	rivalry  rivalry
 	sampling sampling
+	refusals match.Refusals
 	whole    bool // each query is a batch of its own: see undivided.go
+	real     bool // the machines run a real model
 
 	fitted  fitted
 	mayGive map[uint32]bool // the tenants that may have an entry with products to spare
@@ -52,20 +54,27 @@ type Policy struct {
 	capacity  float64       // products a second, at the present batch length
 	utmost    float64       // the same at the longest, which is what an overload must exceed
 	slots     int
+	lone      bool    // there is one machine, so no other may free sooner
+	pins      bool    // a query stays on the machine that it starts on: see pinned.go
 	tie       float64 // the share of its best rate that a batch may give up to be larger
 	waitShare float64 // the share of its time that a query may wait before an overload shortens that
 
 	expressUntil time.Duration // see expressMemory
 	unevenUntil  time.Duration // see unevenQueries
 
-	hostLoad float64 // from 0 to 1, as the hosts are short of CPU, or have a long stall's work to catch up on
-	idle     int     // products that the ready machines would take, or -1 if not counted since the last Match
-	parts    []match.Part
-	plan     plan
+	hostLoad  float64 // from 0 to 1, as the hosts are short of CPU, or have a long stall's work to catch up on
+	idle      int     // products that the ready machines would take at least, or -1 if not counted since the last Match
+	idleIsAll bool    // they would take no more
+	parts     []match.Part
+	plan      plan
 }
 
 // New returns the policy for one cell.
-func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy { return newPolicy(w, tables{}) }
+func New(c *catalog.Catalog, w *catalog.Workload) match.Policy {
+	p := newPolicy(w, tables{})
+	p.real = c != nil && c.Real
+	return p
+}
 
 func newPolicy(w *catalog.Workload, known tables) *Policy {
 	return &Policy{
@@ -185,7 +194,7 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 		case size > 0:
 			p.send(now, m, index, size, out)
 		case passed:
-			p.idle = 0 // the machines that are ready have no use for what waits
+			p.idle, p.idleIsAll = 0, true // the machines that are ready have no use for what waits
 			return now + retryEvery, 0
 		default:
 			// Nothing fits on this machine. It may be a slow one, which mustn't stand in the way of the rest.
@@ -233,8 +242,9 @@ func (p *Policy) review(now time.Duration) {
 	p.reviewAt = now + min(p.mix.usual, minHorizon)/2
 	usable := p.mix.usual - p.transit()
 	p.tie, p.slots = p.tieShare(), 0
+	machines := 0
 	for _, g := range p.groups {
-		p.slots += g.machines() * g.Slots
+		machines, p.slots = machines+g.machines(), p.slots+g.machines()*g.Slots
 	}
 	loss := waitLoss
 	if p.slots <= fewSlots {
@@ -254,12 +264,13 @@ func (p *Policy) review(now time.Duration) {
 	p.waitShare /= max(1, p.capacity)
 	p.reviewWork()
 	p.reviewRivalry()
+	p.lone, p.pins = machines == 1 && !p.hasRivals(), machines == 2 && p.real && !p.hasRivals()
 	if p.slots > fewSlots {
 		p.waitShare = min(p.waitShare, maxWaitShare)
 	}
 	for _, g := range p.groups {
 		g.coalesce(p.mix.usual, p.mix.shortest(), p.throughput())
-		if p.hasRivals() { // a version with two machines needs their slots to free one by one
+		if p.hasRivals() || p.pins { // a version with two machines needs their slots to free one by one
 			g.flushDelay = 0
 		}
 		g.spare = p.mix.shortest() - p.transit() - match.Scale(g.fullTime, g.slowness)

@@ -27,7 +27,7 @@ func (p *Policy) Load(now time.Duration) float64 {
 	}
 	work := max(1, p.capacity*(p.mix.usual-p.transit()).Seconds())
 	_, queued := p.queue.place(p.mix.patientAfter(now))
-	waiting := float64(max(0, queued-p.idleProducts(now)))
+	waiting := float64(p.beyondIdle(now, queued))
 	if p.slots <= fewSlots {
 		return min(1, (p.plan.listSlots(p, now)+float64(queued))/(fullOwed*work)) + waiting/(smallQueue*work)
 	}

@@ -62,7 +62,7 @@ func (m *member) schedule(now time.Duration) {
 	m.frees, m.FlushDelay = m.FreeAt(now), g.flushDelay
 	ready, busy := m.frees-link.Hop-link.Out-turnSlack(link)-max(g.lead, m.FlushDelay/2), m.InFlight() >= m.Type.Slots
 	switch rest := m.CooldownUntil(); {
-	case busy && m.uncertainty() > max(g.spare/uncertainTrips, uncertainTrips*(2*link.Hop+max(link.Out, match.UsualJitter)+turnSlack(link))):
+	case busy && !m.policy.lone && m.uncertainty() > max(g.spare/uncertainTrips, uncertainTrips*(2*link.Hop+max(link.Out, match.UsualJitter)+turnSlack(link))):
 		m.place(&g.cold, node.Never)
 	case rest > m.frees:
 		m.place(&g.cold, rest-link.Hop) // no sooner, since an idle machine starts a batch as it arrives
@@ -105,7 +105,16 @@ func (m *member) slot(now time.Duration) slot {
 
 func (m *member) slotAt(now, frees time.Duration) slot {
 	l := m.Link
-	return slot{m, max(frees, now+l.Hop+l.Out) + l.Hop + max(l.Back, l.Turn+match.UsualJitter) + m.FlushDelay, m.Caution(), m.hold}
+	return slot{m, max(frees, now+l.Hop+l.Out) + l.Hop + max(l.Back, l.Turn+match.UsualJitter) + m.FlushDelay, m.caution(), m.hold}
+}
+
+// caution returns the multiple of the profile's time that the machine's batches are planned with.
+func (m *member) caution() float64 {
+	p := m.policy
+	if p.hasRivals() {
+		return m.Caution()
+	}
+	return m.Caution() - p.refusals.Daring(p.slots)*(m.Caution()-m.Slowness())
 }
 
 // left returns the profile's time of the longest batch that ends by a deadline.

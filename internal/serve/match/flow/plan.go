@@ -229,13 +229,7 @@ func (p *Policy) scoresBy(now time.Duration, products int, deadline time.Duratio
 // fill plans a slot's batch, from the first entry that has time for one. It returns the batch's size, and the range of
 // entries that it has used up.
 func (p *Policy) fill(s *slot, entries []entry, backlog int) (taken, from, to int) {
-	size := 0
-	for from = s.firstFitting(entries); from < len(entries); from++ {
-		size = p.batchFor(s, &entries[from], backlog).size
-		if size > 0 {
-			break
-		}
-	}
+	from, size := p.firstBatch(s, entries, backlog)
 	for to = from; to < len(entries) && taken < size; to++ {
 		e := &entries[to]
 		n := min(size-taken, e.work)

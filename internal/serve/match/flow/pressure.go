@@ -172,6 +172,8 @@ func (p *Policy) lengthAt(level float64, g *group, usable time.Duration, backlog
 	if p.slots > fewSlots {
 		// Saving writes matters as far as the cell is busy, and at any load once the hosts are short of CPU.
 		short += match.Scale(long-short, max(p.hostLoad, savingShare*p.pressure.load()))
+	} else if p.hasRivals() { // many versions with few slots each can fill a dispatcher together
+		short += match.Scale(long-short, p.hosts.Fullness)
 	}
 	// It leaves time for the standing queue.
 	length := short + match.Scale(long-match.Scale(usable, standingShare)-short, level)

@@ -23,6 +23,9 @@ const (
 	deferCosts, deferShare = 4, 0.35
 	// Machines that are less busy than deferFrom have time for every call, so no batch waits.
 	deferFrom = 0.4
+	// A dispatcher that is full has no time for every call, whatever its machines have. So there a batch waits for fullDeferShare of
+	// its first query's time, and none is kept brief (journal/a-dispatchers-cores.md).
+	fullDeferShare = 0.2
 	// A version takes no more queries while the first that waits has used staleShare of its time. Its batches would otherwise all be
 	// short, to meet their deadlines, just when its machines have no time to spare.
 	staleShare = 0.55
@@ -56,7 +59,7 @@ func (p *Policy) reviewRivalry() {
 		batches += g.rate / float64(max(1, g.full.size))
 		g.hold = node.Never
 		if p.hasRivals() && hasManySlots {
-			g.hold = max(briefCosts*g.fixedCost, match.Scale(p.mix.usual, briefShare))
+			g.hold = max(briefCosts*g.fixedCost, match.Scale(p.mix.usual, briefShare+(holdShare-briefShare)*p.hosts.Fullness))
 		}
 	}
 	p.rivalry.gap = match.Scale(time.Second, 1/max(1, batches))
@@ -86,10 +89,13 @@ func (p *Policy) deferUntil(g *group, e *entry, size int) time.Duration {
 	needs := p.transit() + 2*p.rivalry.gap + p.timeFor(p.queue.products) + g.Curve.Time(min(size, p.queue.products))
 	saved := max(p.groups[0].fixedCost, g.fixedCost)
 	busy := min(1, p.pressure.busy)
-	if busy < deferFrom {
+	if busy < deferFrom && p.hosts.Fullness == 0 {
 		return -node.Never
 	}
-	wait := min(deferCosts*saved, match.Scale(e.deadline-e.queued, deferShare*busy))
+	wait := match.Scale(e.deadline-e.queued, fullDeferShare*p.hosts.Fullness)
+	if busy >= deferFrom {
+		wait = max(wait, min(deferCosts*saved, match.Scale(e.deadline-e.queued, deferShare*busy)))
+	}
 	return min(e.deadline-needs, e.queued+wait)
 }
 

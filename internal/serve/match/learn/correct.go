@@ -16,8 +16,8 @@ const (
 	minEffect, largeEffect, keptCorrections = 0.08, 0.25, 2
 	// So is a profile that is off by minOffset times at every size. See offset.
 	minOffset = 1.2
-	// A load is light if its mean batch is under lightShare of the largest that has been seen.
-	lightShare = 0.2
+	// A load is light if its mean batch is under lightShare of the largest that has been seen, or ran with under fullShare of the slots at work.
+	lightShare, fullShare = 0.2, 0.9
 
 	// A fit takes under a millisecond. One is due soonAfter the last if there are pairs of a new kind, and otherwise after routine.
 	soonAfter, routine = time.Second, 8 * time.Second
@@ -82,12 +82,20 @@ func (e *Estimator) Correct(now time.Duration) *catalog.Correction {
 	if !wrongLevel && (best == prior || ev.effect(best, prior) < e.schedule.leastEffect(now)) {
 		return nil
 	}
-	c, latest := best.correction(mean, ev.largestSeen(best, e.partSize())), 0.0
-	for _, s := range e.latest {
-		latest += float64(s.products) / levelBatches
-	}
-	c.Light = latest < lightShare*float64(c.Seen)
+	c := best.correction(mean, ev.largestSeen(best, e.partSize()))
+	c.Light = e.infersFullLoad(best, c.Seen)
 	return c
+}
+
+// infersFullLoad reports whether the latest batches are no direct measure of a full load's: they were small, or left slots idle, or
+// waited for each other. A batch that waits takes about as long whatever its size, which makes the curve look flat.
+func (e *Estimator) infersFullLoad(m *model, largest int) bool {
+	var products, busy float64
+	for _, s := range e.latest {
+		products, busy = products+float64(s.products)/levelBatches, busy+float64(s.busy)/levelBatches
+	}
+	slots := float64(e.profile.Slots)
+	return products < lightShare*float64(largest) || busy < fullShare*slots || m.logCrowding(float32(slots)) > minEffect
 }
 
 // best returns the model that the pairs call for, which is the prior itself unless they show it wrong.

@@ -41,8 +41,8 @@ const (
 	jumpSigmas, jumpShare = 4, 0.04
 	// levelBatches is how many of the latest batches set the level of a corrected profile.
 	levelBatches = 64
-	// A rate counts as shown once it is the mean of enough batches, and then follows about the last shownMemory.
-	enough, shownMemory = 8, 32
+	// No fewer than enough measurements are believed.
+	enough = 8
 	// partMemory is over how many batches the usual size of a part is averaged.
 	partMemory = 1024
 )
@@ -53,6 +53,8 @@ type Batch struct {
 	// Busy is the mean number of the machine's slots that were at work meanwhile, its own included.
 	Busy        float64
 	Took, Ended time.Duration
+	// Beside is for how long before its start the machine was at work on batches that ended after it.
+	Beside time.Duration
 }
 
 // sample is a Batch, in the form in which many are kept.
@@ -72,6 +74,7 @@ type Trail struct {
 	first, size int
 	grew        bool          // with the latest batch
 	ended       time.Duration // the latest of its batches
+	stint       stint
 }
 
 // mark is a sample on a Trail. The logarithms are kept so that each is taken once.
@@ -116,9 +119,6 @@ func (t *Trail) add(m mark) (earlier sample, paired bool) {
 
 // bucket holds the latest pairs of one kind, oldest first.
 type bucket []pair
-
-// rate is a running mean of batches that had about as many products in progress.
-type rate struct{ batches, products, seconds float64 }
 
 // Estimator learns one type's times from the batches of all its machines in a cell.
 type Estimator struct {
@@ -171,6 +171,7 @@ func (e *Estimator) Observe(t *Trail, b Batch, noise float64) {
 		e.idle += (max(0, b.started()-t.ended).Seconds() - e.idle) / levelBatches
 		e.working += (took - e.working) / levelBatches
 	}
+	worked := b.Ended - max(t.ended, b.started()-b.Beside)
 	t.ended = max(t.ended, b.Ended)
 	if t.jumped(&m, noise) {
 		t.size = 0 // without this batch, which may have met a stall
@@ -182,11 +183,7 @@ func (e *Estimator) Observe(t *Trail, b Batch, noise float64) {
 	e.batches++
 	weight := 1 / float64(min(e.batches, partMemory))
 	e.products, e.parts = e.products+weight*(float64(b.Products)-e.products), e.parts+weight*(float64(b.Queries)-e.parts)
-	// A batch of a few large queries shows only that so many of the usual size take no longer.
-	inProgress := b.Busy * min(float64(b.Products), float64(b.Queries)*e.partSize())
-	r := &e.shown[octaveOf(float32(inProgress))]
-	r.batches = min(r.batches+1, shownMemory)
-	r.products, r.seconds = r.products+(inProgress-r.products)/r.batches, r.seconds+(took-r.seconds)/r.batches
+	e.show(&t.stint, b, worked)
 }
 
 // partSize returns the mean products that a batch holds of each query.
@@ -221,17 +218,6 @@ func (e *Estimator) pairs(now time.Duration) (all []pair) {
 		}
 	}
 	return all
-}
-
-// Shown returns the most products a second that a machine has been seen to score, with as many slots at work as it then had. It
-// needs no curve, so it is a floor under what the type can do.
-func (e *Estimator) Shown() (products float64) {
-	for _, r := range e.shown {
-		if r.batches >= enough {
-			products = max(products, r.products/r.seconds)
-		}
-	}
-	return products
 }
 
 // Crowding returns how many times as long a machine's latest batches would have taken with all its slots at work. It is over 1 where

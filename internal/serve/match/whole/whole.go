@@ -40,9 +40,10 @@ type policy struct {
 	// blocked is the time of the latest query that was refused for the sake of a more patient one, and blockedAt is when.
 	blocked, blockedAt time.Duration
 	seats
-	longs longs
-	part  [1]match.Part
-	other otherSink
+	longs    longs
+	refusals match.Refusals
+	part     [1]match.Part
+	other    otherSink
 }
 
 // Beside returns a policy that sends each query for which isWhole holds as a batch of its own, and gives the rest to
@@ -96,6 +97,7 @@ func (p *policy) Admit(now time.Duration, q *match.Query) bool {
 	}
 	ahead := p.queue.place(q.Deadline)
 	admitted := p.hasRoom(now, q, ahead)
+	p.refusals.Note(q, admitted)
 	if admitted {
 		if !p.isLong(q) {
 			p.longs.noteLoad(now, p.takes(q))
@@ -139,6 +141,8 @@ func (p *policy) hasRoom(now time.Duration, q *match.Query, ahead int) bool {
 		return false
 	case q.Standing == match.Borrowing || p.blockedShorter(now, usable):
 		wait = match.Scale(wait, borrowedWait)
+	default: // while there are few refusals to share out, a small query needn't be refused for a large one's sake
+		wait += match.Scale(usable-wait, p.refusals.Daring(p.slots()))
 	}
 	if p.isLong(q) {
 		return p.holdsLong(now, q, wait) && ends <= q.Deadline

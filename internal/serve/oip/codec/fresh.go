@@ -119,6 +119,9 @@ func (f *Fresh) GuessesIDs() bool {
 	return slices.ContainsFunc(c.signature.Inputs, func(in tensor.Spec) bool { return largestID[in.Datatype] != 0 })
 }
 
+// GuessesFloats reports whether the model takes floating-point numbers, and nothing says what they are like.
+func (f *Fresh) GuessesFloats() bool { return f.invents() && f.NewFrom() == 1 }
+
 // GuessesRequestBytes reports whether the model takes request bytes, and nothing says how many a query has.
 func (f *Fresh) GuessesRequestBytes() bool {
 	c := f.codec

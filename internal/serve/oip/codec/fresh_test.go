@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 
 	"larkspur/internal/base/tensor"
@@ -93,6 +94,10 @@ func TestTimedBatchesAreNewAndHoldNoInventedIndex(t *testing.T) {
 			}
 			if fresh.NewFrom() != c.newFrom || (c.newFrom > 0 && len(w.requests) != calls) || w.entries != c.entries {
 				t.Errorf("batches are new from %d products, %d of %d were, and the last had %d entries", fresh.NewFrom(), len(w.requests), calls, w.entries)
+			}
+			hasFloats := slices.ContainsFunc(c.inputs, func(in tensor.Spec) bool { return in.Datatype.Float() })
+			if fresh.GuessesFloats() != (hasFloats && c.sample == nil) {
+				t.Errorf("it says that it makes numbers up: %v", fresh.GuessesFloats())
 			}
 			sent := len(w.integers)
 			for _, id := range c.known {

@@ -6,6 +6,7 @@
 package keyfolder
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/durable"
+	"larkspur/internal/serve/registrar"
 )
 
 const (
@@ -153,39 +155,49 @@ func namesIn(dir, suffix string) (names []string) {
 }
 
 // Use implements registrar.Disk.
-func (f *Folder) Use(cluster uint64) (identity []byte, older func() ([]byte, bool)) {
+func (f *Folder) Use(cluster uint64) (identity []byte, list func() []registrar.File) {
 	ending := fmt.Sprint("@", cluster, shelfSuffix)
 	name, left := f.owner+ending, f.shelf
 	if f.shelves[name] == nil {
 		f.shelves[name] = f.newShelf(name)
 	}
-	s, listed := f.shelves[name], make(chan string, maxJobs)
+	s, listed := f.shelves[name], make(chan []registrar.File, 1)
 	f.shelf = s
 	isQueued := f.do(func() {
 		if left != nil {
 			left.endFile()
 		}
 		f.warn(s.take())
-		for _, file := range slices.Backward(s.files[max(0, len(s.files)-cap(listed)):]) {
-			listed <- file.path
+		var files []registrar.File
+		for _, file := range slices.Backward(s.files) {
+			files = append(files, registrar.File{Size: file.size, Read: func(buffer []byte) []byte { return f.read(file.path, buffer) }})
 		}
-		close(listed)
+		listed <- files
 		f.later(func() error { return f.tidy(ending) })
 	})
 	if !isQueued {
 		close(listed)
 	}
-	return s.recalled, func() ([]byte, bool) {
-		path, ok := <-listed
-		if !ok {
-			return nil, false
+	return s.recalled, func() []registrar.File { return <-listed }
+}
+
+// read returns a file of blocks, in that buffer unless the disk fails.
+func (f *Folder) read(path string, buffer []byte) []byte {
+	if file, err := os.Open(path); err == nil {
+		defer file.Close()
+		b := bytes.NewBuffer(buffer[:0])
+		if info, err := file.Stat(); err == nil && int64(cap(buffer)) < info.Size()+bytes.MinRead {
+			b.Grow(int(info.Size() + info.Size()/16 + bytes.MinRead))
 		}
-		file, err := durable.ReadFile(path)
-		if !os.IsNotExist(err) { // or else it has expired meanwhile
-			f.warn(err)
+		if _, err := b.ReadFrom(file); err == nil {
+			return b.Bytes()
 		}
-		return file, true
 	}
+	data, err := durable.ReadFile(path)
+	if !os.IsNotExist(err) { // or else it has expired meanwhile
+		f.warn(err)
+	}
+	return data
 }
 
 // KeepIdentity implements registrar.Disk.

@@ -30,10 +30,10 @@ func open(t *testing.T, dir, owner string) *Folder {
 // expect uses a cluster, and checks its identity and then its files.
 func expect(t *testing.T, f *Folder, cluster uint64, want ...string) {
 	t.Helper()
-	identity, older := f.Use(cluster)
+	identity, list := f.Use(cluster)
 	got := []string{string(identity)}
-	for file, ok := older(); ok; file, ok = older() {
-		got = append(got, string(file))
+	for _, file := range list() {
+		got = append(got, string(file.Read([]byte("stale"))))
 	}
 	if !slices.Equal(got, want) {
 		t.Fatalf("got %q, want %q", got, want)

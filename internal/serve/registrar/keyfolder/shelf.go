@@ -54,6 +54,7 @@ type shelf struct {
 type file struct {
 	path    string
 	written time.Time
+	size    int64 // as it was listed
 }
 
 func (f *Folder) newShelf(name string) *shelf {
@@ -136,7 +137,7 @@ func (s *shelf) take() (err error) {
 		path := filepath.Join(s.path, name)
 		number, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 10, 63)
 		if info, statErr := os.Stat(path); err == nil && statErr == nil {
-			s.files, s.next = append(s.files, file{path, info.ModTime()}), number+1
+			s.files, s.next = append(s.files, file{path, info.ModTime(), info.Size()}), number+1
 		}
 	}
 	// The time since the last write doesn't count towards a file's age, since the registrar has yet to read which of its keys must not
@@ -254,7 +255,7 @@ func (s *shelf) beginFile(now time.Time) (err error) {
 	if err != nil {
 		return err
 	}
-	s.files, s.opened, s.size = append(s.files, file{s.open.Name(), now}), now, 0
+	s.files, s.opened, s.size = append(s.files, file{path: s.open.Name(), written: now}), now, 0
 	s.sync(s.path)
 	return nil
 }

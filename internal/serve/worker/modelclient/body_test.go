@@ -15,9 +15,9 @@ func TestAServerThatAnswersEarlyNeverReadsWhatTheCallerWritesNext(t *testing.T) 
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		conn, buffered, _ := http.NewResponseController(w).Hijack()
 		defer conn.Close()
+		_, _ = buffered.Peek(1) // or the caller might hang up before it has begun the body
 		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
 		<-reused
-		_, _ = buffered.Peek(1) // so that a stall can't leave it with nothing
 		_ = conn.SetReadDeadline(time.Now().Add(time.Second))
 		body, _ := io.ReadAll(buffered)
 		got <- body

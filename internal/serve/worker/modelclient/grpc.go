@@ -74,7 +74,8 @@ func newGRPC(t *target) (*channel, error) {
 
 func (*channel) forget() {} // each call has a stream of its own
 
-func (ch *channel) close() { _ = ch.conn.Close() } // it fails only if it is closed already
+// close doesn't wait. The library gives its farewell 5 s to be written, and the caller may be the worker's loop.
+func (ch *channel) close() { go ch.conn.Close() } // it fails only if it is closed already
 
 // intercept gives every call its token and a deadline, and gives its failure the form that it has in REST.
 func (ch *channel) intercept(ctx context.Context, method string, in, out any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {

@@ -21,7 +21,7 @@ const maxVectors = 1024
 // block, and the waits between them are the runtime's as usual, so deadlines hold.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
+	raw syscall.RawConn // nil for an overlay.Conn
 	// inAnswer says that an answer's head has come, and that its body is being read.
 	inAnswer atomic.Bool
 
@@ -74,6 +74,8 @@ func acknowledge(fd uintptr) {
 func (s *socket) Read(b []byte) (n int, err error) {
 	if len(b) == 0 {
 		return 0, nil
+	} else if s.raw == nil {
+		return s.readOverlay(b)
 	}
 	var errno syscall.Errno
 	err = s.raw.Read(func(fd uintptr) bool {
@@ -115,6 +117,9 @@ func (s *socket) ReadFrom(r io.Reader) (int64, error) {
 
 // writeParts writes the parts in order, with one system call if the socket has room. It alters the list.
 func (s *socket) writeParts(parts [][]byte) (written int, err error) {
+	if s.raw == nil {
+		return s.writeOverlay(parts)
+	}
 	var errno syscall.Errno
 	vectors := make([]unix.Iovec, 0, min(len(parts), maxVectors))
 	err = s.raw.Write(func(fd uintptr) bool {

@@ -21,6 +21,7 @@ import (
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/burst"
+	"larkspur/internal/base/overlay"
 )
 
 const modelsPath = "/v2/models/"
@@ -200,6 +201,13 @@ func (t *target) readToken() error {
 
 // dial connects, short of TLS.
 func (t *target) dial(ctx context.Context) (net.Conn, error) {
+	if dial := overlay.To(t.address); dial != nil {
+		conn, err := dial(ctx, t.address)
+		if err != nil {
+			return nil, err
+		}
+		return &socket{Conn: conn}, nil
+	}
 	conn, err := burst.Dialer().DialContext(ctx, t.network, t.address)
 	if err != nil {
 		return nil, err

@@ -45,10 +45,10 @@ func stockRanking(shopper uint64, shape ...int) []oip.Tensor {
 }
 
 func TestPerRowCutsAndMergesOnlyTheProductsOfAStockRankingQuery(t *testing.T) {
+	t.Parallel()
 	const embedded = 1 << 62 // so that no probe sees that the shopper matters
 	for _, name := range []string{"ranker", "shop"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			s := personal(name, embedded)
 			f := newFront(t, serve(t, s).url+"?per_row=*&max_batch_size=8")
 			f.awaitGateway()
@@ -64,10 +64,10 @@ func TestPerRowCutsAndMergesOnlyTheProductsOfAStockRankingQuery(t *testing.T) {
 }
 
 func TestAStockRankingQueryIsDividedWhereverTheGoClientsIs(t *testing.T) {
+	t.Parallel()
 	const most = 8
 	for _, settings := range []string{"per_row=*", "per_row=features,scores"} {
-		t.Run(settings, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, settings, func(t *testing.T) {
 			s := personal("shop", 0).refusing(func(in []oip.Tensor) bool { return len(firsts(in)) > most })
 			f, request := newFront(t), stockRanking(42, 3*most)
 			f.cluster.AddServerWith(serve(t, s).url+fmt.Sprintf("?%s&max_batch_size=%d", settings, most), oipbackend.Names{Scores: "scores"})
@@ -79,50 +79,52 @@ func TestAStockRankingQueryIsDividedWhereverTheGoClientsIs(t *testing.T) {
 }
 
 func TestEachVersionThatDeclaresNoInputsScoresByItsOwnOutput(t *testing.T) {
-	t.Parallel()
-	f := newFront(t)
-	var asked [2]atomic.Int64
-	for i, output := range []string{"clicks", "sales"} {
-		s := script{name: "shop", version: fmt.Sprint(i + 1), model: func(in []oip.Tensor) []oip.Tensor {
-			values := firsts(in)
-			if values[0] == 77 {
-				asked[i].Add(1)
-			}
-			other := map[string]string{"clicks": "sales", "sales": "clicks"}[output]
-			return []oip.Tensor{client.NewTensor(output, values, len(values)), client.NewTensor(other, make([]float32, len(values)), len(values))}
-		}}
-		f.cluster.AddServerWith(serve(t, s).url, oipbackend.Names{Scores: output})
-	}
-	f.awaitGateway()
-	tiny.Eventually(t, "both versions score", func() bool {
-		together(10, func(int) {
-			got, err := f.post("ranker", append(stockRanking(42, 1)[:2], features(77, 1))...)
-			f.expect("the answer", scoresOf([]float32{77}), got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		f := newFront(t)
+		var asked [2]atomic.Int64
+		for i, output := range []string{"clicks", "sales"} {
+			s := script{name: "shop", version: fmt.Sprint(i + 1), model: func(in []oip.Tensor) []oip.Tensor {
+				values := firsts(in)
+				if values[0] == 77 {
+					asked[i].Add(1)
+				}
+				other := map[string]string{"clicks": "sales", "sales": "clicks"}[output]
+				return []oip.Tensor{client.NewTensor(output, values, len(values)), client.NewTensor(other, make([]float32, len(values)), len(values))}
+			}}
+			f.cluster.AddServerWith(serve(t, s).url, oipbackend.Names{Scores: output})
+		}
+		f.awaitGateway()
+		tiny.Eventually(t, "both versions score", func() bool {
+			together(10, func(int) {
+				got, err := f.post("ranker", append(stockRanking(42, 1)[:2], features(77, 1))...)
+				f.expect("the answer", scoresOf([]float32{77}), got, err)
+			})
+			return t.Failed() || min(asked[0].Load(), asked[1].Load()) > 10
 		})
-		return t.Failed() || min(asked[0].Load(), asked[1].Load()) > 10
 	})
 }
 
 func TestARankerWithNoOutputOfThatNameIsAskedForScores(t *testing.T) {
-	t.Parallel()
-	declared := predicting("ranker")
-	declared.inputs = []tensor.Spec{declare("shopper", oip.Uint64, 1), declare("products", oip.Uint64, -1), declare("features", oip.Float32, -1, 2)}
-	for what, s := range map[string]script{"declared": declared, "undeclared": predicting("ranker")} {
-		f := newFront(t, serve(t, s).url)
-		f.awaitGateway()
-		got, err := pastStalls(f.client.life, func() ([]oip.Tensor, error) { return f.postOnce("ranker", stockRanking(42, 2), "scores") })
-		if len(s.inputs) > 0 {
-			f.expect(what, scoresOf([]float32{1, 2}), got, err)
-		} else if !strings.Contains(fmt.Sprint(err), "--scores-output") {
-			t.Errorf("%s: got %v, %v", what, got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		declared := predicting("ranker")
+		declared.inputs = []tensor.Spec{declare("shopper", oip.Uint64, 1), declare("products", oip.Uint64, -1), declare("features", oip.Float32, -1, 2)}
+		for what, s := range map[string]script{"declared": declared, "undeclared": predicting("ranker")} {
+			f := newFront(t, serve(t, s).url)
+			f.awaitGateway()
+			got, err := f.postFor("ranker", stockRanking(42, 2), "scores")
+			if len(s.inputs) > 0 {
+				f.expect(what, scoresOf([]float32{1, 2}), got, err)
+			} else if !strings.Contains(fmt.Sprint(err), "--scores-output") {
+				t.Errorf("%s: got %v, %v", what, got, err)
+			}
 		}
-	}
+	})
 }
 
 func TestVersionsThatReadByPlaceEachGetTheirOwnOrderWithNoRollout(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"ranker", "shop"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			f := newFront(t)
 			var scored [2]atomic.Int64
 			// The first version is told to get the features first. The second has no flag, and its callers send them second.
@@ -163,54 +165,58 @@ func (f *front) awaitVersions(versions ...string) {
 }
 
 func TestAModelsURLMayDeclareItsRankingInputs(t *testing.T) {
-	t.Parallel()
-	f := newFront(t, serve(t, takesOnlyFeatures).url+"?ranking_inputs=features").await(features(1, 1))
-	got, err := f.rank(features(1, 2))
-	f.expect("a ranking query", scoresOf([]float32{1, 2}), got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		f := newFront(t, serve(t, takesOnlyFeatures).url+"?ranking_inputs=features").await(features(1, 1))
+		got, err := f.rank(features(1, 2))
+		f.expect("a ranking query", scoresOf([]float32{1, 2}), got, err)
+	})
 }
 
 func TestRankingInputsLeaveADeclaredModelAloneOnAMachineThatRunsWhatIsOrdered(t *testing.T) {
-	t.Parallel()
-	url := serve(t, scaled(1)).url
-	for basis, refused := range map[oipbackend.Basis]bool{oipbackend.OperatorsWord: true, oipbackend.LoadedByName: false, oipbackend.Unproven: false} {
-		m, err := oipbackend.Connect(t.Context(), url, oipbackend.Names{Order: "features", Version: "1", Basis: basis})
-		if err == nil {
-			m.Close()
+	inVirtualTime(t, func(t *testing.T) {
+		url := serve(t, scaled(1)).url
+		for basis, refused := range map[oipbackend.Basis]bool{oipbackend.OperatorsWord: true, oipbackend.LoadedByName: false, oipbackend.Unproven: false} {
+			m, err := oipbackend.Connect(t.Context(), url, oipbackend.Names{Order: "features", Version: "1", Basis: basis})
+			if err == nil {
+				m.Close()
+			}
+			if (err != nil) != refused {
+				t.Errorf("on the basis %d, it says %v", basis, err)
+			}
 		}
-		if (err != nil) != refused {
-			t.Errorf("on the basis %d, it says %v", basis, err)
-		}
-	}
+	})
 }
 
 func TestAStockRankingQueryThatTheModelRejectsNamesTheFlag(t *testing.T) {
-	t.Parallel()
-	s := takesOnlyFeatures
-	s.name = "shop"
-	f := newFront(t, serve(t, s).url).await(features(1, 1))
-	tiny.Eventually(t, "the gateway answers", func() bool { _, err := f.post(s.name, features(1, 1)); return err == nil })
-	if _, err := f.post("ranker", stockRanking(42, 2)...); !strings.Contains(fmt.Sprint(err), "--ranking-inputs") {
-		t.Errorf("got %v", err)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		s := takesOnlyFeatures
+		s.name = "shop"
+		f := newFront(t, serve(t, s).url).await(features(1, 1))
+		tiny.Eventually(t, "the gateway answers", func() bool { _, err := f.post(s.name, features(1, 1)); return err == nil })
+		if _, err := f.post("ranker", stockRanking(42, 2)...); !strings.Contains(fmt.Sprint(err), "--ranking-inputs") {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestAServerWhoseVersionIsUnknownAnswersAllButThoseWhoNameOne(t *testing.T) {
-	t.Parallel()
-	f, undeclared := newFront(t), predicting("m")
-	undeclared.version = ""
-	f.cluster.AddServerWith(serve(t, unnamed(1)).url, oipbackend.Names{Version: "1", Basis: oipbackend.Unproven})
-	f.cluster.AddServerWith(serve(t, undeclared).url, oipbackend.Names{Version: "2", Basis: oipbackend.Unproven})
-	for _, version := range []string{"1", "2"} {
-		tiny.Eventually(t, "a request for version "+version+" is told why it is refused", func() bool {
-			_, err := f.post("m/versions/"+version, features(1, 1))
-			return strings.Contains(fmt.Sprint(err), "--model-version")
-		})
-	}
-	together(20, func(i int) { // the gateway picks a version for each of these
-		got, err := f.post("ranker", stockRanking(uint64(i), 1)...)
-		f.expect("a ranking query", scoresOf([]float32{1}), got, err)
-		if _, err := f.post("m", stockRanking(uint64(i), 1)...); err != nil {
-			t.Errorf("tensors that only one version takes got %v", err)
+	inVirtualTime(t, func(t *testing.T) {
+		f, undeclared := newFront(t), predicting("m")
+		undeclared.version = ""
+		f.cluster.AddServerWith(serve(t, unnamed(1)).url, oipbackend.Names{Version: "1", Basis: oipbackend.Unproven})
+		f.cluster.AddServerWith(serve(t, undeclared).url, oipbackend.Names{Version: "2", Basis: oipbackend.Unproven})
+		for _, version := range []string{"1", "2"} {
+			tiny.Eventually(t, "a request for version "+version+" is told why it is refused", func() bool {
+				_, err := f.post("m/versions/"+version, features(1, 1))
+				return strings.Contains(fmt.Sprint(err), "--model-version")
+			})
 		}
+		together(20, func(i int) { // the gateway picks a version for each of these
+			got, err := f.post("ranker", stockRanking(uint64(i), 1)...)
+			f.expect("a ranking query", scoresOf([]float32{1}), got, err)
+			if _, err := f.post("m", stockRanking(uint64(i), 1)...); err != nil {
+				t.Errorf("tensors that only one version takes got %v", err)
+			}
+		})
 	})
 }

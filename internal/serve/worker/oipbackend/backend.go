@@ -188,11 +188,18 @@ func (b *backend) end(cause error) {
 }
 
 // runBatch scores rows, and gives up once due has passed and they have taken far longer than the profile says. The scores
-// of any other version than the declared one are thrown away. callers says that it is no trial.
-func (b *backend) runBatch(j *worker.Job, callers bool, due time.Time) ([]byte, error) {
+// of any other version than the declared one are thrown away. seat is nil for the worker's own rows.
+func (b *backend) runBatch(j *worker.Job, seat *seat, due time.Time) ([]byte, error) {
 	ctx, cancel := withPatience(b.calls, max(batchDeadline(b.profile, j.Products), time.Until(due)))
 	defer cancel()
-	scores, by, err := b.model.score(ctx, j.Parts, j.Trace, callers && j.MayBeShared())
+	var vacate func()
+	if seat != nil && !b.model.hasNameToLose() { // that check takes the slot again
+		vacate = func() {
+			seat.leave()
+			b.env.Post(j.Vacate)
+		}
+	}
+	scores, by, err := b.model.score(ctx, j.Parts, j.Trace, seat != nil && j.MayBeShared(), vacate)
 	if err == nil && by != (wire.Model{}) && by != b.version {
 		return nil, errChanged
 	} else if err != nil && b.calls.Err() != nil {

@@ -2,7 +2,6 @@ package oipbackend_test
 
 import (
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,25 +17,28 @@ const takes = 7 * time.Second
 
 func TestABatchThatTakesAsLongAsItsProfileSaysKeepsItsMachineInThePool(t *testing.T) {
 	long.Test(t)
-	keepsItsMachine(t, takes)
+	inVirtualTime(t, func(t *testing.T) {
+		keepsItsMachine(t, takes)
+	})
 }
 
 func TestABatchThatIsSlowerButWithinItsDeadlineKeepsItsMachineInThePool(t *testing.T) {
 	long.Test(t)
-	keepsItsMachine(t, 6*time.Millisecond)
+	inVirtualTime(t, func(t *testing.T) {
+		keepsItsMachine(t, 6*time.Millisecond)
+	})
 }
 
 func keepsItsMachine(t *testing.T, profile time.Duration) {
-	t.Parallel()
-	var instance sync.Mutex
+	instance := make(chan struct{}, 1)
 	var joins atomic.Int64
 	s := scaled(1)
 	s.before = func(_ http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
 		if r.URL.Path == "/v2" {
 			joins.Add(1)
 		} else if r.Method == http.MethodPost {
-			instance.Lock()
-			defer instance.Unlock()
+			instance <- struct{}{}
+			defer func() { <-instance }()
 			if firsts(inputs)[0] == 77 {
 				time.Sleep(takes)
 			}

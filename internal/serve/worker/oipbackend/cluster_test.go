@@ -13,9 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"larkspur/client"
@@ -25,6 +23,7 @@ import (
 	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 type habits = mockmodel.Habits
@@ -34,12 +33,11 @@ type pool struct {
 	*testing.T
 	cluster *tiny.Cluster
 	servers []*mockmodel.Server
-	client  patientClient
+	client  *client.Client
 	grpc    pb.GRPCInferenceServiceClient
 }
 
 func newPool(t *testing.T, servers ...habits) *pool {
-	t.Parallel()
 	return startPool(t, patience, servers...)
 }
 
@@ -51,10 +49,7 @@ func startPool(t *testing.T, deadline time.Duration, servers ...habits) *pool {
 		p.cluster.AddServer(s.URL + "?per_row=*")
 	}
 	d := p.cluster.Dispatchers[0]
-	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	p.must(err)
-	t.Cleanup(func() { _ = conn.Close() })
-	p.grpc = pb.NewGRPCInferenceServiceClient(conn)
+	p.grpc = dialGRPC(t, d.GRPC)
 	p.client = dial(t, d.Addr, deadline)
 	return p
 }
@@ -98,19 +93,19 @@ func (p *pool) askGRPC(version string, firsts ...float64) (*pb.ModelInferRespons
 		{Name: "products", Datatype: "UINT64", Shape: []int64{n}, Contents: &pb.InferTensorContents{Uint64Contents: q.Products}},
 		{Name: "features", Datatype: "FP64", Shape: []int64{n, mockmodel.Features}, Contents: &pb.InferTensorContents{Fp64Contents: q.Features64}},
 	}}
-	return pastStalls(p.client.life, func() (*pb.ModelInferResponse, error) { return p.grpc.ModelInfer(p.Context(), request) })
+	return p.grpc.ModelInfer(p.Context(), request)
 }
 
 // askREST returns the response, or else the status and the error's text.
 func (p *pool) askREST(path string, binary bool, firsts ...float64) (*oip.Response, string) {
-	answer, err := pastStalls(p.client.life, func() (*oip.Response, error) { return p.postOnce(path, binary, firsts) })
+	answer, err := p.post(path, binary, firsts)
 	if err != nil {
 		return nil, err.Error()
 	}
 	return answer, ""
 }
 
-func (p *pool) postOnce(path string, binary bool, firsts []float64) (*oip.Response, error) {
+func (p *pool) post(path string, binary bool, firsts []float64) (*oip.Response, error) {
 	n, features := int64(len(firsts)), []byte(nil)
 	for _, v := range query(firsts...).Features64 {
 		features = wire.FP64.Append(features, v)
@@ -125,7 +120,7 @@ func (p *pool) postOnce(path string, binary bool, firsts []float64) (*oip.Respon
 	request, err := http.NewRequestWithContext(p.Context(), http.MethodPost, url, strings.NewReader(string(body)))
 	p.must(err)
 	request.Header = header
-	response, err := http.DefaultClient.Do(request)
+	response, err := bubble.HTTP(p.T).Do(request)
 	p.must(err)
 	defer func() { _ = response.Body.Close() }()
 	body, err = io.ReadAll(response.Body)
@@ -146,13 +141,14 @@ func sameBits(a, b []float64) bool {
 
 // The model's score is its first feature, so any rounding on the way there or back would show.
 func TestFP64PassesUnchangedByEveryProtocol(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	values := []float64{0.1, math.Copysign(0, -1), math.SmallestNonzeroFloat64, math.MaxFloat64, math.NaN(), math.Inf(1), math.Inf(-1)}
 	for len(values) < 768 { // which is split over several batches
 		values = append(values, math.Float64frombits(random.Uint64()))
 	}
 	for _, binary := range []bool{false, true} {
-		t.Run(fmt.Sprint("binary=", binary), func(t *testing.T) {
+		runInVirtualTime(t, fmt.Sprint("binary=", binary), func(t *testing.T) {
 			p := newPool(t, slices.Repeat([]habits{{Precision: wire.FP64, Binary: binary}}, 3)...).serving("1")
 			if r, err := p.ask(values...); err != nil || !sameBits(r.Scores64, values) || r.Scores[0] != 0.1 || r.Model != "m" || r.ModelVersion != "1" {
 				t.Errorf("the Go client got %.300v, %v", fmt.Sprint(r), err)
@@ -187,7 +183,7 @@ func (p *pool) mixed(bad client.Query, want error, reason string) {
 		if i%10 == 5 {
 			q = bad
 		}
-		q.Deadline = 30 * time.Second // finding ten bad queries takes hundreds of calls, and a second of CPU under the race detector
+		q.Deadline = 30 * time.Second // finding ten bad queries takes hundreds of calls
 		wg.Go(func() {
 			r, err := p.client.Score(p.Context(), q)
 			if i%10 == 5 && (!errors.Is(err, want) || !strings.Contains(err.Error(), reason)) {
@@ -201,6 +197,7 @@ func (p *pool) mixed(bad client.Query, want error, reason string) {
 }
 
 func TestOnlyTheBadQueriesFailAndGetTheModelsReason(t *testing.T) {
+	t.Parallel()
 	wideID := query(1)
 	wideID.Products[0] = 1 << 31
 	for name, c := range map[string]struct {
@@ -216,7 +213,7 @@ func TestOnlyTheBadQueriesFailAndGetTheModelsReason(t *testing.T) {
 		"FP64 for FP32":    {habits{}, query(0.1), client.ErrInvalid, "0.1 doesn't fit"},
 		"in a split query": {habits{OnMissing: http.StatusBadRequest}, query(append(make([]float64, 700), math.NaN())...), client.ErrInvalid, mockmodel.Missing},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runInVirtualTime(t, name, func(t *testing.T) {
 			c.habits.Delay = 5 * time.Millisecond
 			newPool(t, c.habits, c.habits, c.habits).serving("1").mixed(c.bad, c.want, c.reason)
 		})
@@ -224,39 +221,46 @@ func TestOnlyTheBadQueriesFailAndGetTheModelsReason(t *testing.T) {
 }
 
 func TestBadQueriesInARowEjectNoMachine(t *testing.T) {
-	p := newPool(t, habits{OnMissing: http.StatusBadRequest}).serving("1")
-	for range 5 {
-		if _, why := p.askREST("", false, math.NaN()); !strings.HasPrefix(why, "400 ") || !strings.Contains(why, mockmodel.Missing) {
-			t.Errorf("REST got %s", why)
+	inVirtualTime(t, func(t *testing.T) {
+		p := newPool(t, habits{OnMissing: http.StatusBadRequest}).serving("1")
+		for range 5 {
+			if _, why := p.askREST("", false, math.NaN()); !strings.HasPrefix(why, "400 ") || !strings.Contains(why, mockmodel.Missing) {
+				t.Errorf("REST got %s", why)
+			}
+			if _, err := p.askGRPC("", math.NaN()); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), mockmodel.Missing) {
+				t.Errorf("gRPC got %v", err)
+			}
 		}
-		if _, err := p.askGRPC("", math.NaN()); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), mockmodel.Missing) {
-			t.Errorf("gRPC got %v", err)
-		}
-	}
-	_, err := p.ask(1)
-	p.must(err)
+		_, err := p.ask(1)
+		p.must(err)
+	})
 }
 
 func TestAColdServerIsWarmedBeforeItJoins(t *testing.T) {
-	p := newPool(t, habits{Cold: 2500 * time.Millisecond})
-	tiny.Eventually(t, "it is ready", p.ready)
-	if batches := p.servers[0].Batches(); batches < 3 {
-		t.Errorf("it joined after %d batches, without a quick one of each size", batches)
-	}
-	p.serving("1").mixed(query(0.1), client.ErrInvalid, "doesn't fit")
+	inVirtualTime(t, func(t *testing.T) {
+		p := newPool(t, habits{Cold: 2500 * time.Millisecond})
+		tiny.Eventually(t, "it is ready", p.ready)
+		if batches := p.servers[0].Batches(); batches < 3 {
+			t.Errorf("it joined after %d batches, without a quick one of each size", batches)
+		}
+		p.serving("1").mixed(query(0.1), client.ErrInvalid, "doesn't fit")
+	})
 }
 
 func TestAServerThatFailsItsLargestBatchStaysOut(t *testing.T) {
-	p := newPool(t, habits{MaxProducts: 64})
-	tiny.Eventually(t, "it has had two trials", func() bool { return p.servers[0].Batches() >= 4 })
-	if _, err := p.ask(1); p.ready() || !errors.Is(err, client.ErrOverloaded) {
-		t.Errorf("ready: %v; a query got %v", p.ready(), err)
-	}
-	p.servers[0].Set(habits{})
-	p.serving("1")
+	inVirtualTime(t, func(t *testing.T) {
+		p := newPool(t, habits{MaxProducts: 64})
+		tiny.Eventually(t, "it has had two trials", func() bool { return p.servers[0].Batches() >= 4 })
+		if _, err := p.ask(1); p.ready() || !errors.Is(err, client.ErrOverloaded) {
+			t.Errorf("ready: %v; a query got %v", p.ready(), err)
+		}
+		p.servers[0].Set(habits{})
+		p.serving("1")
+	})
 }
 
 func TestABrokenServerLeavesAndComesBack(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fault habits
 		idle  bool
@@ -267,13 +271,12 @@ func TestABrokenServerLeavesAndComesBack(t *testing.T) {
 		"hung":       {habits{Delay: 3 * time.Second}, false},
 		"no queries": {habits{Broken: http.StatusInternalServerError}, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			p := startPool(t, tiny.Deadline, habits{}).serving("1")
 			p.servers[0].Set(c.fault)
 			calm.Within(t, excused, "the pool is empty", func() bool {
 				if !c.idle {
-					if _, err := p.client.Client.Score(t.Context(), query(1)); errors.Is(err, client.ErrInvalid) {
+					if _, err := p.client.Score(t.Context(), query(1)); errors.Is(err, client.ErrInvalid) {
 						t.Fatalf("a good query got %v", err)
 					}
 				}
@@ -286,21 +289,22 @@ func TestABrokenServerLeavesAndComesBack(t *testing.T) {
 }
 
 func TestAServerThatFailsNowAndThenMakesNoQueryInvalid(t *testing.T) {
-	t.Parallel()
-	p := startPool(t, tiny.Deadline, habits{}).serving("1")
-	p.servers[0].Set(habits{Broken: http.StatusInternalServerError, FailEvery: 4})
-	for range 30 {
-		if _, err := p.ask(1); errors.Is(err, client.ErrInvalid) {
-			t.Fatal(err)
+	inVirtualTime(t, func(t *testing.T) {
+		p := startPool(t, tiny.Deadline, habits{}).serving("1")
+		p.servers[0].Set(habits{Broken: http.StatusInternalServerError, FailEvery: 4})
+		for range 30 {
+			if _, err := p.ask(1); errors.Is(err, client.ErrInvalid) {
+				t.Fatal(err)
+			}
 		}
-	}
+	})
 }
 
 func TestEveryAnswerOfARollingUpgradeHasTheVersionThatItNames(t *testing.T) {
+	t.Parallel()
 	for name, h := range map[string]habits{"named in answers": {Named: true}, "listed in metadata": {Listed: true}} {
-		t.Run(name, func(t *testing.T) {
+		runInVirtualTime(t, name, func(t *testing.T) {
 			h.Version, h.Delay = 1, time.Millisecond
-			t.Parallel()
 			p := startPool(t, tiny.Deadline, h, h, h).serving("1")
 			done, wg := make(chan struct{}), sync.WaitGroup{}
 			defer wg.Wait()

@@ -234,3 +234,24 @@ func TestADigestOfAServerThatStatesNoConfigurationCoversItsTensors(t *testing.T)
 		t.Errorf("the digest is %s, in another order %s, and with a wider input %s", first, digest(b, a), digest(wider, b))
 	}
 }
+
+func TestABatchLeavesItsSlotBeforeItsConfigurationIsReadAndStillFailsForAChange(t *testing.T) {
+	s := startHiccupingServer(t, 0)
+	m, err := Connect(t.Context(), s.url(), Names{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	s.fail(1000, 0)
+	scores, _, err := m.ScoreInSlot(t.Context(), (&Trial{Features: []float64{1, 2}}).rows(1, m), func() {
+		if reads := 1000 - s.passes.Load(); reads > 0 {
+			t.Errorf("it held its slot for %d reads", reads)
+		}
+		if err := errors.Join(s.Repository.Configure("a", mocktriton.Config{Bias: 1}), s.Load("a", "")); err != nil {
+			t.Error(err)
+		}
+	})
+	if scores != nil || !errors.Is(err, modelclient.ErrOtherConfig) {
+		t.Errorf("it got %d bytes of scores, and %v", len(scores), err)
+	}
+}

@@ -82,7 +82,7 @@ func (b *backend) timeBatches(ctx context.Context, batches *codec.Fresh, product
 		}
 		err = b.inSlot(ctx, func(*seat) error {
 			began := time.Now()
-			_, _, err := b.model.score(ctx, parts, wire.Trace{}, false)
+			_, _, err := b.model.score(ctx, parts, wire.Trace{}, false, nil)
 			p.Time = min(p.Time, time.Since(began))
 			return err
 		})

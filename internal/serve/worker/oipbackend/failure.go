@@ -55,7 +55,7 @@ func classify(err error) (symptom, int) {
 
 // run scores a job that is of use until due, or says how it failed. unwell is set if the server is unfit for any job.
 func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, err, unwell error) {
-	scores, err = b.runBatch(j, true, due)
+	scores, err = b.runBatch(j, seat, due)
 	if err == nil {
 		return scores, nil, nil
 	}
@@ -79,6 +79,9 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	}
 	ctx, cancel := context.WithDeadline(b.calls, due)
 	defer cancel()
+	if seat.held == 0 && seat.one(b.calls) != nil {
+		return nil, errAbandoned, nil
+	}
 	unwell = b.try(ctx, seat, trial, 0)
 	if unwell == nil && isServerError(call) {
 		unwell = b.failsUncached()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"larkspur/client"
-	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
@@ -76,39 +75,31 @@ var deaths = map[string]habits{
 }
 
 func TestTheQueriesInACallWithAFatalOneAreAnswered(t *testing.T) {
+	t.Parallel()
 	for name, h := range deaths {
 		for _, servers := range []int{3, 6} { // of three, one is alone in its cell
-			t.Run(fmt.Sprintf("%s, %d servers", name, servers), func(t *testing.T) {
-				t.Parallel()
-				calm.Replay(t, func(t *testing.T) {
-					span := calm.Begin() // a stall in the set-up leaves machines that pass for slow ones
-					p := fatalPool(t, 2, servers, h)
-					failed := p.burst(61, 20, 40)
-					if failed > 0 || p.crashes() > 2 {
-						span.Allow(t, 0)
-						t.Errorf("%d good queries failed, and %d servers crashed", failed, p.crashes())
-					}
-				})
+			runInVirtualTime(t, fmt.Sprintf("%s, %d servers", name, servers), func(t *testing.T) {
+				p := fatalPool(t, 2, servers, h)
+				failed := p.burst(61, 20, 40)
+				if failed > 0 || p.crashes() > 2 {
+					t.Errorf("%d good queries failed, and %d servers crashed", failed, p.crashes())
+				}
 			})
 		}
 	}
 }
 
 func TestOneQueryNeverTakesDownTheLastServer(t *testing.T) {
+	t.Parallel()
 	for name, h := range deaths {
 		for _, cells := range []int{1, 2} {
-			t.Run(fmt.Sprintf("%s, %d cells", name, cells), func(t *testing.T) {
-				t.Parallel()
-				calm.Replay(t, func(t *testing.T) {
-					span := calm.Begin() // a stall in the set-up leaves machines that pass for slow ones
-					p := fatalPool(t, cells, 2, h)
-					p.burst(1, 20, 0)
-					failed := p.burst(20, 20, -1)
-					if failed > 0 || p.crashes() != 1 {
-						span.Allow(t, 0)
-						t.Errorf("%d later queries failed, and %d servers crashed", failed, p.crashes())
-					}
-				})
+			runInVirtualTime(t, fmt.Sprintf("%s, %d cells", name, cells), func(t *testing.T) {
+				p := fatalPool(t, cells, 2, h)
+				p.burst(1, 20, 0)
+				failed := p.burst(20, 20, -1)
+				if failed > 0 || p.crashes() != 1 {
+					t.Errorf("%d later queries failed, and %d servers crashed", failed, p.crashes())
+				}
 			})
 		}
 	}

@@ -44,31 +44,33 @@ func (f *front) neverMixes(until func(weights []float32) bool) {
 }
 
 func TestServersThatNameNoVersionShareAQueryOnlyIfTheirWeightsAreEqual(t *testing.T) {
-	t.Parallel()
-	var urls []string
-	for _, weight := range []float32{1, 1, 2, 2} {
-		urls = append(urls, serve(t, unnamed(weight)).url+"?per_row=*")
-	}
-	seen := map[float32]int{}
-	newFront(t, urls...).neverMixes(func(w []float32) bool {
-		if len(w) == 1 {
-			seen[w[0]]++
+	inVirtualTime(t, func(t *testing.T) {
+		var urls []string
+		for _, weight := range []float32{1, 1, 2, 2} {
+			urls = append(urls, serve(t, unnamed(weight)).url+"?per_row=*")
 		}
-		return seen[1] > 10 && seen[2] > 10
+		seen := map[float32]int{}
+		newFront(t, urls...).neverMixes(func(w []float32) bool {
+			if len(w) == 1 {
+				seen[w[0]]++
+			}
+			return seen[1] > 10 && seen[2] > 10
+		})
 	})
 }
 
 func TestWeightsThatChangeUnderARunningServerAreNeverMixed(t *testing.T) {
-	t.Parallel()
-	servers := []*scripted{serve(t, unnamed(1)), serve(t, unnamed(1)), serve(t, unnamed(1))}
-	f := newFront(t, servers[0].url+"?per_row=*", servers[1].url+"?per_row=*", servers[2].url+"?per_row=*")
-	f.neverMixes(func(w []float32) bool { return len(w) == 1 })
-	for _, s := range servers {
-		s.Store(new(unnamed(2)))
-		began := s.calls.Load()
-		f.neverMixes(func([]float32) bool { return s.calls.Load() > began+5 })
-	}
-	f.neverMixes(func(w []float32) bool { return slices.Equal(w, []float32{2}) })
+	inVirtualTime(t, func(t *testing.T) {
+		servers := []*scripted{serve(t, unnamed(1)), serve(t, unnamed(1)), serve(t, unnamed(1))}
+		f := newFront(t, servers[0].url+"?per_row=*", servers[1].url+"?per_row=*", servers[2].url+"?per_row=*")
+		f.neverMixes(func(w []float32) bool { return len(w) == 1 })
+		for _, s := range servers {
+			s.Store(new(unnamed(2)))
+			began := s.calls.Load()
+			f.neverMixes(func([]float32) bool { return s.calls.Load() > began+5 })
+		}
+		f.neverMixes(func(w []float32) bool { return slices.Equal(w, []float32{2}) })
+	})
 }
 
 // staysOut has a server go down, come back as other, and then as it was. Its worker must join only the second time.
@@ -102,92 +104,97 @@ func staysOut(t *testing.T, s, other script) {
 }
 
 func TestAServerThatComesBackWithOtherWeightsAndNoVersionStaysOut(t *testing.T) {
-	t.Parallel()
-	staysOut(t, unnamed(1), unnamed(2))
+	inVirtualTime(t, func(t *testing.T) {
+		staysOut(t, unnamed(1), unnamed(2))
+	})
 }
 
 func TestAServerThatRunsAnotherModelStaysOut(t *testing.T) {
-	t.Parallel()
-	other := scaled(2)
-	other.name = "returns"
-	staysOut(t, scaled(1), other)
+	inVirtualTime(t, func(t *testing.T) {
+		other := scaled(2)
+		other.name = "returns"
+		staysOut(t, scaled(1), other)
 
-	url := strings.Replace(serve(t, other).url, "returns", "clicks", 1)
-	if _, err := oipbackend.Connect(t.Context(), url, oipbackend.Names{}); err == nil || !strings.Contains(err.Error(), `it says "returns"`) {
-		t.Errorf("a worker that starts on it got %v", err)
-	}
-	if m, err := oipbackend.Connect(t.Context(), url+"?answers_as=returns", oipbackend.Names{}); err != nil {
-		t.Error(err)
-	} else {
-		m.Close()
-	}
+		url := strings.Replace(serve(t, other).url, "returns", "clicks", 1)
+		if _, err := oipbackend.Connect(t.Context(), url, oipbackend.Names{}); err == nil || !strings.Contains(err.Error(), `it says "returns"`) {
+			t.Errorf("a worker that starts on it got %v", err)
+		}
+		if m, err := oipbackend.Connect(t.Context(), url+"?answers_as=returns", oipbackend.Names{}); err != nil {
+			t.Error(err)
+		} else {
+			m.Close()
+		}
+	})
 }
 
 func TestAnAnswerUnderAnotherModelsNameIsThrownAway(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	s := scaled(1)
-	server := serve(t, s)
-	f := newBriskFront(t, server.url).await(features(1, 1))
-	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
-		if r.Method == http.MethodPost { // its metadata is as before
-			_, _ = w.Write((&oip.Response{Model: "returns", Version: "1", Outputs: scaled(2).model(inputs)}).Write(w.Header(), false))
+	inVirtualTime(t, func(t *testing.T) {
+		s := scaled(1)
+		server := serve(t, s)
+		f := newBriskFront(t, server.url).await(features(1, 1))
+		s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+			if r.Method == http.MethodPost { // its metadata is as before
+				_, _ = w.Write((&oip.Response{Model: "returns", Version: "1", Outputs: scaled(2).model(inputs)}).Write(w.Header(), false))
+			}
+			return r.Method == http.MethodPost
 		}
-		return r.Method == http.MethodPost
-	}
-	server.Store(&s)
-	if w := f.weights(); w != nil {
-		t.Errorf("the other model has answered, with the weights %v", w)
-	}
+		server.Store(&s)
+		if w := f.weights(); w != nil {
+			t.Errorf("the other model has answered, with the weights %v", w)
+		}
+	})
 }
 
 func TestWorkersThatTakeOtherOutputsForTheScoresDifferInSignature(t *testing.T) {
-	t.Parallel()
-	s := scaled(1)
-	s.outputs = append(s.outputs, declare("calibrated", oip.Float32, -1))
-	url, signatures := serve(t, s).url, map[string]bool{}
-	for _, output := range []string{"", "calibrated"} {
-		m, err := oipbackend.Connect(t.Context(), url, oipbackend.Names{Scores: output})
-		if err != nil {
-			t.Fatal(err)
+	inVirtualTime(t, func(t *testing.T) {
+		s := scaled(1)
+		s.outputs = append(s.outputs, declare("calibrated", oip.Float32, -1))
+		url, signatures := serve(t, s).url, map[string]bool{}
+		for _, output := range []string{"", "calibrated"} {
+			m, err := oipbackend.Connect(t.Context(), url, oipbackend.Names{Scores: output})
+			if err != nil {
+				t.Fatal(err)
+			}
+			signatures[m.Signature()] = true
+			m.Close()
 		}
-		signatures[m.Signature()] = true
-		m.Close()
-	}
-	if len(signatures) != 2 {
-		t.Errorf("both declare %v", signatures)
-	}
+		if len(signatures) != 2 {
+			t.Errorf("both declare %v", signatures)
+		}
+	})
 }
 
 func TestAWorkerThatIsOutOfThePoolFollowsItsTokensFile(t *testing.T) {
-	t.Parallel()
-	file, s := filepath.Join(t.TempDir(), "token"), scaled(1)
-	var token atomic.Value
-	s.before = func(w http.ResponseWriter, r *http.Request, _ []oip.Tensor) bool {
-		wrong := r.Header.Get("Authorization") != "Bearer "+token.Load().(string)
-		if wrong {
-			w.WriteHeader(http.StatusUnauthorized)
+	inVirtualTime(t, func(t *testing.T) {
+		file, s := filepath.Join(t.TempDir(), "token"), scaled(1)
+		var token atomic.Value
+		s.before = func(w http.ResponseWriter, r *http.Request, _ []oip.Tensor) bool {
+			wrong := r.Header.Get("Authorization") != "Bearer "+token.Load().(string)
+			if wrong {
+				w.WriteHeader(http.StatusUnauthorized)
+			}
+			return wrong
 		}
-		return wrong
-	}
-	write := func() {
-		if err := os.WriteFile(file, []byte(token.Load().(string)), 0o600); err != nil {
-			t.Fatal(err)
+		write := func() {
+			if err := os.WriteFile(file, []byte(token.Load().(string)), 0o600); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	token.Store("old")
-	write()
-	f := newFront(t, serve(t, s).url+"?token_file="+file).await(features(1, 1))
-	token.Store("new")
-	calm.Within(t, excused, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
-	write()
-	f.await(features(1, 1))
+		token.Store("old")
+		write()
+		f := newFront(t, serve(t, s).url+"?token_file="+file).await(features(1, 1))
+		token.Store("new")
+		calm.Within(t, excused, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
+		write()
+		f.await(features(1, 1))
+	})
 }
 
 func TestAWorkerJoinsAgainAfterItsConnectionsHaveGoneSilent(t *testing.T) {
+	t.Parallel()
 	for name, calling := range map[string]bool{"idle ones": false, "one with a call that may take a minute": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			s, stuck := scaled(1), make(chan struct{})
 			var down atomic.Bool
 			var cutAt atomic.Int64
@@ -224,29 +231,30 @@ func TestAWorkerJoinsAgainAfterItsConnectionsHaveGoneSilent(t *testing.T) {
 }
 
 func TestAServerThatTurnsIntoAnotherModelUnderLoadAnswersNoQuery(t *testing.T) {
-	t.Parallel()
-	s, other := scaled(1), scaled(-1)
-	other.name = "returns"
-	swapped := serve(t, s)
-	f := newFront(t, serve(t, s).url+"?per_row=*", swapped.url+"?per_row=*").await(features(1, 1))
-	ask := func(i int) {
-		x := features(float32(i+1), 2)
-		got, err := f.own(x)
-		f.expect("a query", s.model([]oip.Tensor{x}), got, err)
-	}
-	var reached atomic.Int64 // the callers' queries, which a trial's zeros aren't
-	s.before = func(_ http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
-		if r.Method == http.MethodPost && firsts(inputs)[0] >= 1 && reached.Add(1) == 5 {
-			swapped.Store(&other)
+	inVirtualTime(t, func(t *testing.T) {
+		s, other := scaled(1), scaled(-1)
+		other.name = "returns"
+		swapped := serve(t, s)
+		f := newFront(t, serve(t, s).url+"?per_row=*", swapped.url+"?per_row=*").await(features(1, 1))
+		ask := func(i int) {
+			x := features(float32(i+1), 2)
+			got, err := f.own(x)
+			f.expect("a query", s.model([]oip.Tensor{x}), got, err)
 		}
-		return false
-	}
-	swapped.Store(new(s))
-	tiny.Eventually(t, "the second server has been swapped", func() bool {
-		together(40, ask)
-		return reached.Load() >= 5
+		var reached atomic.Int64 // the callers' queries, which a trial's zeros aren't
+		s.before = func(_ http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+			if r.Method == http.MethodPost && firsts(inputs)[0] >= 1 && reached.Add(1) == 5 {
+				swapped.Store(&other)
+			}
+			return false
+		}
+		swapped.Store(new(s))
+		tiny.Eventually(t, "the second server has been swapped", func() bool {
+			together(40, ask)
+			return reached.Load() >= 5
+		})
+		for range 25 {
+			together(8, ask)
+		}
 	})
-	for range 25 {
-		together(8, ask)
-	}
 }

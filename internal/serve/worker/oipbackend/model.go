@@ -198,11 +198,17 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 // Score runs one batch of parts that have passed Check, and returns each row's outputs as the server gave them. It also
 // returns which version of the model that was, which is zero if no part had anything to score.
 func (m *Model) Score(ctx context.Context, parts []wire.Rows) (scores []byte, by wire.Model, err error) {
-	return m.score(ctx, parts, wire.Trace{}, true)
+	return m.ScoreInSlot(ctx, parts, nil)
 }
 
-// score is Score, with a trace to pass on to the server. shared says that other batches may hold other rows of its queries.
-func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared bool) (scores []byte, by wire.Model, err error) {
+// ScoreInSlot is Score for a batch that holds a slot. It calls vacate if it has done with the model, and still has a call to make.
+func (m *Model) ScoreInSlot(ctx context.Context, parts []wire.Rows, vacate func()) (scores []byte, by wire.Model, err error) {
+	return m.score(ctx, parts, wire.Trace{}, true, vacate)
+}
+
+// score is ScoreInSlot, with a trace to pass on to the server. shared says that other batches may hold other rows of its queries.
+// vacate may be nil.
+func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared bool, vacate func()) (scores []byte, by wire.Model, err error) {
 	var last *oip.Response
 	run := m.RunUnsplit
 	if shared {
@@ -225,9 +231,6 @@ func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, 
 	if err != nil || last == nil {
 		return scores, by, m.advise(err, parts)
 	}
-	if err := m.checkConfig(ctx); err != nil {
-		return nil, by, aside(err)
-	}
 	by = wire.Model{Name: m.client.Name, Real: true, Features: m.Precision(), Scores: m.Scores(), Signature: m.Signature()}
 	if m.Divides() && shared {
 		if err := m.reweigh(ctx); err != nil {
@@ -235,7 +238,16 @@ func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, 
 		}
 	}
 	by.Version, err = m.versionOf(ctx, last)
-	return scores, by, aside(err)
+	if err != nil {
+		return nil, by, aside(err)
+	}
+	if m.offersConfig && vacate != nil { // such a server answers that call while it scores
+		vacate()
+	}
+	if err := m.checkConfig(ctx); err != nil {
+		return nil, by, aside(err)
+	}
+	return scores, by, nil
 }
 
 // advise adds to a server's error what the operator can do, if the worker chose the form of the request.

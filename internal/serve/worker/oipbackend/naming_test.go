@@ -29,73 +29,76 @@ func (f *front) namedWeight() (version string, weight float64) {
 }
 
 func TestWeightsThatAreReloadedInPlaceNeverAnswerAsTheOperatorsVersion(t *testing.T) {
-	t.Parallel()
-	for _, settings := range []string{"", "?per_row=*"} {
-		server := serve(t, unnamed(1))
-		f := newFront(t)
-		f.cluster.AddServerAs(server.url+settings, "7")
-		if version, weight := f.await(features(1, 1)).namedWeight(); version != "7" || weight != 1 {
-			t.Errorf("%q: at first, weight %v answers as %q", settings, weight, version)
-		}
-		server.Store(new(unnamed(2)))
-		tiny.Eventually(t, "the new weights answer", func() bool {
-			version, weight := f.namedWeight()
-			if weight == 2 && version != "(unknown)" {
-				t.Errorf("%q: the new weights answer as %q", settings, version)
+	inVirtualTime(t, func(t *testing.T) {
+		for _, settings := range []string{"", "?per_row=*"} {
+			server := serve(t, unnamed(1))
+			f := newFront(t)
+			f.cluster.AddServerAs(server.url+settings, "7")
+			if version, weight := f.await(features(1, 1)).namedWeight(); version != "7" || weight != 1 {
+				t.Errorf("%q: at first, weight %v answers as %q", settings, weight, version)
 			}
-			return weight == 2
-		})
-	}
+			server.Store(new(unnamed(2)))
+			tiny.Eventually(t, "the new weights answer", func() bool {
+				version, weight := f.namedWeight()
+				if weight == 2 && version != "(unknown)" {
+					t.Errorf("%q: the new weights answer as %q", settings, version)
+				}
+				return weight == 2
+			})
+		}
+	})
 }
 
 func TestACatalogsVersionIsOnlyItsOwnModels(t *testing.T) {
-	t.Parallel()
-	for described, want := range map[string]string{"m": "7", "search": "1"} {
-		m, err := oipbackend.Connect(t.Context(), serve(t, unnamed(1)).url, oipbackend.Names{Described: catalog.ModelID{Model: described, Version: "7"}})
-		if err != nil {
-			t.Fatal(err)
+	inVirtualTime(t, func(t *testing.T) {
+		for described, want := range map[string]string{"m": "7", "search": "1"} {
+			m, err := oipbackend.Connect(t.Context(), serve(t, unnamed(1)).url, oipbackend.Names{Described: catalog.ModelID{Model: described, Version: "7"}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer m.Close()
+			rows := wire.Rows{Count: 1, Format: wire.Format{IDBytes: 4, Features: 2}, IDs: make([]byte, 4), Features: make([]byte, 8)}
+			if _, by, err := m.Score(t.Context(), []wire.Rows{rows}); err != nil || by.Version != want {
+				t.Errorf("under a catalog of %s/7, the model m is listed as %v: %v", described, by, err)
+			}
 		}
-		defer m.Close()
-		rows := wire.Rows{Count: 1, Format: wire.Format{IDBytes: 4, Features: 2}, IDs: make([]byte, 4), Features: make([]byte, 8)}
-		if _, by, err := m.Score(t.Context(), []wire.Rows{rows}); err != nil || by.Version != want {
-			t.Errorf("under a catalog of %s/7, the model m is listed as %v: %v", described, by, err)
-		}
-	}
+	})
 }
 
 func TestTheCheckOfANameMakesUpNoIDAndIgnoresAnUnsteadyOutput(t *testing.T) {
-	t.Parallel()
-	var calls atomic.Int64
-	timed := func(weight float32) script {
-		s := unnamed(weight)
-		s.inputs, s.outputs = append(s.inputs, declare("products", oip.Uint64, -1)), append(s.outputs, declare("call", oip.Int64, 1))
-		s.model = func(in []oip.Tensor) []oip.Tensor {
-			if ids, _ := client.Values[uint64](in, "products"); slices.Min(ids) != 1500 {
-				t.Errorf("the model got the products %v", ids)
+	inVirtualTime(t, func(t *testing.T) {
+		var calls atomic.Int64
+		timed := func(weight float32) script {
+			s := unnamed(weight)
+			s.inputs, s.outputs = append(s.inputs, declare("products", oip.Uint64, -1)), append(s.outputs, declare("call", oip.Int64, 1))
+			s.model = func(in []oip.Tensor) []oip.Tensor {
+				if ids, _ := client.Values[uint64](in, "products"); slices.Min(ids) != 1500 {
+					t.Errorf("the model got the products %v", ids)
+				}
+				return append(unnamed(weight).model(in), client.NewTensor("call", []int64{calls.Add(1)}, 1))
 			}
-			return append(unnamed(weight).model(in), client.NewTensor("call", []int64{calls.Add(1)}, 1))
+			return s
 		}
-		return s
-	}
-	m, err := oipbackend.Connect(t.Context(), serve(t, timed(1)).url, oipbackend.Names{})
-	if err == nil {
-		defer m.Close()
-		m, err = m.Probe(t.Context(), 100, &oipbackend.Trial{Product: 1500, Features: []float64{0, 0}})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	direct := func(weight float32) func(*oip.Request) (*oip.Response, error) {
-		return func(r *oip.Request) (*oip.Response, error) {
-			return &oip.Response{Outputs: timed(weight).model(r.Inputs)}, nil
+		m, err := oipbackend.Connect(t.Context(), serve(t, timed(1)).url, oipbackend.Names{})
+		if err == nil {
+			defer m.Close()
+			m, err = m.Probe(t.Context(), 100, &oipbackend.Trial{Product: 1500, Features: []float64{0, 0}})
 		}
-	}
-	first := m.Fingerprint(direct(1))
-	same, _ := first.Hold(direct(1))
-	other, _ := first.Hold(direct(2))
-	if !same || other {
-		t.Errorf("the same weights hold: %v; others hold: %v", same, other)
-	}
+		if err != nil {
+			t.Fatal(err)
+		}
+		direct := func(weight float32) func(*oip.Request) (*oip.Response, error) {
+			return func(r *oip.Request) (*oip.Response, error) {
+				return &oip.Response{Outputs: timed(weight).model(r.Inputs)}, nil
+			}
+		}
+		first := m.Fingerprint(direct(1))
+		same, _ := first.Hold(direct(1))
+		other, _ := first.Hold(direct(2))
+		if !same || other {
+			t.Errorf("the same weights hold: %v; others hold: %v", same, other)
+		}
+	})
 }
 
 func TestACommandThatPrintsAnotherServersURLIsNotTakenForIt(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // refusing makes a server answer 400 to the calls for which bad holds.
@@ -30,6 +31,7 @@ func (s script) refusing(bad func(in []oip.Tensor) bool) script {
 }
 
 func TestARequestThatLooksLikeARankingQueryGetsTheAnswerOfADirectCall(t *testing.T) {
+	t.Parallel()
 	ids := func(shopper ...int) []oip.Tensor {
 		return []oip.Tensor{client.NewTensor("shopper", []int64{5}, shopper...), client.NewTensor("products", []int64{1001, 1002}, 2), features(1, 2)}
 	}
@@ -60,8 +62,7 @@ func TestARequestThatLooksLikeARankingQueryGetsTheAnswerOfADirectCall(t *testing
 		"a scalar shopper":                     {declaring(), scalar},
 		"one shopper in a free dimension":      {declaring(-1), ids(1)},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			f := newFront(t, serve(t, c.script).url)
 			tiny.Eventually(t, "the gateway answers", func() bool { _, err := f.post("ranker", c.request...); return err == nil })
 			got, err := f.post("ranker", c.request...)
@@ -71,6 +72,7 @@ func TestARequestThatLooksLikeARankingQueryGetsTheAnswerOfADirectCall(t *testing
 }
 
 func TestAQueryWhosePartsDisagreeIsSentWhole(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(outputs []oip.Tensor) []oip.Tensor{
 		"an encoding": func(outputs []oip.Tensor) []oip.Tensor {
 			outputs[0].Parameters, _ = client.NewParameters(map[string]any{"content_type": "other"})
@@ -86,8 +88,7 @@ func TestAQueryWhosePartsDisagreeIsSentWhole(t *testing.T) {
 			return outputs
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			s := scaled(1)
 			s.model = func(in []oip.Tensor) []oip.Tensor {
 				if slices.Contains(firsts(in), 7899) {
@@ -103,51 +104,53 @@ func TestAQueryWhosePartsDisagreeIsSentWhole(t *testing.T) {
 }
 
 func TestScoredProductsIsNeverTheLengthOfAHistory(t *testing.T) {
-	t.Parallel()
-	s := scaled(1)
-	s.inputs = append(s.inputs, declare("history", oip.Int64, -1))
-	f := newFront(t, serve(t, s).url)
-	for history, counts := range map[int]bool{10: true, 300: false} {
-		r := oip.Request{Inputs: []oip.Tensor{features(1, 20), client.NewTensor("history", make([]int64, history), history)}, LeastScored: 0.5}
-		var body []byte
-		tiny.Eventually(t, "the gateway answers", func() bool {
-			response, err := http.Post("http://"+f.cluster.Dispatchers[0].HTTP+"/v2/models/m/infer", "", strings.NewReader(string(r.Write(http.Header{}))))
-			if err != nil {
-				t.Fatal(err)
+	inVirtualTime(t, func(t *testing.T) {
+		s := scaled(1)
+		s.inputs = append(s.inputs, declare("history", oip.Int64, -1))
+		f := newFront(t, serve(t, s).url)
+		for history, counts := range map[int]bool{10: true, 300: false} {
+			r := oip.Request{Inputs: []oip.Tensor{features(1, 20), client.NewTensor("history", make([]int64, history), history)}, LeastScored: 0.5}
+			var body []byte
+			tiny.Eventually(t, "the gateway answers", func() bool {
+				response, err := bubble.HTTP(t).Post("http://"+f.cluster.Dispatchers[0].HTTP+"/v2/models/m/infer", "", strings.NewReader(string(r.Write(http.Header{}))))
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer response.Body.Close()
+				body, _ = io.ReadAll(response.Body)
+				return response.StatusCode == http.StatusOK
+			})
+			if _, count, found := strings.Cut(string(body), `"scored_products":`); found != counts || (found && !strings.HasPrefix(count, "20}")) {
+				t.Errorf("with a history of %d, the answer is %.200s", history, body)
 			}
-			defer response.Body.Close()
-			body, _ = io.ReadAll(response.Body)
-			return response.StatusCode == http.StatusOK
-		})
-		if _, count, found := strings.Cut(string(body), `"scored_products":`); found != counts || (found && !strings.HasPrefix(count, "20}")) {
-			t.Errorf("with a history of %d, the answer is %.200s", history, body)
 		}
-	}
+	})
 }
 
 func TestAMachineThatTakesQueriesWholeGetsThemSoBesideOneThatDividesThem(t *testing.T) {
-	t.Parallel()
-	var sliced [2]atomic.Bool
-	var urls []string
-	for i, settings := range []string{"?per_row=*", ""} {
-		s := scaled(1).refusing(func(in []oip.Tensor) bool {
-			sliced[i].CompareAndSwap(false, firsts(in)[0] >= 7000 && in[0].Rows() < 900)
-			return false
-		})
-		s.version = strconv.Itoa(i)
-		urls = append(urls, serve(t, s).url+settings)
-	}
-	f, versions := newFront(t, urls...).await(features(1, 1)), map[string]bool{}
-	ask := func() {
-		r, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{features(7000, 900)}})
-		f.expect("the answer", scoresOf(firsts([]oip.Tensor{features(7000, 900)})), r.Outputs, err)
-		versions[r.ModelVersion] = true
-	}
-	tiny.Eventually(t, "both answer", func() bool { ask(); return len(versions) == 2 })
-	time.Sleep(3 * wire.PingEvery) // so that the client packs for both
-	sliced[0].Store(false)
-	tiny.Eventually(t, "the first still gets slices", func() bool { ask(); return sliced[0].Load() })
-	if sliced[1].Load() {
-		t.Error("the second got a slice")
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		var sliced [2]atomic.Bool
+		var urls []string
+		for i, settings := range []string{"?per_row=*", ""} {
+			s := scaled(1).refusing(func(in []oip.Tensor) bool {
+				sliced[i].CompareAndSwap(false, firsts(in)[0] >= 7000 && in[0].Rows() < 900)
+				return false
+			})
+			s.version = strconv.Itoa(i)
+			urls = append(urls, serve(t, s).url+settings)
+		}
+		f, versions := newFront(t, urls...).await(features(1, 1)), map[string]bool{}
+		ask := func() {
+			r, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{features(7000, 900)}})
+			f.expect("the answer", scoresOf(firsts([]oip.Tensor{features(7000, 900)})), r.Outputs, err)
+			versions[r.ModelVersion] = true
+		}
+		tiny.Eventually(t, "both answer", func() bool { ask(); return len(versions) == 2 })
+		time.Sleep(3 * wire.PingEvery) // so that the client packs for both
+		sliced[0].Store(false)
+		tiny.Eventually(t, "the first still gets slices", func() bool { ask(); return sliced[0].Load() })
+		if sliced[1].Load() {
+			t.Error("the second got a slice")
+		}
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -25,10 +24,9 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/lab/calm"
-	"larkspur/lab/loopback"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // hasher is a model whose score for a row is a hash of that row, of its request bytes, and of every parameter with its type.
@@ -147,7 +145,7 @@ func (h *hasher) serve(t testing.TB, byGRPC bool) string {
 	if !byGRPC {
 		return mockmodel.Serve(t, h).URL + "/v2/models/hasher"
 	}
-	listener, err := net.Listen("tcp", loopback.AnyPort())
+	listener, err := bubble.Listen(t, "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -171,21 +169,13 @@ func everyWayOf(t testing.TB, url string, first *oip.Request, deadline time.Dura
 	cluster.AddServer(url)
 	cluster.AddServer(url)
 	d, other := cluster.Dispatchers[0], cluster.Dispatchers[1]
-	life := calm.Begin()
-	native, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: 10 * tiny.Deadline})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(native.Close)
+	native := dial(t, d.Addr, 10*tiny.Deadline)
 	proxyREST, proxyGRPC := cluster.AddProxy()
 	ways := map[string]way{
-		"Go": goWay(t, native), "JSON": restWay(d.HTTP, false), "binary": restWay(other.HTTP, true), "proxy REST": restWay(proxyREST, false),
+		"Go": goWay(t, native), "JSON": restWay(t, d.HTTP, false), "binary": restWay(t, other.HTTP, true), "proxy REST": restWay(t, proxyREST, false),
 		"gRPC": grpcWay(t, d.GRPC, false), "stream": grpcWay(t, other.GRPC, true), "proxy gRPC": grpcWay(t, proxyGRPC, false),
 	}
 	for name, ask := range ways {
-		ways[name] = func(r *oip.Request) (tensor.Answer, error) {
-			return pastStalls(life, func() (tensor.Answer, error) { return ask(r) })
-		}
 		tiny.Eventually(t, name+" is answered", func() bool { _, err := ask(first); return err == nil })
 	}
 	return ways
@@ -244,13 +234,13 @@ func dressed(r *oip.Request) *oip.Request {
 	return &sent
 }
 
-func restWay(addr string, binary bool) way {
+func restWay(t testing.TB, addr string, binary bool) way {
 	return func(r *oip.Request) (tensor.Answer, error) {
 		header, sent := http.Header{}, dressed(r)
 		sent.Binary = binary
 		request, _ := http.NewRequest(http.MethodPost, "http://"+addr+"/v2/models/"+r.Model+"/infer", bytes.NewReader(sent.Write(header)))
 		request.Header = header
-		response, err := http.DefaultClient.Do(request)
+		response, err := bubble.HTTP(t).Do(request)
 		if err != nil {
 			return tensor.Answer{}, err
 		}

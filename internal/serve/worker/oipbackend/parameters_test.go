@@ -98,10 +98,10 @@ func askAtOnce(t *testing.T, ways map[string]way, divisible bool, draw func(rand
 const declared = "?per_row=*&keep_parameters=a,b,c,%C3%A9%22"
 
 func TestParametersPassBothWaysAsInADirectCall(t *testing.T) {
+	t.Parallel()
 	for _, server := range []string{"JSON", "binary", "gRPC"} {
 		for _, settings := range []string{"", declared} {
-			t.Run(server+settings, func(t *testing.T) {
-				t.Parallel()
+			runInVirtualTime(t, server+settings, func(t *testing.T) {
 				h := newHasher()
 				h.textOnly = server == "JSON"
 				ways := everyWay(t, h.serve(t, server == "gRPC")+settings, hasherQuery(rand.New(rand.NewPCG(1, 1)), 1, false, false))
@@ -118,6 +118,7 @@ func TestParametersPassBothWaysAsInADirectCall(t *testing.T) {
 }
 
 func TestRequestBytesReachTheModelInEachFormThatItMayDeclare(t *testing.T) {
+	t.Parallel()
 	index := spec("request_index", tensor.Int32, -1)
 	for name, c := range map[string]struct {
 		inputs []tensor.Spec
@@ -130,8 +131,7 @@ func TestRequestBytesReachTheModelInEachFormThatItMayDeclare(t *testing.T) {
 		"one string":              {[]tensor.Spec{spec("request_bytes", tensor.Bytes, 1)}, false},
 		"one run":                 {[]tensor.Spec{spec("request_bytes", tensor.Uint8, -1)}, false},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			h := newHasher(c.inputs...)
 			ways := everyWay(t, h.serve(t, len(name)%2 == 0)+declared, hasherQuery(rand.New(rand.NewPCG(1, 1)), 1, true, false))
 			askAtOnce(t, ways, true, func(random *rand.Rand, way string, rows int) *oip.Request {
@@ -154,39 +154,41 @@ func TestRequestBytesReachTheModelInEachFormThatItMayDeclare(t *testing.T) {
 }
 
 func TestAQueryThatAsksForClassificationGoesWhole(t *testing.T) {
-	t.Parallel()
-	h := newHasher()
-	ways := everyWay(t, h.serve(t, false)+declared, hasherQuery(rand.New(rand.NewPCG(1, 1)), 1, false, false))
-	askAtOnce(t, ways, false, func(random *rand.Rand, _ string, rows int) *oip.Request {
-		r := hasherQuery(random, rows, false, false)
-		r.SetOutputParameters("scores", parameters(map[string]any{"classification": 3}))
-		return r
+	inVirtualTime(t, func(t *testing.T) {
+		h := newHasher()
+		ways := everyWay(t, h.serve(t, false)+declared, hasherQuery(rand.New(rand.NewPCG(1, 1)), 1, false, false))
+		askAtOnce(t, ways, false, func(random *rand.Rand, _ string, rows int) *oip.Request {
+			r := hasherQuery(random, rows, false, false)
+			r.SetOutputParameters("scores", parameters(map[string]any{"classification": 3}))
+			return r
+		})
 	})
 }
 
 func TestBadParametersGetTheirCauseByEveryProtocol(t *testing.T) {
-	t.Parallel()
-	ways := everyWay(t, newHasher().serve(t, true)+declared, hasherQuery(rand.New(rand.NewPCG(1, 1)), 1, false, false))
-	for _, c := range []struct {
-		values map[string]any
-		cause  string
-	}{
-		{map[string]any{"sequence_id": 7}, `"sequence_id" is not supported`},
-		{map[string]any{"shared_memory_region": "r"}, `"shared_memory_region" is not supported`},
-		{map[string]any{"a": strings.Repeat("x", client.MaxParameterBytes)}, "parameters may take 65536 bytes"},
-		{map[string]any{"a": []int{1}}, `"a" is a list`},
-	} {
-		for name, ask := range ways {
-			if _, isList := c.values["a"].([]int); isList && (strings.Contains(name, "gRPC") || name == "stream") {
-				continue // gRPC can't send one
-			}
-			for _, ranking := range []bool{false, true} {
-				r := hasherQuery(rand.New(rand.NewPCG(1, 1)), 2, ranking, false)
-				r.Parameters = parameters(c.values)
-				if _, err := ask(r); err == nil || !strings.Contains(err.Error(), c.cause) || !strings.Contains(err.Error(), "invalid") {
-					t.Errorf("%s: got %v, want %s", name, err, c.cause)
+	inVirtualTime(t, func(t *testing.T) {
+		ways := everyWay(t, newHasher().serve(t, true)+declared, hasherQuery(rand.New(rand.NewPCG(1, 1)), 1, false, false))
+		for _, c := range []struct {
+			values map[string]any
+			cause  string
+		}{
+			{map[string]any{"sequence_id": 7}, `"sequence_id" is not supported`},
+			{map[string]any{"shared_memory_region": "r"}, `"shared_memory_region" is not supported`},
+			{map[string]any{"a": strings.Repeat("x", client.MaxParameterBytes)}, "parameters may take 65536 bytes"},
+			{map[string]any{"a": []int{1}}, `"a" is a list`},
+		} {
+			for name, ask := range ways {
+				if _, isList := c.values["a"].([]int); isList && (strings.Contains(name, "gRPC") || name == "stream") {
+					continue // gRPC can't send one
+				}
+				for _, ranking := range []bool{false, true} {
+					r := hasherQuery(rand.New(rand.NewPCG(1, 1)), 2, ranking, false)
+					r.Parameters = parameters(c.values)
+					if _, err := ask(r); err == nil || !strings.Contains(err.Error(), c.cause) || !strings.Contains(err.Error(), "invalid") {
+						t.Errorf("%s: got %v, want %s", name, err, c.cause)
+					}
 				}
 			}
 		}
-	}
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"larkspur/internal/serve/oip"
-	"larkspur/lab/calm"
 	"larkspur/lab/tiny"
 )
 
@@ -64,30 +63,20 @@ func TestAFatalQueryLeavesOneOfTwoServersWhateverTheyThenSay(t *testing.T) {
 		"400 to every call":          {http.StatusBadRequest, "device-side assert", "device-side assert", true},
 		"500 to every call":          {http.StatusInternalServerError, "device-side assert", "device-side assert", true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			calm.Replay(t, func(t *testing.T) {
-				f, gone := twoThatGoAway(t, s)
-				calm.Await()
-				span := calm.Begin()
-				_, err := f.once(features(-7, 1))
-				span.Allow(t, tiny.Deadline/2) // which makes a machine silent
-				if err == nil || gone.Load() != 1 {
-					t.Errorf("it got %v, and %d servers died", err, gone.Load())
-				}
-			})
+		runInVirtualTime(t, name, func(t *testing.T) {
+			f, gone := twoThatGoAway(t, s)
+			_, err := f.once(features(-7, 1))
+			if err == nil || gone.Load() != 1 {
+				t.Errorf("it got %v, and %d servers died", err, gone.Load())
+			}
 		})
 	}
 }
 
 func TestAQueryThatADrainingServerTurnsAwayGoesToAnotherWhileTwoAreLeft(t *testing.T) {
-	t.Parallel()
-	calm.Replay(t, func(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
 		f, gone := someThatGoAway(t, 3, 1, lastWords{http.StatusServiceUnavailable, "shutting down", "shutting down", false})
-		calm.Await()
-		span := calm.Begin()
 		r, err := f.once(features(-7, 1))
-		span.Allow(t, 0)
 		f.expect("the query", scoresOf([]float32{-7}), r.Outputs, err)
 		if gone.Load() != 1 {
 			t.Error("no server turned it away")

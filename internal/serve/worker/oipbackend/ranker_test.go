@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // named returns a model called "ranker" that takes the tensors of a ranking query, and gives a column called "output0".
@@ -39,12 +40,12 @@ func (f *front) awaitGateway() {
 }
 
 func TestAModelNamedRankerAnswersAsItsMetadataSaysAtEverySize(t *testing.T) {
+	t.Parallel()
 	for output, broadcasts := range map[string]bool{"output0": true, "scores": false} {
-		t.Run(output, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, output, func(t *testing.T) {
 			f := newFront(t, serve(t, named(broadcasts)).url).await(rankingForm(1, 1)...)
 			f.awaitGateway()
-			response, err := http.Get("http://" + f.cluster.Dispatchers[0].HTTP + "/v2/models/ranker")
+			response, err := bubble.HTTP(t).Get("http://" + f.cluster.Dispatchers[0].HTTP + "/v2/models/ranker")
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -63,44 +64,47 @@ func TestAModelNamedRankerAnswersAsItsMetadataSaysAtEverySize(t *testing.T) {
 }
 
 func TestDifferentShoppersShareCallsToAModelNamedRanker(t *testing.T) {
-	t.Parallel()
-	server := serve(t, named(true))
-	f := newFront(t, server.url+"?per_row=*").await(rankingForm(1, 1)...)
-	const queries = 100
-	before := server.calls.Load()
-	together(queries, func(i int) {
-		got, err := f.own(rankingForm(uint64(i), 2)...)
-		f.expect("a query", []oip.Tensor{client.NewTensor("output0", []float32{1, 2}, 2, 1)}, got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		server := serve(t, named(true))
+		f := newFront(t, server.url+"?per_row=*").await(rankingForm(1, 1)...)
+		const queries = 100
+		before := server.calls.Load()
+		together(queries, func(i int) {
+			got, err := f.own(rankingForm(uint64(i), 2)...)
+			f.expect("a query", []oip.Tensor{client.NewTensor("output0", []float32{1, 2}, 2, 1)}, got, err)
+		})
+		if calls := server.calls.Load() - before; calls > queries*3/4 {
+			t.Errorf("%d queries took %d calls", queries, calls)
+		}
 	})
-	if calls := server.calls.Load() - before; calls > queries*3/4 {
-		t.Errorf("%d queries took %d calls", queries, calls)
-	}
 }
 
 func TestARankerThatDeclaresNothingGetsItsOwnRequestsIfItWouldLoseAnOutput(t *testing.T) {
-	t.Parallel()
-	s := script{name: "ranker", version: "1", model: func(in []oip.Tensor) []oip.Tensor {
-		values := firsts(in)
-		return []oip.Tensor{client.NewTensor("scores", values, len(values), 1), client.NewTensor("inputs", []int32{int32(len(in))}, 1)}
-	}}
-	f := newFront(t, serve(t, s).url).await(features(1, 1))
-	f.awaitGateway()
-	got, err := f.post("ranker", rankingForm(1, 2)...)
-	f.expect("the answer", s.model(rankingForm(1, 2)), got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		s := script{name: "ranker", version: "1", model: func(in []oip.Tensor) []oip.Tensor {
+			values := firsts(in)
+			return []oip.Tensor{client.NewTensor("scores", values, len(values), 1), client.NewTensor("inputs", []int32{int32(len(in))}, 1)}
+		}}
+		f := newFront(t, serve(t, s).url).await(features(1, 1))
+		f.awaitGateway()
+		got, err := f.post("ranker", rankingForm(1, 2)...)
+		f.expect("the answer", s.model(rankingForm(1, 2)), got, err)
+	})
 }
 
 func TestRequestsThatComeWithARankersFirstMachineAreNotTakenForRankingQueries(t *testing.T) {
-	t.Parallel()
-	for range 3 { // the gateway may look at the machines just as this one joins
-		f := newFront(t)
-		f.cluster.AddServer(serve(t, named(true)).url)
-		for began := time.Now(); ; {
-			if got, err := f.post("ranker", rankingForm(1, 2)...); err == nil {
-				f.expect("the first answer", []oip.Tensor{client.NewTensor("output0", []float32{1, 2}, 2, 1)}, got, err)
-				break
-			} else if time.Since(began) > time.Minute {
-				t.Fatal(err)
+	inVirtualTime(t, func(t *testing.T) {
+		for range 3 { // the gateway may look at the machines just as this one joins
+			f := newFront(t)
+			f.cluster.AddServer(serve(t, named(true)).url)
+			for began := time.Now(); ; {
+				if got, err := f.post("ranker", rankingForm(1, 2)...); err == nil {
+					f.expect("the first answer", []oip.Tensor{client.NewTensor("output0", []float32{1, 2}, 2, 1)}, got, err)
+					break
+				} else if time.Since(began) > time.Minute {
+					t.Fatal(err)
+				}
 			}
 		}
-	}
+	})
 }

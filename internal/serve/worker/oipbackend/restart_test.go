@@ -17,7 +17,6 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
-	"larkspur/lab/calm"
 	"larkspur/lab/known"
 	"larkspur/lab/mocktriton"
 	"larkspur/lab/tiny"
@@ -33,13 +32,15 @@ func counted(t *testing.T, url string) (command []string, starts func() int) {
 }
 
 func TestAServerThatFailsEveryCallIsRestarted(t *testing.T) {
-	t.Parallel()
-	isRestarted(t, false, http.StatusInternalServerError)
+	inVirtualTime(t, func(t *testing.T) {
+		isRestarted(t, false, http.StatusInternalServerError)
+	})
 }
 
 func TestAServerThatFailsEveryCallButThoseInItsCacheIsRestarted(t *testing.T) {
-	t.Parallel()
-	isRestarted(t, true, http.StatusInternalServerError)
+	inVirtualTime(t, func(t *testing.T) {
+		isRestarted(t, true, http.StatusInternalServerError)
+	})
 }
 
 func isRestarted(t *testing.T, caches bool, status int) {
@@ -105,17 +106,18 @@ func (b *sharedBox) poison() {
 		b.awaitAnswers("a/1")
 	}
 	tiny.Eventually(b, "the bad query has reached the server", func() bool {
-		_, _ = b.client.Client.Score(b.Context(), client.Query{Model: "a", Products: []uint64{1}, Features: []float32{-200, 0}})
+		_, _ = b.client.Score(b.Context(), client.Query{Model: "a", Products: []uint64{1}, Features: []float32{-200, 0}})
 		return b.Poisoned.Load()
 	})
 }
 
 func TestASharedServerThatFailsEveryCallIsRestarted(t *testing.T) {
-	t.Parallel()
-	command, starts := counted(t, "")
-	b := startSharedBox(t, "http", apart, mocktriton.Options{}, 1, command...)
-	b.poison()
-	tiny.Eventually(t, "the server is started again", func() bool { return starts() > 1 })
+	inVirtualTime(t, func(t *testing.T) {
+		command, starts := counted(t, "")
+		b := startSharedBox(t, "http", apart, mocktriton.Options{}, 1, command...)
+		b.poison()
+		tiny.Eventually(t, "the server is started again", func() bool { return starts() > 1 })
+	})
 }
 
 // breakable returns a shared machine with a start command, whose two versions have been proven. Once broken is set, the calls whose paths
@@ -154,14 +156,13 @@ func TestASharedServerIsRestartedHoweverItFailsEveryCall(t *testing.T) {
 			<-r.Context().Done()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			b, broken, starts := breakable(t, fail, "infer")
 			broken.Store(true)
 			first := float32(200)
 			tiny.Eventually(t, "the server is started again", func() bool { // a version that seems slow gets no routine trial
 				first++
-				_, _ = b.client.Client.Score(b.Context(), client.Query{Model: "a", Products: []uint64{1}, Features: []float32{-first, 0}})
+				_, _ = b.client.Score(b.Context(), client.Query{Model: "a", Products: []uint64{1}, Features: []float32{-first, 0}})
 				return starts() > 1
 			})
 			broken.Store(false)
@@ -171,8 +172,7 @@ func TestASharedServerIsRestartedHoweverItFailsEveryCall(t *testing.T) {
 }
 
 func TestASharedServerThatIsUnreadyForAMomentIsNotRestarted(t *testing.T) {
-	t.Parallel()
-	calm.Replay(t, func(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
 		var broken *atomic.Bool
 		b, broken, starts := breakable(t, func(w http.ResponseWriter, r *http.Request) {
 			if path.Base(r.URL.Path) == "load" {
@@ -182,11 +182,8 @@ func TestASharedServerThatIsUnreadyForAMomentIsNotRestarted(t *testing.T) {
 		}, "ready", "load")
 		b.order("a/1")
 		tiny.Eventually(t, "only one version is held", func() bool { return len(b.report.Load().Held) == 1 })
-		calm.Await()
-		span := calm.Begin()
 		broken.Store(true)
 		tiny.Eventually(t, "it is ready again", func() bool { return !broken.Load() })
-		span.Allow(t, time.Second)
 		b.awaitAnswers("a/1")
 		if starts() > 1 {
 			t.Error("the server has been restarted")
@@ -195,26 +192,26 @@ func TestASharedServerThatIsUnreadyForAMomentIsNotRestarted(t *testing.T) {
 }
 
 func TestASharedMachineWhoseRestartedServerLoadsNothingStaysOut(t *testing.T) {
-	t.Parallel()
-	b, broken, starts := breakable(t, says(http.StatusServiceUnavailable), "infer", "ready", "load")
-	broken.Store(true)
-	tiny.Eventually(t, "the server is started again", func() bool { return starts() > 1 })
-	tiny.Eventually(t, "the machine stays out for 2 s", func() bool {
-		for range 20 {
-			time.Sleep(100 * time.Millisecond)
-			if !b.lost.Load() {
-				return false
+	inVirtualTime(t, func(t *testing.T) {
+		b, broken, starts := breakable(t, says(http.StatusServiceUnavailable), "infer", "ready", "load")
+		broken.Store(true)
+		tiny.Eventually(t, "the server is started again", func() bool { return starts() > 1 })
+		tiny.Eventually(t, "the machine stays out for 2 s", func() bool {
+			for range 20 {
+				time.Sleep(100 * time.Millisecond)
+				if !b.lost.Load() {
+					return false
+				}
 			}
-		}
-		return true
+			return true
+		})
 	})
 }
 
 func TestAServerThatTakesOnlyIDsAndFailsEveryCallButThoseInItsCacheIsRestarted(t *testing.T) {
 	t.Parallel()
 	for _, settings := range []string{"", "?per_row=*"} {
-		t.Run(settings, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, settings, func(t *testing.T) {
 			s := scaled(1)
 			s.inputs = []tensor.Spec{declare("items", oip.Int64, -1)}
 			s.model = func(inputs []oip.Tensor) []oip.Tensor { return scoresOf(make([]float32, inputs[0].Len())) }
@@ -225,18 +222,22 @@ func TestAServerThatTakesOnlyIDsAndFailsEveryCallButThoseInItsCacheIsRestarted(t
 }
 
 func TestASharedMachineStaysOutWhileAServerThatItCannotRestartFailsEveryCall(t *testing.T) {
-	b := newSharedBox(t, "http", apart, mocktriton.Options{})
-	b.poison()
-	tiny.Eventually(t, "the machine has left", b.lost.Load)
-	time.Sleep(2 * time.Second) // in which it would have come back, and failed to load its versions
-	if !b.lost.Load() {
-		t.Error("it is back in the pool")
-	}
-	b.Poisoned.Store(false)
-	b.awaitAnswers("a/1", "b/1")
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "http", apart, mocktriton.Options{})
+		b.poison()
+		tiny.Eventually(t, "the machine has left", b.lost.Load)
+		time.Sleep(2 * time.Second) // in which it would have come back, and failed to load its versions
+		if !b.lost.Load() {
+			t.Error("it is back in the pool")
+		}
+		b.Poisoned.Store(false)
+		b.awaitAnswers("a/1", "b/1")
+	})
 }
 
 func TestKnownIssueABrokenServerThatSays400AndCachesScoresIsRestarted(t *testing.T) {
 	known.Issue(t, "it answers as one does that has only lost its feature store, and should go on serving from its cache")
-	isRestarted(t, true, http.StatusBadRequest)
+	inVirtualTime(t, func(t *testing.T) {
+		isRestarted(t, true, http.StatusBadRequest)
+	})
 }

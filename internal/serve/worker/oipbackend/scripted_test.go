@@ -122,7 +122,7 @@ func ranking(t oip.Tensor) client.Query {
 type front struct {
 	*testing.T
 	cluster *tiny.Cluster
-	client  patientClient
+	client  *client.Client
 }
 
 func newFront(t *testing.T, urls ...string) *front { return newFrontOf(t, tiny.Options{}, urls...) }
@@ -151,9 +151,9 @@ func (f *front) own(inputs ...oip.Tensor) ([]oip.Tensor, error) {
 	return r.Outputs, err
 }
 
-// once is own for a query that mustn't be sent again, whatever the host does.
+// once is own with the whole result.
 func (f *front) once(inputs ...oip.Tensor) (client.Result, error) {
-	return f.client.Client.Score(f.Context(), client.Query{Inputs: inputs})
+	return f.client.Score(f.Context(), client.Query{Inputs: inputs})
 }
 
 // rank returns a ranking query's scores as a tensor.

@@ -20,9 +20,12 @@ type process struct {
 	printed chan string // its first line of output
 }
 
-// launch runs a command, and every process in its group, until ctx, the command or this process ends. Unless its first line of
+// launch is launchOnHost, but for tests in virtual time.
+var launch = launchOnHost
+
+// launchOnHost runs a command, and every process in its group, until ctx, the command or this process ends. Unless its first line of
 // output is awaited, that goes to the log with the rest.
-func launch(ctx context.Context, command []string, printsURL bool, log io.Writer) *process {
+func launchOnHost(ctx context.Context, command []string, printsURL bool, log io.Writer) *process {
 	life, end := context.WithCancelCause(context.Background())
 	p := &process{life: life, printed: make(chan string, 1)}
 	output, w, err := os.Pipe()

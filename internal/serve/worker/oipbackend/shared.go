@@ -132,7 +132,7 @@ func (s *Shared) awaitSource(stay context.Context, failing []*backend, exited fu
 	if s.Type.StartsEachVersion() {
 		return &processes{life: stay, profile: s.Type, log: s.Log}, nil
 	}
-	url := s.Type.ModelURL
+	url, whole := s.Type.ModelURL, stay
 	if len(s.Type.Start) > 0 {
 		if s.server != nil {
 			<-s.server.life.Done() // it has been killed, and may still hold its port and its memory
@@ -153,6 +153,7 @@ func (s *Shared) awaitSource(stay context.Context, failing []*backend, exited fu
 	for complaint := ""; err == nil; err = pause(stay, readyEvery) {
 		why := server.alive(stay)
 		if why == nil {
+			context.AfterFunc(whole, server.close)
 			return server, nil
 		}
 		if why.Error() != complaint {

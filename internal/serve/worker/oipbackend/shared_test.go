@@ -3,6 +3,7 @@ package oipbackend_test
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"larkspur/lab/long"
 	"larkspur/lab/mocktriton"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // A server may have each version as a model of its own, or numbered within its model.
@@ -28,7 +30,7 @@ type sharedBox struct {
 	*testing.T
 	*mocktriton.Server
 	cluster *tiny.Cluster
-	client  patientClient
+	client  *client.Client
 	name    string
 	leader  standIn
 	queries atomic.Int64
@@ -39,7 +41,6 @@ type sharedBox struct {
 func offsetOf(model string, version int) float32 { return float32(1000*int(model[0]) + version) }
 
 func newSharedBox(t *testing.T, scheme, layout string, o mocktriton.Options) *sharedBox {
-	t.Parallel()
 	return startSharedBox(t, scheme, layout, o, 1)
 }
 
@@ -79,6 +80,7 @@ func (b *sharedBox) must(err error) {
 }
 
 func (b *sharedBox) startServer(o mocktriton.Options) {
+	o.Listen = func(addr string) (net.Listener, error) { return bubble.Listen(b.T, addr) }
 	var err error
 	b.Server, err = mocktriton.Start(o)
 	b.must(err)
@@ -159,8 +161,9 @@ func (b *sharedBox) awaitFailure(id, reason string) wire.LoadFailure {
 }
 
 func TestAVersionServesWhileTheNextLoadsAndLeavesNoMemoryBehind(t *testing.T) {
+	t.Parallel()
 	for _, c := range [][2]string{{"http", apart}, {"grpc", apart}, {"http", numbered}} {
-		t.Run(c[0]+" "+c[1], func(t *testing.T) {
+		runInVirtualTime(t, c[0]+" "+c[1], func(t *testing.T) {
 			b := newSharedBox(t, c[0], c[1], mocktriton.Options{})
 			const bias = 7 // the scores are right only if a load keeps the model's configuration
 			for _, name := range []string{"a", "a-1", "a-2"} {
@@ -193,27 +196,30 @@ func TestAVersionServesWhileTheNextLoadsAndLeavesNoMemoryBehind(t *testing.T) {
 }
 
 func TestALoadByGRPCNeverDisplacesAVersionInUse(t *testing.T) {
-	b := newSharedBox(t, "grpc", numbered, mocktriton.Options{})
-	b.must(b.Repository.Configure("b", mocktriton.Config{Policy: mocktriton.Policy{All: new(struct{})}}))
-	b.order("a/1", "b/1")
-	b.awaitAnswers("a/1", "b/1")
-	stop := b.keepAsking("a/1")
-	b.put("a", 2, mocktriton.Weights{})
-	b.put("b", 2, mocktriton.Weights{})
-	b.order("a/1", "b/1", "a/2", "b/2")
-	b.awaitFailure("a/2", "version_policy")
-	b.awaitAnswers("b/1", "b/2")
-	if unanswered := stop(); unanswered > 0 {
-		t.Errorf("%d queries got no answer", unanswered)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "grpc", numbered, mocktriton.Options{})
+		b.must(b.Repository.Configure("b", mocktriton.Config{Policy: mocktriton.Policy{All: new(struct{})}}))
+		b.order("a/1", "b/1")
+		b.awaitAnswers("a/1", "b/1")
+		stop := b.keepAsking("a/1")
+		b.put("a", 2, mocktriton.Weights{})
+		b.put("b", 2, mocktriton.Weights{})
+		b.order("a/1", "b/1", "a/2", "b/2")
+		b.awaitFailure("a/2", "version_policy")
+		b.awaitAnswers("b/1", "b/2")
+		if unanswered := stop(); unanswered > 0 {
+			t.Errorf("%d queries got no answer", unanswered)
+		}
+	})
 }
 
 func TestABadVersionFailsAloneOnASharedServer(t *testing.T) {
+	t.Parallel()
 	for _, scheme := range []string{"http", "grpc"} {
 		for fault, reason := range map[mocktriton.Fault]string{
 			mocktriton.FailsToLoad: "damaged", mocktriton.CrashesInLoad: "went down", mocktriton.CrashesOnQueries: "went down",
 		} {
-			t.Run(scheme+" "+string(fault), func(t *testing.T) {
+			runInVirtualTime(t, scheme+" "+string(fault), func(t *testing.T) {
 				b := newSharedBox(t, scheme, apart, mocktriton.Options{})
 				b.put("b", 1, mocktriton.Weights{Fault: fault})
 				b.order("a/1", "b/1", "c/1")
@@ -238,17 +244,20 @@ func TestABadVersionFailsAloneOnASharedServer(t *testing.T) {
 
 func TestALoadThatHangsHoldsNoOtherUp(t *testing.T) {
 	long.Test(t)
-	b := newSharedBox(t, "grpc", apart, mocktriton.Options{})
-	b.put("a", 1, mocktriton.Weights{Fault: mocktriton.HangsInLoad})
-	b.order("a/1", "b/1")
-	calm.Within(t, time.Minute/10+excused, "b/1 is loaded", func() bool { return len(b.report.Load().Held) == 1 })
-	b.awaitAnswers("b/1")
-	tiny.Eventually(t, "the load is overdue", func() bool { return len(b.report.Load().Overdue) == 1 })
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "grpc", apart, mocktriton.Options{})
+		b.put("a", 1, mocktriton.Weights{Fault: mocktriton.HangsInLoad})
+		b.order("a/1", "b/1")
+		calm.Within(t, time.Minute/10+excused, "b/1 is loaded", func() bool { return len(b.report.Load().Held) == 1 })
+		b.awaitAnswers("b/1")
+		tiny.Eventually(t, "the load is overdue", func() bool { return len(b.report.Load().Overdue) == 1 })
+	})
 }
 
 func TestNoQueryGetsOtherScoresWhateverTheServerDoesBehindItsWorker(t *testing.T) {
+	t.Parallel()
 	for _, layout := range []string{apart, numbered} {
-		t.Run(layout, func(t *testing.T) {
+		runInVirtualTime(t, layout, func(t *testing.T) {
 			b := newSharedBox(t, "http", layout, mocktriton.Options{})
 			b.order("a/1", "b/1")
 			b.awaitAnswers("a/1", "b/1")
@@ -276,8 +285,9 @@ func TestNoQueryGetsOtherScoresWhateverTheServerDoesBehindItsWorker(t *testing.T
 
 // A machine that is new has no memory of the number that the other machines serve.
 func TestAModelWhoseFolderHasGotAHigherNumberIsRefusedByANewMachineToo(t *testing.T) {
+	t.Parallel()
 	for _, layout := range []string{apart, apart + "/versions/1"} {
-		t.Run(layout, func(t *testing.T) {
+		runInVirtualTime(t, layout, func(t *testing.T) {
 			b := newSharedBox(t, "http", layout, mocktriton.Options{})
 			b.must(b.Repository.Put("a-1", 2, mocktriton.Weights{Offset: -1}))
 			b.order("a/1")
@@ -294,43 +304,60 @@ func TestAModelWhoseFolderHasGotAHigherNumberIsRefusedByANewMachineToo(t *testin
 // It passes every trial batch, and each of its queries would keep the other models from the machine for seconds.
 func TestANewVersionThatHangsOnRealQueriesIsGivenUp(t *testing.T) {
 	long.Test(t)
-	b := newSharedBox(t, "http", apart, mocktriton.Options{})
-	b.put("a", 1, mocktriton.Weights{Fault: mocktriton.HangsOnQueries})
-	b.order("a/1", "b/1")
-	b.awaitAnswers("b/1")
-	if _, err := b.client.Score(b.Context(), client.Query{Model: "a", Products: []uint64{1}, Features: []float32{200, 0}, Deadline: time.Second}); err == nil {
-		t.Fatal("the query was scored")
-	}
-	b.awaitFailure("a/1", "didn't answer")
-	b.awaitAnswers("b/1")
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "http", apart, mocktriton.Options{})
+		b.put("a", 1, mocktriton.Weights{Fault: mocktriton.HangsOnQueries})
+		b.order("a/1", "b/1")
+		b.awaitAnswers("b/1")
+		if _, err := b.client.Score(b.Context(), client.Query{Model: "a", Products: []uint64{1}, Features: []float32{200, 0}, Deadline: time.Second}); err == nil {
+			t.Fatal("the query was scored")
+		}
+		b.awaitFailure("a/1", "didn't answer")
+		b.awaitAnswers("b/1")
+	})
 }
 
 func TestAServerWithFixedModelsServesThoseThatItHas(t *testing.T) {
-	b := newSharedBox(t, "grpc", numbered, mocktriton.Options{Fixed: true})
-	b.must(b.Load("b", ""))
-	b.order("a/1", "b/1")
-	b.awaitAnswers("b/1")
-	if f := b.awaitFailure("a/1", "doesn't have it"); !f.Absent {
-		t.Errorf("the failure is %#v", f)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "grpc", numbered, mocktriton.Options{Fixed: true})
+		b.must(b.Load("b", ""))
+		b.order("a/1", "b/1")
+		b.awaitAnswers("b/1")
+		if f := b.awaitFailure("a/1", "doesn't have it"); !f.Absent {
+			t.Errorf("the failure is %#v", f)
+		}
+	})
 }
 
 func TestAnOrderedNameIsNeverAPath(t *testing.T) {
-	b := newSharedBox(t, "http", apart, mocktriton.Options{})
-	b.order("a/1/../b-1")
-	b.awaitFailure("a/1/../b-1", "is not NAME/VERSION")
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "http", apart, mocktriton.Options{})
+		b.order("a/1/../b-1")
+		b.awaitFailure("a/1/../b-1", "is not NAME/VERSION")
+	})
 }
 
 func TestASharedMachineMeasuresEachVersionsSpeed(t *testing.T) {
-	b := newSharedBox(t, "http", apart, mocktriton.Options{})
-	b.put("a", 1, mocktriton.Weights{PerCall: 100 * time.Millisecond, PerProduct: time.Millisecond}) // 300 ms where the curve ends at 6
-	b.order("a/1", "b/1")
-	tiny.Eventually(t, "both are measured", func() bool { return len(b.report.Load().Costs) == 2 })
-	// A busy host's noise is multiplied up to the largest batch, so the order is that of the smallest.
-	// TestAVersionsCost has the figures, in virtual time.
-	h := b.report.Load()
-	smallest := func(id string) float64 { return h.Costs[id] * cmp.Or(h.Tilts[id], 1) }
-	if h.Costs["a/1"] < 15 || (smallest("a/1") <= smallest("b/1") && !b.client.life.Disturbed()) {
-		t.Errorf("it reports %+v", h)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "http", apart, mocktriton.Options{})
+		b.put("a", 1, mocktriton.Weights{PerCall: 100 * time.Millisecond, PerProduct: time.Millisecond}) // 300 ms where the curve ends at 6
+		b.order("a/1", "b/1")
+		tiny.Eventually(t, "both are measured", func() bool { return len(b.report.Load().Costs) == 2 })
+		// TestAVersionsCost has the figures.
+		h := b.report.Load()
+		smallest := func(id string) float64 { return h.Costs[id] * cmp.Or(h.Tilts[id], 1) }
+		if h.Costs["a/1"] < 15 || smallest("a/1") <= smallest("b/1") {
+			t.Errorf("it reports %+v", h)
+		}
+	})
+}
+
+// Unlike inVirtualTime, bubble.Test fails if a goroutine is left.
+func TestASharedMachineThatLeavesKeepsNoChannelToItsServer(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		b := newSharedBox(t, "grpc", apart, mocktriton.Options{})
+		b.order("a/1")
+		b.awaitAnswers("a/1")
+	})
 }

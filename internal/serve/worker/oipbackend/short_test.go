@@ -42,53 +42,59 @@ func slowWays(t *testing.T, h *hasher, options string) map[string]way {
 
 func TestAShortAnswerHasTheFirstRowsAndTheirCountByEveryWay(t *testing.T) {
 	long.Test(t)
-	h, random := newHasher(), rand.New(rand.NewPCG(1, 2))
-	for name, ask := range slowWays(t, h, declared) {
-		for _, ranking := range []bool{false, true} {
-			r := hasherQuery(random, longestList, ranking, false)
-			r.Parameters, r.Timeout, r.LeastScored = tensor.Parameters{}, shortDeadline, 0.05
-			var got tensor.Answer
-			tiny.Eventually(t, name+" is answered", func() bool {
-				var err error
-				got, err = ask(r)
-				return err == nil
-			})
-			count, _ := got.Parameters.Get("scored_products")
-			scored, _ := count.(int64)
-			if scored < longestList/20 || scored >= longestList {
-				t.Fatalf("%s: the count is %+v", name, count)
-			}
-			scores, want := got.Outputs[0], h.answer(r).Outputs[0].Raw[:4*scored]
-			if len(scores.Shape) != 1 || scores.Shape[0] != scored || !bytes.Equal(scores.Raw, want) {
-				t.Errorf("%s: the scores have the shape %v, and are not the first %d of a direct call", name, scores.Shape, scored)
+	inVirtualTime(t, func(t *testing.T) {
+		h, random := newHasher(), rand.New(rand.NewPCG(1, 2))
+		for name, ask := range slowWays(t, h, declared) {
+			for _, ranking := range []bool{false, true} {
+				r := hasherQuery(random, longestList, ranking, false)
+				r.Parameters, r.Timeout, r.LeastScored = tensor.Parameters{}, shortDeadline, 0.05
+				var got tensor.Answer
+				tiny.Eventually(t, name+" is answered", func() bool {
+					var err error
+					got, err = ask(r)
+					return err == nil
+				})
+				count, _ := got.Parameters.Get("scored_products")
+				scored, _ := count.(int64)
+				if scored < longestList/20 || scored >= longestList {
+					t.Fatalf("%s: the count is %+v", name, count)
+				}
+				scores, want := got.Outputs[0], h.answer(r).Outputs[0].Raw[:4*scored]
+				if len(scores.Shape) != 1 || scores.Shape[0] != scored || !bytes.Equal(scores.Raw, want) {
+					t.Errorf("%s: the scores have the shape %v, and are not the first %d of a direct call", name, scores.Shape, scored)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestAModelThatTakesQueriesWholeGivesNoShortAnswer(t *testing.T) {
-	ask := slowWays(t, newHasher(), "")["gRPC"]
-	for _, ranking := range []bool{false, true} {
-		r := hasherQuery(rand.New(rand.NewPCG(1, 3)), longestList, ranking, false)
-		r.Timeout, r.LeastScored = shortDeadline, 0.05
-		if got, err := ask(r); err == nil {
-			t.Errorf("it scored %v rows", got.Outputs[0].Shape)
+	inVirtualTime(t, func(t *testing.T) {
+		ask := slowWays(t, newHasher(), "")["gRPC"]
+		for _, ranking := range []bool{false, true} {
+			r := hasherQuery(rand.New(rand.NewPCG(1, 3)), longestList, ranking, false)
+			r.Timeout, r.LeastScored = shortDeadline, 0.05
+			if got, err := ask(r); err == nil {
+				t.Errorf("it scored %v rows", got.Outputs[0].Shape)
+			}
 		}
-	}
+	})
 }
 
 func TestLeastScoredIsCheckedAndAFullAnswerHasItsCountToo(t *testing.T) {
-	for name, ask := range slowWays(t, newHasher(), declared) {
-		r := hasherQuery(rand.New(rand.NewPCG(1, 4)), 7, true, false)
-		for _, r.LeastScored = range []float64{math.SmallestNonzeroFloat64, 0.5, 1} {
-			got, err := ask(r)
-			if count, _ := got.Parameters.Get("scored_products"); err != nil || count != int64(7) {
-				t.Errorf("%s with %v: got the count %+v, and %v", name, r.LeastScored, count, err)
+	inVirtualTime(t, func(t *testing.T) {
+		for name, ask := range slowWays(t, newHasher(), declared) {
+			r := hasherQuery(rand.New(rand.NewPCG(1, 4)), 7, true, false)
+			for _, r.LeastScored = range []float64{math.SmallestNonzeroFloat64, 0.5, 1} {
+				got, err := ask(r)
+				if count, _ := got.Parameters.Get("scored_products"); err != nil || count != int64(7) {
+					t.Errorf("%s with %v: got the count %+v, and %v", name, r.LeastScored, count, err)
+				}
+			}
+			r.LeastScored = 30
+			if _, err := ask(r); err == nil || !strings.Contains(err.Error(), "above 0 and at most 1") {
+				t.Errorf("%s with 30: got %v", name, err)
 			}
 		}
-		r.LeastScored = 30
-		if _, err := ask(r); err == nil || !strings.Contains(err.Error(), "above 0 and at most 1") {
-			t.Errorf("%s with 30: got %v", name, err)
-		}
-	}
+	})
 }

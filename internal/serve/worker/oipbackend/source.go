@@ -156,6 +156,15 @@ func (r *repository) load(ctx context.Context, id catalog.ModelID, _ *Names, o m
 	return url, nil
 }
 
+// close ends the connections of the versions that were never unloaded.
+func (r *repository) close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, client := range r.loaded {
+		client.Close()
+	}
+}
+
 // add notes a version, and returns the other versions that its model has on the server.
 func (r *repository) add(id catalog.ModelID, client *modelclient.Client) (siblings []string, err error) {
 	r.mu.Lock()

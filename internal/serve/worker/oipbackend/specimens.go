@@ -84,7 +84,7 @@ func failsCalls(err error) bool {
 
 // scoreRows runs a batch of the worker's own, on a server that may be busy for so long first.
 func (b *backend) scoreRows(parts []wire.Rows, products int, busy time.Duration) error {
-	_, err := b.runBatch(&worker.Job{Parts: parts, Products: products}, false, time.Now().Add(busy+batchDeadline(b.profile, products)))
+	_, err := b.runBatch(&worker.Job{Parts: parts, Products: products}, nil, time.Now().Add(busy+batchDeadline(b.profile, products)))
 	return err
 }
 

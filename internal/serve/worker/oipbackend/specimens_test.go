@@ -48,8 +48,7 @@ func newDelisting(t *testing.T) *delisting {
 func TestAServerThatScoresRealQueriesStaysInWhateverItSaysToItsTrial(t *testing.T) {
 	t.Parallel()
 	for _, status := range []int64{http.StatusBadRequest, http.StatusNotFound, http.StatusInternalServerError, http.StatusServiceUnavailable} {
-		t.Run(http.StatusText(int(status)), func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, http.StatusText(int(status)), func(t *testing.T) {
 			d := newDelisting(t)
 			f := newFront(t, d.url).await(features(1, 1))
 			joins := d.joins.Load()
@@ -68,36 +67,40 @@ func TestAServerThatScoresRealQueriesStaysInWhateverItSaysToItsTrial(t *testing.
 }
 
 func TestAServerThatHasHadNoQueryStaysInThoughItRejectsItsTrial(t *testing.T) {
-	t.Parallel()
-	d := newDelisting(t)
-	f := newFront(t, d.url)
-	tiny.Eventually(t, "it has joined", f.cluster.Dispatchers[0].Gateway.Ready)
-	d.status.Store(http.StatusBadRequest)
-	tiny.Eventually(t, "two trials have failed", func() bool { return d.failed.Load() > 1 })
-	if _, err := f.own(features(-7, 1)); !errors.Is(err, client.ErrModel) {
-		t.Errorf("a bad query got %v", err)
-	}
-	got, err := f.own(features(2, 1))
-	f.expect("a good query", scoresOf([]float32{2}), got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		d := newDelisting(t)
+		f := newFront(t, d.url)
+		tiny.Eventually(t, "it has joined", f.cluster.Dispatchers[0].Gateway.Ready)
+		d.status.Store(http.StatusBadRequest)
+		tiny.Eventually(t, "two trials have failed", func() bool { return d.failed.Load() > 1 })
+		if _, err := f.own(features(-7, 1)); !errors.Is(err, client.ErrModel) {
+			t.Errorf("a bad query got %v", err)
+		}
+		got, err := f.own(features(2, 1))
+		f.expect("a good query", scoresOf([]float32{2}), got, err)
+	})
 }
 
 func TestAServerThatScoresRealQueriesComesBackThoughItRejectsItsTrial(t *testing.T) {
-	t.Parallel()
-	d := newDelisting(t)
-	f := newBriskFront(t, d.url).await(features(1, 1))
-	d.status.Store(http.StatusBadRequest)
-	d.unready.Store(true)
-	tiny.Eventually(t, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
-	d.unready.Store(false)
-	f.await(features(2, 1))
+	inVirtualTime(t, func(t *testing.T) {
+		d := newDelisting(t)
+		f := newBriskFront(t, d.url).await(features(1, 1))
+		d.status.Store(http.StatusBadRequest)
+		d.unready.Store(true)
+		tiny.Eventually(t, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
+		d.unready.Store(false)
+		f.await(features(2, 1))
+	})
 }
 
 func TestKnownIssueAWorkerJoinsThoughItsServerRejectsItsTrial(t *testing.T) {
 	known.Issue(t, "a new worker has nothing but its trial to probe the model with")
-	d := newDelisting(t)
-	d.status.Store(http.StatusBadRequest)
-	f := newFront(t, d.url)
-	tiny.Eventually(t, "it has tried to join three times", func() bool { return d.joins.Load() > 3 || f.cluster.Dispatchers[0].Gateway.Ready() })
-	got, err := f.once(features(2, 1))
-	f.expect("a good query", scoresOf([]float32{2}), got.Outputs, err)
+	inVirtualTime(t, func(t *testing.T) {
+		d := newDelisting(t)
+		d.status.Store(http.StatusBadRequest)
+		f := newFront(t, d.url)
+		tiny.Eventually(t, "it has tried to join three times", func() bool { return d.joins.Load() > 3 || f.cluster.Dispatchers[0].Gateway.Ready() })
+		got, err := f.once(features(2, 1))
+		f.expect("a good query", scoresOf([]float32{2}), got.Outputs, err)
+	})
 }

@@ -29,8 +29,9 @@ func (b *sharedBox) awaitModels(names ...string) {
 }
 
 func TestAnEnsemblesStepsAreUnloadedWithTheLastThatNeedsThem(t *testing.T) {
+	t.Parallel()
 	for _, scheme := range []string{"http", "grpc"} {
-		t.Run(scheme, func(t *testing.T) {
+		runInVirtualTime(t, scheme, func(t *testing.T) {
 			b := newSharedBox(t, scheme, apart, mocktriton.Options{})
 			b.ensemble("a-1", "inner", "tokenizer", "theirs")
 			b.ensemble("inner", "network")
@@ -47,40 +48,46 @@ func TestAnEnsemblesStepsAreUnloadedWithTheLastThatNeedsThem(t *testing.T) {
 }
 
 func TestAVersionThatIsAStepStaysWhileItsEnsembleDoes(t *testing.T) {
-	b := newSharedBox(t, "http", apart, mocktriton.Options{})
-	b.ensemble("a-1", "b-1")
-	b.put("b", 2, mocktriton.Weights{})
-	b.order("b/1", "a/1")
-	b.awaitAnswers("a/1", "b/1")
-	stop := b.keepAsking("a/1")
-	b.order("a/1", "b/2") // the unload comes first
-	b.awaitAnswers("b/2")
-	if unanswered := stop(); unanswered > 0 || b.Downloads("a-1") > 1 {
-		t.Errorf("%d queries got no answer, and the ensemble was loaded %d times", unanswered, b.Downloads("a-1"))
-	}
-	b.order("b/2")
-	b.awaitModels("b-2")
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "http", apart, mocktriton.Options{})
+		b.ensemble("a-1", "b-1")
+		b.put("b", 2, mocktriton.Weights{})
+		b.order("b/1", "a/1")
+		b.awaitAnswers("a/1", "b/1")
+		stop := b.keepAsking("a/1")
+		b.order("a/1", "b/2") // the unload comes first
+		b.awaitAnswers("b/2")
+		if unanswered := stop(); unanswered > 0 || b.Downloads("a-1") > 1 {
+			t.Errorf("%d queries got no answer, and the ensemble was loaded %d times", unanswered, b.Downloads("a-1"))
+		}
+		b.order("b/2")
+		b.awaitModels("b-2")
+	})
 }
 
 func TestAVersionThatCameAsAStepOutlastsItsEnsemble(t *testing.T) {
-	b := newSharedBox(t, "http", apart, mocktriton.Options{})
-	b.ensemble("a-1", "b-1", "network")
-	b.order("a/1", "b/1")
-	b.awaitAnswers("a/1", "b/1")
-	b.order("b/1")
-	b.awaitModels("b-1")
-	if b.Downloads("b-1") > 1 {
-		t.Error("it was unloaded, and loaded again")
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "http", apart, mocktriton.Options{})
+		b.ensemble("a-1", "b-1", "network")
+		b.order("a/1", "b/1")
+		b.awaitAnswers("a/1", "b/1")
+		b.order("b/1")
+		b.awaitModels("b-1")
+		if b.Downloads("b-1") > 1 {
+			t.Error("it was unloaded, and loaded again")
+		}
+	})
 }
 
 func TestANumberedStepIsNotRenewedUnderItsEnsemble(t *testing.T) {
-	b := newSharedBox(t, "http", numbered, mocktriton.Options{})
-	b.ensemble("a", "b")
-	b.order("a/1", "b/1")
-	b.awaitAnswers("a/1", "b/1")
-	b.put("b", 2, mocktriton.Weights{})
-	b.order("a/1", "b/1", "b/2")
-	b.awaitFailure("b/2", "the ensemble a has the model as a step")
-	b.awaitModels("a", "b")
+	inVirtualTime(t, func(t *testing.T) {
+		b := newSharedBox(t, "http", numbered, mocktriton.Options{})
+		b.ensemble("a", "b")
+		b.order("a/1", "b/1")
+		b.awaitAnswers("a/1", "b/1")
+		b.put("b", 2, mocktriton.Weights{})
+		b.order("a/1", "b/1", "b/2")
+		b.awaitFailure("b/2", "the ensemble a has the model as a step")
+		b.awaitModels("a", "b")
+	})
 }

@@ -9,13 +9,15 @@ import (
 )
 
 func TestAFatalQueryCrashesASupervisedServerTwiceAtMost(t *testing.T) {
-	t.Parallel()
-	crashesTwiceAtMost(t, 1)
+	inVirtualTime(t, func(t *testing.T) {
+		crashesTwiceAtMost(t, 1)
+	})
 }
 
 func TestAFatalQueryThatIsSentAgainSparesASupervisedServer(t *testing.T) {
-	t.Parallel()
-	crashesTwiceAtMost(t, 5)
+	inVirtualTime(t, func(t *testing.T) {
+		crashesTwiceAtMost(t, 5)
+	})
 }
 
 func crashesTwiceAtMost(t *testing.T, sendings int) {

@@ -9,8 +9,9 @@ import (
 )
 
 func TestANewWorkerUnloadsWhatAnEarlierOneLeftAndNothingElse(t *testing.T) {
+	t.Parallel()
 	for _, c := range [][2]string{{"http", apart}, {"grpc", apart}, {"http", numbered}} {
-		t.Run(c[0]+" "+c[1], func(t *testing.T) {
+		runInVirtualTime(t, c[0]+" "+c[1], func(t *testing.T) {
 			b := newSharedBox(t, c[0], c[1], mocktriton.Options{})
 			b.put("a", 2, mocktriton.Weights{})
 			b.must(b.Repository.Configure("a", mocktriton.Config{Policy: mocktriton.Policy{All: new(struct{})}}))

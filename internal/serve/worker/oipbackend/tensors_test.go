@@ -14,17 +14,14 @@ import (
 	"sync"
 	"testing"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-
 	"larkspur/client"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 // tagger is a model whose outputs are its inputs, with each title after the query's locale.
@@ -103,31 +100,21 @@ type asker func(*oip.Request) ([]oip.Tensor, error)
 
 // taggerPool returns every way to send a query to a cluster of two taggers.
 func taggerPool(t *testing.T, s *tagger) (*tiny.Cluster, map[string]asker) {
-	t.Parallel()
-	const deadline = 10 * tiny.Deadline // a burst of large queries takes seconds under the race detector
-	cluster, server := tiny.Start(t, tiny.Options{RealModel: true, Deadline: deadline}), mockmodel.Serve(t, s)
+	cluster, server := tiny.Start(t, tiny.Options{RealModel: true, Deadline: patience}), mockmodel.Serve(t, s)
 	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
 	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
 	d := cluster.Dispatchers[0]
-	life := calm.Begin()
-	native, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: deadline})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(native.Close)
+	native := dial(t, d.Addr, patience)
 	proxyREST, proxyGRPC := cluster.AddProxy()
 	ways := map[string]asker{
 		"Go": func(r *oip.Request) ([]oip.Tensor, error) {
 			result, err := native.Score(t.Context(), client.Query{Model: r.Model, Inputs: r.Inputs, Outputs: r.Outputs})
 			return result.Outputs, err
 		},
-		"JSON": byREST(d.HTTP, false), "binary": byREST(d.HTTP, true), "proxy REST": byREST(proxyREST, true),
+		"JSON": byREST(t, d.HTTP, false), "binary": byREST(t, d.HTTP, true), "proxy REST": byREST(t, proxyREST, true),
 		"gRPC": byGRPC(t, d.GRPC, false), "stream": byGRPC(t, d.GRPC, true), "proxy gRPC": byGRPC(t, proxyGRPC, false),
 	}
 	for name, ask := range ways {
-		ways[name] = func(r *oip.Request) ([]oip.Tensor, error) {
-			return pastStalls(life, func() ([]oip.Tensor, error) { return ask(r) })
-		}
 		r := titles(rand.New(rand.NewPCG(0, 0)), 1)
 		if s.locales {
 			r.Inputs[2].Shape = []int64{1}
@@ -137,13 +124,13 @@ func taggerPool(t *testing.T, s *tagger) (*tiny.Cluster, map[string]asker) {
 	return cluster, ways
 }
 
-func byREST(addr string, binary bool) asker {
+func byREST(t *testing.T, addr string, binary bool) asker {
 	return func(r *oip.Request) ([]oip.Tensor, error) {
 		header, sent := http.Header{}, *r
 		sent.Binary = binary
 		request, _ := http.NewRequest(http.MethodPost, "http://"+addr+"/v2/models/"+r.Model+"/infer", bytes.NewReader(sent.Write(header)))
 		request.Header = header
-		response, err := http.DefaultClient.Do(request)
+		response, err := bubble.HTTP(t).Do(request)
 		if err != nil {
 			return nil, err
 		}
@@ -163,15 +150,6 @@ func outputsOf(r *oip.Response, err error) ([]oip.Tensor, error) {
 		return nil, fmt.Errorf("the answer names %s/%s", r.Model, r.Version)
 	}
 	return r.Outputs, nil
-}
-
-func dialGRPC(t testing.TB, addr string) pb.GRPCInferenceServiceClient {
-	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = conn.Close() })
-	return pb.NewGRPCInferenceServiceClient(conn)
 }
 
 func callGRPC(t testing.TB, addr string, streamed bool) func(*pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
@@ -205,8 +183,9 @@ func byGRPC(t *testing.T, addr string, streamed bool) asker {
 }
 
 func TestOwnTensorsPassUnchangedByEveryProtocol(t *testing.T) {
+	t.Parallel()
 	for _, textOnly := range []bool{false, true} {
-		t.Run(fmt.Sprint("textOnly=", textOnly), func(t *testing.T) {
+		runInVirtualTime(t, fmt.Sprint("textOnly=", textOnly), func(t *testing.T) {
 			_, ways := taggerPool(t, &tagger{textOnly: textOnly})
 			var wg sync.WaitGroup
 			for name, ask := range ways {
@@ -237,86 +216,94 @@ func TestOwnTensorsPassUnchangedByEveryProtocol(t *testing.T) {
 }
 
 func TestAListForTheWholeQueryArrivesWholeAtAnyLength(t *testing.T) {
-	_, ways := taggerPool(t, &tagger{textOnly: true, locales: true})
-	var wg sync.WaitGroup
-	for name, ask := range ways {
-		random := rand.New(rand.NewPCG(3, uint64(len(name))))
-		for _, size := range [][2]int{{1, 1}, {1, 1}, {3, 3}, {3, 3}, {3, 0}, {7, 2}, {1, 4}, {250, 250}, {450, 3}} {
-			r, locales := titles(random, size[0]), make([]string, size[1])
-			for i := range locales {
-				locales[i] = fmt.Sprint(random.IntN(10))
-			}
-			r.Inputs[2] = client.NewTensor("locale", locales, len(locales))
-			wg.Go(func() {
-				if got, err := ask(r); err != nil || !reflect.DeepEqual(got, tag(r.Inputs, r.Outputs)) {
-					t.Errorf("%s, %d rows and %d locales: got %.200s, %v", name, size[0], size[1], fmt.Sprint(got), err)
+	inVirtualTime(t, func(t *testing.T) {
+		_, ways := taggerPool(t, &tagger{textOnly: true, locales: true})
+		var wg sync.WaitGroup
+		for name, ask := range ways {
+			random := rand.New(rand.NewPCG(3, uint64(len(name))))
+			for _, size := range [][2]int{{1, 1}, {1, 1}, {3, 3}, {3, 3}, {3, 0}, {7, 2}, {1, 4}, {250, 250}, {450, 3}} {
+				r, locales := titles(random, size[0]), make([]string, size[1])
+				for i := range locales {
+					locales[i] = fmt.Sprint(random.IntN(10))
 				}
-			})
+				r.Inputs[2] = client.NewTensor("locale", locales, len(locales))
+				wg.Go(func() {
+					if got, err := ask(r); err != nil || !reflect.DeepEqual(got, tag(r.Inputs, r.Outputs)) {
+						t.Errorf("%s, %d rows and %d locales: got %.200s, %v", name, size[0], size[1], fmt.Sprint(got), err)
+					}
+				})
+			}
 		}
-	}
-	wg.Wait()
+		wg.Wait()
+	})
 }
 
 func TestBadTensorsGetTheirCauseByEveryProtocol(t *testing.T) {
-	_, ways := taggerPool(t, new(tagger))
-	for cause, spoil := range map[string]func(*oip.Request){
-		`input "ids" must be INT16, and is INT32`:          func(r *oip.Request) { r.Inputs[1] = client.NewTensor("ids", []int32{1, 2}, 2, 1) },
-		`input "ids" must have shape [-1 -1], and has [2]`: func(r *oip.Request) { r.Inputs[1] = client.NewTensor("ids", []int16{1, 2}, 2) },
-		`input "title" is missing`:                         func(r *oip.Request) { r.Inputs = r.Inputs[1:] },
-		`there is no output "scores"`:                      func(r *oip.Request) { r.Outputs = []string{"scores"} },
-		"no such title":                                    func(r *oip.Request) { r.Inputs[0] = client.NewTensor("title", []string{"a", "poison"}, 2) },
-		"1 to 10000 products, and this one has 0":          func(r *oip.Request) { *r = *titles(rand.New(rand.NewPCG(1, 1)), 0) },
-	} {
-		for name, ask := range ways {
-			r := titles(rand.New(rand.NewPCG(1, 1)), 2)
-			spoil(r)
-			outcome := "invalid"
-			if cause == "no such title" { // the model's word, which no control can confirm, since it takes no floating-point input
-				outcome = "model error"
-			}
-			if _, err := ask(r); err == nil || !strings.Contains(err.Error(), cause) || !strings.Contains(err.Error(), outcome) {
-				t.Errorf("%s: got %v, want %s", name, err, cause)
+	inVirtualTime(t, func(t *testing.T) {
+		_, ways := taggerPool(t, new(tagger))
+		for cause, spoil := range map[string]func(*oip.Request){
+			`input "ids" must be INT16, and is INT32`:          func(r *oip.Request) { r.Inputs[1] = client.NewTensor("ids", []int32{1, 2}, 2, 1) },
+			`input "ids" must have shape [-1 -1], and has [2]`: func(r *oip.Request) { r.Inputs[1] = client.NewTensor("ids", []int16{1, 2}, 2) },
+			`input "title" is missing`:                         func(r *oip.Request) { r.Inputs = r.Inputs[1:] },
+			`there is no output "scores"`:                      func(r *oip.Request) { r.Outputs = []string{"scores"} },
+			"no such title":                                    func(r *oip.Request) { r.Inputs[0] = client.NewTensor("title", []string{"a", "poison"}, 2) },
+			"1 to 10000 products, and this one has 0":          func(r *oip.Request) { *r = *titles(rand.New(rand.NewPCG(1, 1)), 0) },
+		} {
+			for name, ask := range ways {
+				r := titles(rand.New(rand.NewPCG(1, 1)), 2)
+				spoil(r)
+				outcome := "invalid"
+				if cause == "no such title" { // the model's word, which no control can confirm, since it takes no floating-point input
+					outcome = "model error"
+				}
+				if _, err := ask(r); err == nil || !strings.Contains(err.Error(), cause) || !strings.Contains(err.Error(), outcome) {
+					t.Errorf("%s: got %v, want %s", name, err, cause)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestMetadataIsTheServersOwn(t *testing.T) {
-	cluster, _ := taggerPool(t, new(tagger))
-	d := cluster.Dispatchers[0]
-	response, err := http.Get("http://" + d.HTTP + "/v2/models/tagger/versions/3")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	got, _ := io.ReadAll(response.Body)
-	if want, _ := json.Marshal(taggerMetadata); !bytes.Equal(bytes.TrimSpace(got), want) {
-		t.Errorf("REST: got %s, want %s", got, want)
-	}
-	service := dialGRPC(t, d.GRPC)
-	if m, err := service.ModelMetadata(t.Context(), &pb.ModelMetadataRequest{Name: "tagger"}); err != nil || !reflect.DeepEqual(oip.MetadataFromProto(m), taggerMetadata) {
-		t.Errorf("gRPC: got %v, %v", m, err)
-	}
-	if c, err := service.ModelConfig(t.Context(), &pb.ModelConfigRequest{Name: "tagger"}); err != nil || c.GetConfig().GetMaxBatchSize() != 64 || !c.GetConfig().GetInput()[1].GetOptional() {
-		t.Errorf("the configuration: got %v, %v", c, err)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		cluster, _ := taggerPool(t, new(tagger))
+		d := cluster.Dispatchers[0]
+		response, err := bubble.HTTP(t).Get("http://" + d.HTTP + "/v2/models/tagger/versions/3")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		got, _ := io.ReadAll(response.Body)
+		if want, _ := json.Marshal(taggerMetadata); !bytes.Equal(bytes.TrimSpace(got), want) {
+			t.Errorf("REST: got %s, want %s", got, want)
+		}
+		service := dialGRPC(t, d.GRPC)
+		if m, err := service.ModelMetadata(t.Context(), &pb.ModelMetadataRequest{Name: "tagger"}); err != nil || !reflect.DeepEqual(oip.MetadataFromProto(m), taggerMetadata) {
+			t.Errorf("gRPC: got %v, %v", m, err)
+		}
+		if c, err := service.ModelConfig(t.Context(), &pb.ModelConfigRequest{Name: "tagger"}); err != nil || c.GetConfig().GetMaxBatchSize() != 64 || !c.GetConfig().GetInput()[1].GetOptional() {
+			t.Errorf("the configuration: got %v, %v", c, err)
+		}
+	})
 }
 
 func TestOneModelTakesRankingQueriesAndItsOwnTensors(t *testing.T) {
-	p := newPool(t, habits{Precision: wire.FP64, Binary: true}).serving("1")
-	own := client.Query{Inputs: []client.Tensor{client.NewTensor("features", []float64{0.1, 0, 0.2, 0}, 2, mockmodel.Features)}}
-	var wg sync.WaitGroup
-	for i := range 20 { // all at once, so that batches hold both kinds
-		wg.Go(func() {
-			q := []client.Query{own, query(0.1, 0.2)}[i%2]
-			r, err := p.client.Score(t.Context(), q)
-			if err == nil && len(q.Inputs) > 0 {
-				r.Scores64, err = client.Values[float64](r.Outputs, "scores")
-			}
-			if err != nil || !sameBits(r.Scores64, []float64{0.1, 0.2}) {
-				t.Errorf("query %d got %v, %v", i, r, err)
-			}
-		})
-	}
-	wg.Wait()
+	inVirtualTime(t, func(t *testing.T) {
+		p := newPool(t, habits{Precision: wire.FP64, Binary: true}).serving("1")
+		own := client.Query{Inputs: []client.Tensor{client.NewTensor("features", []float64{0.1, 0, 0.2, 0}, 2, mockmodel.Features)}}
+		var wg sync.WaitGroup
+		for i := range 20 { // all at once, so that batches hold both kinds
+			wg.Go(func() {
+				q := []client.Query{own, query(0.1, 0.2)}[i%2]
+				r, err := p.client.Score(t.Context(), q)
+				if err == nil && len(q.Inputs) > 0 {
+					r.Scores64, err = client.Values[float64](r.Outputs, "scores")
+				}
+				if err != nil || !sameBits(r.Scores64, []float64{0.1, 0.2}) {
+					t.Errorf("query %d got %v, %v", i, r, err)
+				}
+			})
+		}
+		wg.Wait()
+	})
 }

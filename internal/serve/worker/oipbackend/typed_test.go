@@ -5,28 +5,21 @@ import (
 	"net/http"
 	"testing"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/tiny"
 )
 
 func TestTypedContentsAreAnsweredRawUnlessTheServerAnswersInKind(t *testing.T) {
+	t.Parallel()
 	for server, raw := range map[string]bool{"triton": true, "another": true, "mlserver": false, "kserve": false} {
-		t.Run(server, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, server, func(t *testing.T) {
 			s := scaled(2)
 			s.before = func(w http.ResponseWriter, r *http.Request, _ []oip.Tensor) bool {
 				return r.URL.Path == "/v2" && json.NewEncoder(w).Encode(map[string]string{"name": server}) == nil
 			}
 			f := newFront(t, serve(t, s).url).await(features(1, 1))
-			conn, err := grpc.NewClient(f.cluster.Dispatchers[0].GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer conn.Close()
+			service := dialGRPC(t, f.cluster.Dispatchers[0].GRPC)
 			ids := &pb.InferTensorContents{Uint64Contents: []uint64{7}}
 			inputs := []*pb.ModelInferRequest_InferInputTensor{
 				{Name: "features", Datatype: "FP32", Shape: []int64{1, 2}, Contents: &pb.InferTensorContents{Fp32Contents: []float32{3, 0}}},
@@ -35,8 +28,9 @@ func TestTypedContentsAreAnsweredRawUnlessTheServerAnswersInKind(t *testing.T) {
 			}
 			for _, request := range []*pb.ModelInferRequest{{ModelName: s.name, Inputs: inputs[:1]}, {ModelName: "ranker", Inputs: inputs}} {
 				var r *pb.ModelInferResponse
+				var err error
 				tiny.Eventually(t, "the gateway answers", func() bool {
-					r, err = pb.NewGRPCInferenceServiceClient(conn).ModelInfer(t.Context(), request)
+					r, err = service.ModelInfer(t.Context(), request)
 					return err == nil
 				})
 				got, err := oip.OutputsFromProto(r)

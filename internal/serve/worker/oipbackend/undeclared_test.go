@@ -48,10 +48,10 @@ func anyRankingForm(random *rand.Rand, first float32) []oip.Tensor {
 }
 
 func TestAStockRequestReachesAModelThatDeclaresNoInputsUnchanged(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"ranker", "shop"} {
 		for _, settings := range []string{"", "?per_row=*"} {
-			t.Run(name+settings, func(t *testing.T) {
-				t.Parallel()
+			runInVirtualTime(t, name+settings, func(t *testing.T) {
 				var received sync.Map // by the first feature
 				s := predicting(name).refusing(func(in []oip.Tensor) bool {
 					received.Store(firsts(in)[0], in)
@@ -78,38 +78,42 @@ func TestAStockRequestReachesAModelThatDeclaresNoInputsUnchanged(t *testing.T) {
 }
 
 func TestTheGoClientsIDsReachAModelThatDeclaresNothing(t *testing.T) {
-	t.Parallel()
-	for _, settings := range []string{"", "?per_row=*"} {
-		f := newFront(t, serve(t, predicting("shop")).url+settings).await(features(1, 1))
-		r, err := f.client.Score(t.Context(), client.Query{Shopper: 1, Products: []uint64{1001, 1002}, Features: []float32{1, 0, 2, 0}})
-		if err != nil || !slices.Equal(r.Scores, []float32{11, 2}) {
-			t.Errorf("%q: got %v, %v", settings, r.Scores, err)
+	inVirtualTime(t, func(t *testing.T) {
+		for _, settings := range []string{"", "?per_row=*"} {
+			f := newFront(t, serve(t, predicting("shop")).url+settings).await(features(1, 1))
+			r, err := f.client.Score(t.Context(), client.Query{Shopper: 1, Products: []uint64{1001, 1002}, Features: []float32{1, 0, 2, 0}})
+			if err != nil || !slices.Equal(r.Scores, []float32{11, 2}) {
+				t.Errorf("%q: got %v, %v", settings, r.Scores, err)
+			}
 		}
-	}
+	})
 }
 
 func TestShoppersShareNoCallToAModelThatDeclaresNothing(t *testing.T) {
-	t.Parallel()
-	if s := signatureOf(t, predicting("shop")); s.Ranking.Whole || !s.Ranking.OneShopper {
-		t.Errorf("it has the signature %s", s.Encode())
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		if s := signatureOf(t, predicting("shop")); s.Ranking.Whole || !s.Ranking.OneShopper {
+			t.Errorf("it has the signature %s", s.Encode())
+		}
+	})
 }
 
 // takesOnlyFeatures is a model that declares nothing, and refuses a second input.
 var takesOnlyFeatures = predicting("ranker").refusing(func(in []oip.Tensor) bool { return len(in) > 1 })
 
 func TestARankingQueryThatTheModelRejectsNamesTheFlag(t *testing.T) {
-	t.Parallel()
-	f := newFront(t, serve(t, takesOnlyFeatures).url).await(features(1, 1))
-	got, err := f.own(features(1, 2))
-	f.expect("its own tensors", takesOnlyFeatures.model([]oip.Tensor{features(1, 2)}), got, err)
-	_, err = f.rank(features(1, 2))
-	if blamed := errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrModel); !blamed || !strings.Contains(fmt.Sprint(err), "--ranking-inputs") {
-		t.Errorf("a ranking query got %v", err)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		f := newFront(t, serve(t, takesOnlyFeatures).url).await(features(1, 1))
+		got, err := f.own(features(1, 2))
+		f.expect("its own tensors", takesOnlyFeatures.model([]oip.Tensor{features(1, 2)}), got, err)
+		_, err = f.rank(features(1, 2))
+		if blamed := errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrModel); !blamed || !strings.Contains(fmt.Sprint(err), "--ranking-inputs") {
+			t.Errorf("a ranking query got %v", err)
+		}
+	})
 }
 
 func TestTheOperatorsFlagsDecideTheInputsAndTheScores(t *testing.T) {
+	t.Parallel()
 	for what, c := range map[string]struct {
 		script
 		names oipbackend.Names
@@ -118,8 +122,7 @@ func TestTheOperatorsFlagsDecideTheInputsAndTheScores(t *testing.T) {
 		"the inputs": {takesOnlyFeatures, oipbackend.Names{Order: "features"}, []float32{1, 2}},
 		"the scores": {predicting("ranker"), oipbackend.Names{Scores: "predict"}, []float32{11, 2}},
 	} {
-		t.Run(what, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, what, func(t *testing.T) {
 			f := newFront(t)
 			f.cluster.AddServerWith(serve(t, c.script).url, c.names)
 			f.awaitGateway()
@@ -130,29 +133,31 @@ func TestTheOperatorsFlagsDecideTheInputsAndTheScores(t *testing.T) {
 }
 
 func TestARankerThatReadsByPlaceGetsItsCallersOrder(t *testing.T) {
-	t.Parallel()
-	s := script{name: "ranker", version: "1", model: func(in []oip.Tensor) []oip.Tensor {
-		if in[0].Datatype.Float() {
-			return scoresOf(firsts(in))
+	inVirtualTime(t, func(t *testing.T) {
+		s := script{name: "ranker", version: "1", model: func(in []oip.Tensor) []oip.Tensor {
+			if in[0].Datatype.Float() {
+				return scoresOf(firsts(in))
+			}
+			return scoresOf(make([]float32, in[0].Rows()))
+		}}
+		for _, settings := range []string{"", "?max_batch_size=1", "?per_row=*&max_batch_size=1"} {
+			f, request := newFront(t, serve(t, s).url+settings), rankingForm(42, 1)
+			slices.Reverse(request)
+			tiny.Eventually(t, "the gateway answers", func() bool { _, err := f.post("ranker", request...); return err == nil })
+			got, err := f.post("ranker", request...)
+			f.expect(settings, scoresOf([]float32{1}), got, err)
 		}
-		return scoresOf(make([]float32, in[0].Rows()))
-	}}
-	for _, settings := range []string{"", "?max_batch_size=1", "?per_row=*&max_batch_size=1"} {
-		f, request := newFront(t, serve(t, s).url+settings), rankingForm(42, 1)
-		slices.Reverse(request)
-		tiny.Eventually(t, "the gateway answers", func() bool { _, err := f.post("ranker", request...); return err == nil })
-		got, err := f.post("ranker", request...)
-		f.expect(settings, scoresOf([]float32{1}), got, err)
-	}
+	})
 }
 
 // The gateway takes such an answer only if the dispatcher's reply says that the model declares no inputs.
 func TestAModelThatDeclaresNoInputsAndNamesNoVersionAnswersAStockRankingQuery(t *testing.T) {
-	t.Parallel()
-	f, undeclared := newFront(t), predicting("m")
-	undeclared.version = ""
-	f.cluster.AddServerWith(serve(t, undeclared).url, oipbackend.Names{})
-	f.awaitGateway()
-	got, err := f.post("ranker", stockRanking(1, 1)...)
-	f.expect("a ranking query", scoresOf([]float32{1}), got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		f, undeclared := newFront(t), predicting("m")
+		undeclared.version = ""
+		f.cluster.AddServerWith(serve(t, undeclared).url, oipbackend.Names{})
+		f.awaitGateway()
+		got, err := f.post("ranker", stockRanking(1, 1)...)
+		f.expect("a ranking query", scoresOf([]float32{1}), got, err)
+	})
 }

@@ -10,20 +10,17 @@ import (
 )
 
 func TestTensorsForAModelThatDoesNotExistAreInvalid(t *testing.T) {
-	t.Parallel()
-	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{tiny.Start(t, tiny.Options{Models: true}).Dispatchers[0].Addr}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	tiny.Eventually(t, "a wrong name is invalid", func() bool {
-		_, err := c.Score(t.Context(), client.Query{Model: "typo", Inputs: []oip.Tensor{features(1, 1)}})
-		return errors.Is(err, client.ErrInvalid)
+	inVirtualTime(t, func(t *testing.T) {
+		c := dial(t, tiny.Start(t, tiny.Options{Models: true}).Dispatchers[0].Addr, client.DefaultDeadline)
+		tiny.Eventually(t, "a wrong name is invalid", func() bool {
+			_, err := c.Score(t.Context(), client.Query{Model: "typo", Inputs: []oip.Tensor{features(1, 1)}})
+			return errors.Is(err, client.ErrInvalid)
+		})
+		if _, err := c.Score(t.Context(), client.Query{Model: "idle", Inputs: []oip.Tensor{features(1, 1)}}); errors.Is(err, client.ErrInvalid) {
+			t.Errorf("a model with no machine got %v", err)
+		}
+		if _, err := c.Score(t.Context(), client.Query{Model: "idle", Inputs: []oip.Tensor{features(1, 1)}, Deadline: -1}); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("with a bad deadline, it got %v", err)
+		}
 	})
-	if _, err := c.Score(t.Context(), client.Query{Model: "idle", Inputs: []oip.Tensor{features(1, 1)}}); errors.Is(err, client.ErrInvalid) {
-		t.Errorf("a model with no machine got %v", err)
-	}
-	if _, err := c.Score(t.Context(), client.Query{Model: "idle", Inputs: []oip.Tensor{features(1, 1)}, Deadline: -1}); !errors.Is(err, client.ErrInvalid) {
-		t.Errorf("with a bad deadline, it got %v", err)
-	}
 }

@@ -12,9 +12,11 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	"larkspur/lab/tiny"
+	"larkspur/lab/virtual/bubble"
 )
 
 func TestAModelWhoseRowsDependOnEachOtherGetsEachQueryWholeAndAlone(t *testing.T) {
+	t.Parallel()
 	// Only values that no probe has bring this dependence out.
 	hidden := func(inputs []oip.Tensor) []oip.Tensor {
 		values := firsts(inputs)
@@ -44,8 +46,7 @@ func TestAModelWhoseRowsDependOnEachOtherGetsEachQueryWholeAndAlone(t *testing.T
 		"a false declaration": {centred, "?per_row=*", false},
 		"false, no tensors":   {centred, "?per_row=*", true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			s := scaled(1)
 			s.model = c.model
 			if c.bare {
@@ -65,29 +66,31 @@ func TestAModelWhoseRowsDependOnEachOtherGetsEachQueryWholeAndAlone(t *testing.T
 }
 
 func TestDeclaredRowsShareCalls(t *testing.T) {
-	t.Parallel()
-	server := serve(t, scaled(2))
-	f := newFront(t, server.url+"?per_row=features,scores").await(features(1, 1))
-	const queries = 100
-	before := server.calls.Load()
-	together(queries, func(i int) {
-		got, err := f.rank(features(float32(i), 1))
-		f.expect("a query", scoresOf([]float32{2 * float32(i)}), got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		server := serve(t, scaled(2))
+		f := newFront(t, server.url+"?per_row=features,scores").await(features(1, 1))
+		const queries = 100
+		before := server.calls.Load()
+		together(queries, func(i int) {
+			got, err := f.rank(features(float32(i), 1))
+			f.expect("a query", scoresOf([]float32{2 * float32(i)}), got, err)
+		})
+		if calls := server.calls.Load() - before; calls > queries*3/4 {
+			t.Errorf("%d queries took %d calls", queries, calls)
+		}
 	})
-	if calls := server.calls.Load() - before; calls > queries*3/4 {
-		t.Errorf("%d queries took %d calls", queries, calls)
-	}
 }
 
 // post sends a request by REST.
 func (f *front) post(model string, inputs ...oip.Tensor) ([]oip.Tensor, error) {
-	return pastStalls(f.client.life, func() ([]oip.Tensor, error) { return f.postOnce(model, inputs) })
+	return f.postFor(model, inputs)
 }
 
-func (f *front) postOnce(model string, inputs []oip.Tensor, outputs ...string) ([]oip.Tensor, error) {
+// postFor is post for some of the outputs.
+func (f *front) postFor(model string, inputs []oip.Tensor, outputs ...string) ([]oip.Tensor, error) {
 	header := http.Header{}
 	body := (&oip.Request{Inputs: inputs, Outputs: outputs}).Write(header)
-	response, err := http.Post("http://"+f.cluster.Dispatchers[0].HTTP+"/v2/models/"+model+"/infer", "application/json", bytes.NewReader(body))
+	response, err := bubble.HTTP(f.T).Post("http://"+f.cluster.Dispatchers[0].HTTP+"/v2/models/"+model+"/infer", "application/json", bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +107,7 @@ func (f *front) postOnce(model string, inputs []oip.Tensor, outputs ...string) (
 }
 
 func TestAModelNamedRankerGetsItsOwnRequestsAsTheyWereSent(t *testing.T) {
+	t.Parallel()
 	shopper, perProduct := client.NewTensor("shopper", []int64{5}, 1), []tensor.Spec{declare("shopper", oip.Int64, -1), declare("products", oip.Int64, -1)}
 	// Each score is the product's ID plus the number of values in a row of the input.
 	score := func(inputs []oip.Tensor, shape ...int) oip.Tensor {
@@ -138,8 +142,7 @@ func TestAModelNamedRankerGetsItsOwnRequestsAsTheyWereSent(t *testing.T) {
 			model: func(in []oip.Tensor) []oip.Tensor { return []oip.Tensor{score(in)} },
 		}, client.NewTensor("products", []int64{-77, 2, 3}, 3)},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			c.name, c.version = "ranker", "1"
 			f := newFront(t, serve(t, c.script).url).await(shopper, c.products)
 			var got []oip.Tensor
@@ -151,22 +154,24 @@ func TestAModelNamedRankerGetsItsOwnRequestsAsTheyWereSent(t *testing.T) {
 }
 
 func TestAModelThatNeedsTheShopperInEveryRowStillGetsIt(t *testing.T) {
-	t.Parallel()
-	s := script{
-		name: "ranker", version: "1",
-		inputs:  []tensor.Spec{declare("shopper", oip.Uint64, -1), declare("products", oip.Uint64, -1), declare("features", oip.Float32, -1, 2)},
-		outputs: []tensor.Spec{declare("scores", oip.Float32, -1)},
-		model:   func(in []oip.Tensor) []oip.Tensor { return scoresOf(make([]float32, min(in[0].Rows(), in[1].Rows()))) },
-	}
-	shopper, products := client.NewTensor("shopper", []uint64{5}, 1), client.NewTensor("products", []uint64{1, 2, 3}, 3)
-	f := newFront(t, serve(t, s).url).await(shopper, products, features(1, 3))
-	tiny.Eventually(t, "a ranking query gets three scores", func() bool {
-		got, err := f.post("ranker", shopper, products, features(1, 3))
-		return err == nil && got[0].Len() == 3
+	inVirtualTime(t, func(t *testing.T) {
+		s := script{
+			name: "ranker", version: "1",
+			inputs:  []tensor.Spec{declare("shopper", oip.Uint64, -1), declare("products", oip.Uint64, -1), declare("features", oip.Float32, -1, 2)},
+			outputs: []tensor.Spec{declare("scores", oip.Float32, -1)},
+			model:   func(in []oip.Tensor) []oip.Tensor { return scoresOf(make([]float32, min(in[0].Rows(), in[1].Rows()))) },
+		}
+		shopper, products := client.NewTensor("shopper", []uint64{5}, 1), client.NewTensor("products", []uint64{1, 2, 3}, 3)
+		f := newFront(t, serve(t, s).url).await(shopper, products, features(1, 3))
+		tiny.Eventually(t, "a ranking query gets three scores", func() bool {
+			got, err := f.post("ranker", shopper, products, features(1, 3))
+			return err == nil && got[0].Len() == 3
+		})
 	})
 }
 
 func TestInputsOfAnyLengthsReachTheModel(t *testing.T) {
+	t.Parallel()
 	lengths := script{
 		name: "m", version: "1", inputs: []tensor.Spec{declare("a", oip.Int32, -1), declare("b", oip.Int32, -1)},
 		outputs: []tensor.Spec{declare("x", oip.Int32, -1), declare("y", oip.Int32, -1)},
@@ -177,8 +182,7 @@ func TestInputsOfAnyLengthsReachTheModel(t *testing.T) {
 		},
 	}
 	for _, settings := range []string{"", "?per_row=*"} {
-		t.Run(settings, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, settings, func(t *testing.T) {
 			query := func(a, b int) []oip.Tensor {
 				return []oip.Tensor{client.NewTensor("a", slices.Repeat([]int32{1}, a), a), client.NewTensor("b", slices.Repeat([]int32{2}, b), b)}
 			}
@@ -194,9 +198,9 @@ func TestInputsOfAnyLengthsReachTheModel(t *testing.T) {
 }
 
 func TestAModelWhoseOutputHasAFreeWidthJoins(t *testing.T) {
+	t.Parallel()
 	for name, declared := range map[string]bool{"declared": true, "undeclared": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			s := scaled(1)
 			s.outputs = []tensor.Spec{declare("probabilities", oip.Float32, -1, -1)}
 			s.model = func(in []oip.Tensor) []oip.Tensor {
@@ -216,24 +220,25 @@ func TestAModelWhoseOutputHasAFreeWidthJoins(t *testing.T) {
 }
 
 func TestEachRankingQueryKeepsItsOwnPrecision(t *testing.T) {
-	t.Parallel()
-	// As NumPy does, it computes in the type of its input. The score is that type's size.
-	s := script{name: "m", version: "1", model: func(in []oip.Tensor) []oip.Tensor {
-		in = in[len(in)-1:]
-		if rows := in[0].Rows(); in[0].Datatype == oip.Float64 {
-			return []oip.Tensor{client.NewTensor("predict", slices.Repeat([]float64{8}, rows), rows, 1)}
-		}
-		return []oip.Tensor{client.NewTensor("predict", slices.Repeat([]float32{4}, in[0].Rows()), in[0].Rows(), 1)}
-	}}
-	f := newFront(t, serve(t, s).url+"?per_row=*").await(features(1, 1))
-	together(60, func(i int) {
-		q := ranking(features(1, 2))
-		if i%3 == 0 {
-			q.Features, q.Features64 = nil, []float64{0.1, 0, 0.2, 0}
-		}
-		r, err := f.client.Score(t.Context(), q)
-		if wide := i%3 == 0; err != nil || (wide && !slices.Equal(r.Scores64, []float64{8, 8})) || (!wide && !slices.Equal(r.Scores, []float32{4, 4})) {
-			t.Errorf("query %d got %v, %v", i, r, err)
-		}
+	inVirtualTime(t, func(t *testing.T) {
+		// As NumPy does, it computes in the type of its input. The score is that type's size.
+		s := script{name: "m", version: "1", model: func(in []oip.Tensor) []oip.Tensor {
+			in = in[len(in)-1:]
+			if rows := in[0].Rows(); in[0].Datatype == oip.Float64 {
+				return []oip.Tensor{client.NewTensor("predict", slices.Repeat([]float64{8}, rows), rows, 1)}
+			}
+			return []oip.Tensor{client.NewTensor("predict", slices.Repeat([]float32{4}, in[0].Rows()), in[0].Rows(), 1)}
+		}}
+		f := newFront(t, serve(t, s).url+"?per_row=*").await(features(1, 1))
+		together(60, func(i int) {
+			q := ranking(features(1, 2))
+			if i%3 == 0 {
+				q.Features, q.Features64 = nil, []float64{0.1, 0, 0.2, 0}
+			}
+			r, err := f.client.Score(t.Context(), q)
+			if wide := i%3 == 0; err != nil || (wide && !slices.Equal(r.Scores64, []float64{8, 8})) || (!wide && !slices.Equal(r.Scores, []float32{4, 4})) {
+				t.Errorf("query %d got %v, %v", i, r, err)
+			}
+		})
 	})
 }

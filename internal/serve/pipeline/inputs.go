@@ -1,0 +1,200 @@
+package pipeline
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
+)
+
+// pack returns the open call's Rows and ModelVersion, and sets goesWhole. The rows are lent until the next pack of any run.
+func (q *run) pack() (route.Query, error) {
+	r := q.runner
+	choice := r.served.Choice(r.router, q.calledModel(), "")
+	q.goesWhole = false
+	if q.asked.Rows.Format.IsColumnar() {
+		return q.packTensors(&choice)
+	}
+	if q.asked.Unpacked {
+		return route.Query{}, route.ErrNotServing
+	}
+	step, rows := q.step(), q.asked.Rows
+	for i := range choice.Served {
+		s := tensor.SignatureOf(&choice.Served[i])
+		if s == nil {
+			continue
+		}
+		if scores := cmp.Or(s.Ranking.Roles[len(s.Ranking.Roles)-1], tensor.Scores); step.ScoreInput != "" || cmp.Or(step.Score, scores) != scores {
+			return route.Query{}, errors.New("it names tensors that a ranking query doesn't have; send the models' own tensors")
+		}
+		q.goesWhole = q.goesWhole || s.Ranking.Whole
+	}
+	if q.stage > 0 {
+		r.ids = tensor.TakeRows(r.ids[:0], rows.IDs, int(rows.Format.IDBytes), q.givenPositions())
+		r.features = tensor.TakeRows(r.features[:0], rows.Features, rows.Format.FeatureBytes(), q.givenPositions())
+		rows.Count, rows.IDs, rows.Features = q.given, r.ids, r.features
+	}
+	return route.Query{Rows: rows, ModelVersion: choice.RankingTarget(&rows)}, nil
+}
+
+// givenPositions returns the places in the list of the open call's rows, or nil if it has the whole list.
+func (q *run) givenPositions() []uint16 {
+	if q.stage == 0 {
+		return nil
+	}
+	return q.results[q.stage-1].positions[:q.given]
+}
+
+// step returns what is declared of the open call's tensors. A fallback has only what a stage with its model declares of its scores.
+func (q *run) step() config.Stage {
+	if !q.isFallback {
+		return q.Stages[q.stage]
+	}
+	if i := slices.IndexFunc(q.Stages, func(s config.Stage) bool { return s.Model == q.Fallback }); i >= 0 {
+		return config.Stage{Score: q.Stages[i].Score}
+	}
+	return config.Stage{}
+}
+
+// packTensors gives the shopper's version the inputs that it declares. If it lacks one, another version may take the call.
+func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
+	sent, err := tensor.ReadPart(&q.asked.Rows)
+	if err != nil {
+		return call, err
+	} else if choice.Listed == nil {
+		return call, route.ErrNotServing
+	}
+	target, err := choice.Prefer(q.asked.Rows.Shopper, func(served []wire.Model) (err error) {
+		t := route.Tensors{Options: tensor.Options{Parameters: sent.Parameters}, Deadline: q.asked.Deadline, Buffer: q.asked.Rows.Buffer}
+		s := cmp.Or(tensor.SignatureOf(&served[0]), new(tensor.Signature))
+		t.Inputs, err = q.inputsFor(s, sent.Inputs)
+		if err == nil {
+			err = q.askForOutputs(&t, s, &sent)
+		}
+		if err == nil {
+			call, _, err = route.PackTensors(&t, served)
+		}
+		if err == nil {
+			q.markLeftOut(&call.Rows, choice, t.Inputs, sent.Inputs)
+		}
+		return err
+	})
+	if err != nil {
+		return route.Query{}, err
+	}
+	call.Rows.Shopper, q.goesWhole = q.asked.Rows.Shopper, !call.Rows.HasRowColumns()
+	return route.Query{Rows: call.Rows, ModelVersion: target}, nil
+}
+
+// markLeftOut keeps a call from versions that would have been given other inputs, and has it carry those that only a shadow version takes.
+func (q *run) markLeftOut(rows *wire.Rows, choice *route.Choice, given, sent []tensor.Tensor) {
+	var carried []tensor.Tensor
+	if shadow := choice.Listed.Shadow(); shadow.Copies(q.asked.Key) {
+		if served := q.runner.served.Choice(q.runner.router, choice.Model, shadow.Version).Served; len(served) > 0 {
+			carried, _ = q.inputsFor(cmp.Or(tensor.SignatureOf(&served[0]), new(tensor.Signature)), sent) // the shadow says what it lacks
+			carried = slices.DeleteFunc(carried, func(t tensor.Tensor) bool { return tensor.Find(given, t.Name) != nil })
+		}
+	}
+	differs := func(m wire.Model) bool { return m.Signature != choice.Served[0].Signature }
+	hasOthers := len(choice.Listed.Versions) > 1 || slices.ContainsFunc(choice.Served, differs) // one that is listed may join at any moment
+	isLeftOut := func(t tensor.Tensor) bool { return tensor.Find(given, t.Name) == nil }
+	if len(carried) > 0 || (hasOthers && slices.ContainsFunc(sent, isLeftOut)) {
+		tensor.MarkLeftOut(rows, carried)
+	}
+}
+
+// inputsFor returns those of the caller's inputs that a model declares, or all if it declares none, with only the open call's rows.
+func (q *run) inputsFor(s *tensor.Signature, sent []tensor.Tensor) (inputs []tensor.Tensor, err error) {
+	fed, anyCut := q.step().ScoreInput, false
+	for _, t := range sent {
+		if t.Name == fed || (len(s.Inputs) > 0 && tensor.Lookup(s.Inputs, t.Name) == nil) {
+			continue
+		}
+		if q.stage > 0 && s.MayHaveRows(s.Inputs, t.Name) {
+			cut, err := hasRows(&t, q.listed)
+			if err != nil {
+				return nil, fmt.Errorf("input %w; if it belongs to the whole query, declare it per_query", err)
+			} else if cut {
+				t, anyCut = t.Take(nil, q.givenPositions()), true
+			}
+		}
+		inputs = append(inputs, t)
+	}
+	if q.stage == 0 {
+		return inputs, nil
+	} else if fed != "" {
+		return append(inputs, q.previousScores(fed, tensor.Lookup(s.Inputs, fed))), nil
+	} else if !anyCut && len(inputs) > 0 && q.listed > 1 {
+		return nil, fmt.Errorf("none of the inputs that it takes has a row for each of the %d products", q.listed)
+	}
+	return inputs, nil
+}
+
+// hasRows reports whether a tensor has a row for each product. One with a single row belongs to the whole query. Any other is an error,
+// since a query of another length would have it taken for the products' rows.
+func hasRows(t *tensor.Tensor, products int) (bool, error) {
+	if rows := t.Rows(); rows != products && rows != 1 && rows >= 0 {
+		return false, fmt.Errorf("%.64q has %d rows, and there are %d products", t.Name, rows, products)
+	}
+	return t.Rows() == products, nil
+}
+
+// previousScores returns the previous stage's scores as an input. They take the precision and the rank of its spec, which may be nil.
+func (q *run) previousScores(name string, spec *tensor.Spec) tensor.Tensor {
+	scores := &q.results[q.stage-1].scores
+	t := tensor.Tensor{Name: name, Datatype: scores.Datatype, Shape: []int64{int64(q.given)}, Raw: scores.Raw[:q.given*scores.Datatype.Size()]}
+	if spec == nil {
+		return t
+	}
+	for len(t.Shape) < len(spec.Shape) {
+		t.Shape = append(t.Shape, 1)
+	}
+	if precision, err := (&tensor.Tensor{Datatype: spec.Datatype}).Precision(); err == nil && spec.Datatype != t.Datatype {
+		t.Datatype, t.Raw = spec.Datatype, nil
+		for i := range q.given {
+			t.Raw = precision.Append(t.Raw, scores.Number(i))
+		}
+	}
+	return t
+}
+
+// askForOutputs asks for the one that ranks the products, and in the last stage, for the others that the caller names too.
+func (q *run) askForOutputs(t *route.Tensors, s *tensor.Signature, sent *tensor.Part) (err error) {
+	q.others, q.named = nil, q.step().Score
+	if !q.isFallback && q.stage == len(q.Stages)-1 {
+		q.others = slices.DeleteFunc(slices.Clone(sent.Outputs), func(name string) bool { return name == tensor.Scores || name == tensor.Positions })
+	}
+	if len(s.Outputs) == 0 && q.named == "" && len(q.others) == 0 { // its answer will show which there are
+		return nil
+	} else if q.named == "" && len(s.Outputs) == 0 {
+		q.named = tensor.Scores
+	} else if q.named == "" {
+		q.named, err = scoreOutput(tensor.Names(s.Outputs))
+	}
+	t.Outputs = []string{q.named}
+	t.SetOutputParameters(q.named, sent.OutputParameters[tensor.Scores])
+	for _, name := range q.others {
+		if name != q.named {
+			t.Outputs = append(t.Outputs, name)
+			t.SetOutputParameters(name, sent.OutputParameters[name])
+		}
+	}
+	return err
+}
+
+// firstOutput returns the first output that a query with a model's own tensors asks for, unless it asks for all or for the scores.
+func firstOutput(rows *wire.Rows) string {
+	if !rows.Format.IsColumnar() {
+		return ""
+	}
+	p, err := tensor.ReadPart(rows)
+	if err != nil || len(p.Outputs) == 0 || tensor.AsksForScores(p.Outputs) || slices.Contains(p.Outputs, tensor.Scores) {
+		return ""
+	}
+	return p.Outputs[0]
+}

@@ -1,0 +1,183 @@
+package ration
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+)
+
+// These are the numbers of the law in the package's comment.
+const (
+	shortestSpan, longestSpan, enoughQueries = 10 * time.Millisecond, 100 * time.Millisecond, 64
+	surplus, largestStep                     = 0.1, 2
+	risesIn, fallsIn                         = 20 * time.Millisecond, 200 * time.Millisecond
+	leastChange                              = 12 // divides the gap
+	floodShare, floodReviews                 = 0.15, 2
+)
+
+// maxTargets bounds the rations that are kept, since peers name the targets.
+const maxTargets = 1024
+
+// Scope names one ration.
+type Scope struct {
+	Of     wire.Shortage
+	Tenant uint32 // as config.Tenant.Sender, or 0 where none are declared
+	Target uint64 // as in wire.Ration
+}
+
+// Issuer sets a dispatcher's rations. Its zero value has given none.
+type Issuer struct {
+	accounts map[Scope]*account
+	looked   time.Duration // for those that are due
+}
+
+// account follows the queries of one scope, from a refusal until they are no longer refused or kept back.
+type account struct {
+	Scope
+	gap     time.Duration // as in wire.Ration; 0 until the ration begins, and once it has ended
+	edition int           // counts the reviews that connections must hear of
+	setAt   time.Duration
+	closed  bool
+
+	// These count since the last review. whole has those that came this far with their rows, and so includes refused.
+	reviewed             time.Duration
+	whole, refused, kept int
+	flooded              int     // the reviews in a row that found a flood
+	room                 float64 // in queries a second
+}
+
+// Holder is what one connection has been told. Its zero value has been told nothing.
+type Holder struct {
+	cpu      told
+	machines map[uint64]*told // by target
+}
+
+type told struct {
+	*account
+	heard int // edition
+}
+
+// Idle reports whether Arrive would do nothing, for any query of that connection.
+func (s *Issuer) Idle(h *Holder) bool {
+	return len(s.accounts) == 0 && h.cpu.account == nil && len(h.machines) == 0
+}
+
+// Arrive counts a query as it reaches the gate that guards against the scope's shortage. It tells the connection of any new ration.
+func (s *Issuer) Arrive(scope Scope, keptBack wire.Shortage, h *Holder, c node.Conn) {
+	t := h.find(scope, s.accounts)
+	if t == nil {
+		return
+	}
+	if keptBack == scope.Of {
+		t.kept++
+	} else {
+		t.whole++
+	}
+	if t.heard != t.edition {
+		t.heard = t.edition
+		(&wire.Ration{Of: scope.Of, Target: scope.Target, Gap: t.gap}).Send(c)
+	}
+	if t.closed || t.Scope != scope {
+		h.forget(scope)
+	}
+}
+
+// find returns nil if the scope has no account, and the connection has none to be told the end of.
+func (h *Holder) find(scope Scope, accounts map[Scope]*account) *told {
+	if scope.Of == wire.ShortOfCPU {
+		if h.cpu.account == nil {
+			h.cpu = told{account: accounts[scope]}
+		}
+		if h.cpu.account == nil {
+			return nil
+		}
+		return &h.cpu
+	}
+	if t := h.machines[scope.Target]; t != nil {
+		return t
+	}
+	a := accounts[scope]
+	if a == nil {
+		return nil
+	}
+	if h.machines == nil || len(h.machines) >= maxTargets {
+		h.machines = map[uint64]*told{}
+	}
+	h.machines[scope.Target] = &told{account: a}
+	return h.machines[scope.Target]
+}
+
+func (h *Holder) forget(scope Scope) {
+	if scope.Of == wire.ShortOfCPU {
+		h.cpu = told{}
+	} else {
+		delete(h.machines, scope.Target)
+	}
+}
+
+// Refused counts a query that came with its rows, and for which there was no room. mayBegin says that this may begin a ration.
+func (s *Issuer) Refused(now time.Duration, scope Scope, mayBegin bool) {
+	if a := s.accounts[scope]; a != nil {
+		a.refused++
+		return
+	}
+	if s.accounts == nil {
+		s.accounts = map[Scope]*account{}
+	}
+	if mayBegin && (scope.Of == wire.ShortOfCPU || len(s.accounts) < maxTargets) {
+		s.accounts[scope] = &account{Scope: scope, reviewed: now}
+	}
+}
+
+// Review applies the law to the rations that are due. Call it between two turns of the loop, since a turn's queries come together.
+func (s *Issuer) Review(now time.Duration) {
+	if len(s.accounts) == 0 || now-s.looked < shortestSpan {
+		return
+	}
+	s.looked = now
+	maps.DeleteFunc(s.accounts, func(_ Scope, a *account) bool {
+		if span := now - a.reviewed; span >= longestSpan || (span >= shortestSpan/2 && a.whole >= enoughQueries) {
+			a.review(now)
+		}
+		return a.closed
+	})
+}
+
+func (a *account) review(now time.Duration) {
+	span, gap := now-a.reviewed, float64(a.gap)
+	sent, lost := float64(max(a.whole, 1))/span.Seconds(), min(float64(a.refused)/float64(max(a.whole, 1)), 1)
+	admitted, memory := sent*(1-lost), fallsIn
+	if admitted > a.room {
+		memory = risesIn
+	}
+	a.room += (admitted - a.room) * float64(span) / float64(span+memory)
+	a.flooded++
+	if lost <= floodShare {
+		a.flooded = 0
+	}
+	switch {
+	case a.gap == 0 && a.flooded >= floodReviews: // no connection is due more than all of them together
+		a.room = max(admitted, sent/largestStep/(1+surplus))
+		gap = float64(time.Second) / (a.room * (1 + surplus))
+	case a.gap == 0:
+		a.closed = a.flooded == 0
+	case a.kept == 0 && lost <= surplus:
+		gap, a.closed = 0, true
+	default:
+		gap *= min(max(sent/(a.room*(1+surplus)), 1.0/largestStep), largestStep)
+	}
+	a.set(now, min(time.Duration(math.Ceil(gap)), longestSpan))
+	a.reviewed, a.whole, a.refused, a.kept = now, 0, 0, 0
+}
+
+// set leaves out a small change, which would cost a write to each connection, unless the ration is due to be renewed.
+func (a *account) set(now, gap time.Duration) {
+	slight := (gap-a.gap).Abs() < a.gap/leastChange && now-a.setAt < longestSpan
+	if a.gap+gap > 0 && !slight {
+		a.gap, a.setAt = gap, now
+		a.edition++
+	}
+}

@@ -1,0 +1,179 @@
+package registrar
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"larkspur/internal/serve/registrar/oldkeys"
+)
+
+// A table has two tiers. A key that this run has granted is exact for exactFor at least, and for as long as it is anchored. Then a timed key is
+// dropped (floor.go). A plain one stays exact while there is little load, and otherwise moves to the old set, which has only its fingerprint.
+// So a plain key is in one tier or both at every moment until Keep after its last grant.
+//
+// Each shard has its own range of the old set's parts, and a sweep does all the moving and dropping in one step.
+
+// oldTicks is how long the old set keeps a key. The extra epoch makes up for what adoptOld overlooks.
+const oldTicks = keepTicks + oldkeys.Grain
+
+func (k Key) print() oldkeys.Print { return oldkeys.Print{Hash: k.Hash, Rest: uint8(k.Rest)} }
+
+// partsOf returns a shard's range of the old set.
+func (t *table) partsOf(s *shard) (from, to int) {
+	each := oldkeys.Parts / len(t.shards)
+	return int(s.index) * each, (int(s.index) + 1) * each
+}
+
+// exactLimit returns how many exact keys a shard may have in the memory that its old ones leave.
+func (t *table) exactLimit(s *shard) int { return (t.limit*BytesPerKey - s.old*oldBytes) / exactBytes }
+
+// isOld reports whether the old set has a key's fingerprint.
+func (t *table) isOld(s *shard, key Key) bool {
+	if s.old == 0 {
+		return false
+	}
+	_, found := t.old.Age(key.print(), t.now)
+	return found
+}
+
+// addOld adds a key to the old set, whether or not there is room.
+func (t *table) addOld(s *shard, key Key, age int) {
+	t.old.Add(key.print(), age, t.now)
+	s.old++
+}
+
+// adoptOld takes a fingerprint of that age from another registrar, and reports whether there was room. The two have rounded the age
+// differently, so it is news only if it is over an epoch younger. One that has only just come from a third is added again, which is harmless.
+func (t *table) adoptOld(key Key, age int) bool {
+	if had, found := t.old.SettledAge(key.print(), t.now); found && had <= age+oldkeys.Grain {
+		return true
+	}
+	s, _ := t.home(key.Hash)
+	if s.used >= t.exactLimit(s) && t.now-s.swept >= fullSweepTicks {
+		t.sweep(s)
+	}
+	if s.used >= t.exactLimit(s) {
+		return false
+	}
+	t.addOld(s, key, age)
+	t.note(key, bare|shared, oldKey.at(age))
+	return true
+}
+
+// exactUpTo returns the age up to which a shard's plain keys stay exact.
+func (t *table) exactUpTo(entries []entry) int {
+	if len(entries) <= t.idleLimit {
+		return memoryTicks
+	}
+	t.ages = t.ages[:0]
+	for i := range entries {
+		if age := t.age(&entries[i]); age > exactTicks {
+			t.ages = append(t.ages, age)
+		}
+	}
+	spare := t.idleLimit - (len(entries) - len(t.ages))
+	if spare <= 0 {
+		return exactTicks
+	}
+	slices.Sort(t.ages)
+	return t.ages[spare] - 1
+}
+
+// shed returns the keys that stay exact. It moves the others to the old set, or drops them.
+func (t *table) shed(s *shard) []entry {
+	entries, n := t.within(s, memoryTicks), 0
+	exactUpTo := t.exactUpTo(entries)
+	for i := range entries {
+		e := &entries[i]
+		switch age := t.age(e); {
+		case age <= exactTicks, e.kind() == plainKey && (age <= exactUpTo || e.holder().isAnchored()):
+			entries[n] = *e
+			n++
+		case e.kind() == timedKey:
+		case age <= keepTicks:
+			t.addOld(s, readKey(e.key[:]), age)
+		default:
+			t.completeFrom = max(t.completeFrom, int64(t.now)-int64(age)+1)
+		}
+	}
+	return entries[:n]
+}
+
+// sweep tidies a shard, and fits its size to the keys that stay. A new size is drawn at random, or all shards would fill and be swept at once.
+func (t *table) sweep(s *shard) {
+	const spareSlots = 8
+	t.refreshAnchors(s)
+	from, to := t.partsOf(s)
+	if s.old > 0 && t.old.Expire(from, to, oldTicks, t.now) {
+		t.completeFrom = int64(t.now) - int64(keepTicks)
+	}
+	entries := t.shed(s)
+	if s.old > 0 {
+		t.old.Settle(from, to, t.now)
+		s.old = t.old.Len(from, to)
+	}
+	if load := float64(len(entries)) / float64(len(s.slots)-spareSlots); load >= leastLoad && load <= mostLoad {
+		clear(s.slots)
+	} else {
+		load = leastLoad + t.random.Float64()*(mostLoad-leastLoad)
+		s.slots = slices.Grow([]entry(nil), int(float64(len(entries))/load)+spareSlots)
+		s.slots = s.slots[:cap(s.slots)] // the allocator rounds sizes up
+	}
+	s.used, s.room, s.swept = len(entries), min(int(fullLoad*float64(len(s.slots))), t.exactLimit(s)), t.now
+	s.left = s.used
+	for k := range entries {
+		_, i := t.home(le.Uint64(entries[k].key[:]))
+		for s.slots[i].granted != 0 {
+			i = s.after(i)
+		}
+		s.slots[i] = entries[k]
+	}
+}
+
+// Sweeps are a third of the work once the old set is full. So shards that have old keys are swept a little before they fill, sweptTogether at a
+// time, on as many cores as there are sweepers. The loop waits for that, so nothing else sees a shard meanwhile.
+const sweptTogether, sweepers = 8, 4
+
+// noteFilling comes after a key has been added to a shard.
+func (t *table) noteFilling(s *shard) {
+	if s.old > 0 && !s.isDue && s.isNearlyFull() {
+		s.isDue, t.due = true, append(t.due, s)
+	}
+}
+
+func (s *shard) isNearlyFull() bool {
+	return s.used >= s.room-(s.room-s.left)/16 && s.used-s.left > s.left/32
+}
+
+// sweepDue sweeps the shards that are nearly full, if there are enough.
+func (t *table) sweepDue() {
+	if len(t.due) < sweptTogether {
+		return
+	}
+	due := slices.DeleteFunc(t.due[:sweptTogether], func(s *shard) bool {
+		s.isDue = false
+		t.refreshAnchors(s) // which writes to the disk
+		return !s.isNearlyFull()
+	})
+	// A sweeper is a table that shares this one's shards, and has its own scratch space.
+	for len(t.sweepers) < sweepers {
+		t.sweepers = append(t.sweepers, &table{
+			random: rand.New(rand.NewPCG(t.random.Uint64(), 0)), multiplier: t.multiplier, shards: t.shards, old: t.old.Share(), limit: t.limit,
+		})
+	}
+	var running sync.WaitGroup
+	for first, w := range t.sweepers {
+		w.now, w.idleLimit, w.completeFrom = t.now, t.idleLimit, t.completeFrom
+		running.Go(func() {
+			for i := first; i < len(due); i += sweepers {
+				w.sweep(due[i])
+			}
+		})
+	}
+	running.Wait()
+	for _, w := range t.sweepers {
+		t.completeFrom = max(t.completeFrom, w.completeFrom)
+	}
+	t.due = slices.Delete(t.due, 0, sweptTogether)
+}
