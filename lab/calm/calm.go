@@ -1,102 +1,113 @@
-// Package calm tells a test in real time when its own process has stood still. A cluster that is stalled may rightly say
-// "unavailable" or miss a timeout, so a scenario whose premise is a host that runs can check that premise here.
+// Package calm tells a test in real time whether the host stalled, so that it can set aside a check of time that the host spoiled.
+//
+// The witness is a process of its own (see Watch). So nothing that the product or the test does to its own processes, such as a
+// pause or a SIGSTOP, counts as a stall. Time is lost while any one of the witness's threads is overdue.
+// In a testing/synctest bubble, no time is ever lost.
 package calm
 
 import (
-	"sync"
+	"fmt"
+	"os"
 	"testing"
 	"time"
 )
 
-const (
-	lookEvery = 20 * time.Millisecond
-	// shortestStall is under every timeout that a test with long deadlines can meet.
-	shortestStall = 200 * time.Millisecond
-	// recovery is how long nodes get to find each other again after a stall.
-	recovery = 500 * time.Millisecond
-)
+// NotJudgedEnv names a file that gets a line for each check that is set aside: the test, the check and what the witness saw, between tabs.
+const NotJudgedEnv = "LARKSPUR_NOT_JUDGED"
 
-var watch struct {
-	sync.Mutex
-	looked, woke time.Time
-	lost         time.Duration
-}
+// Aftermath is how long nodes get to find each other again after a stall.
+const Aftermath = 500 * time.Millisecond
 
 var started = time.Now()
 
-func init() {
-	watch.looked = time.Now()
-	keepLooking()
-}
+// isVirtual reports whether a time is a bubble's, whose clock starts in 2000.
+func isVirtual(t time.Time) bool { return t.Before(started.Add(-24 * time.Hour)) }
 
-// keepLooking keeps no goroutine, which a test could take for a leak.
-func keepLooking() {
-	look()
-	time.AfterFunc(lookEvery, keepLooking)
-}
+// Span is a stretch of time. One from Begin lasts until it is asked about, or until End.
+type Span struct{ from, to time.Time }
 
-// look returns the end of the latest stall, and the length of all. Whoever wakes first notices it.
-func look() (woke time.Time, lost time.Duration) {
-	watch.Lock()
-	defer watch.Unlock()
-	now := time.Now()
-	if now.Before(started) { // it is in a testing/synctest bubble, whose clock starts in 2000 and never stalls
-		return time.Time{}, 0
-	}
-	if gap := now.Sub(watch.looked); gap > shortestStall {
-		watch.woke, watch.lost = now, watch.lost+gap
-	}
-	watch.looked = now
-	return watch.woke, watch.lost
-}
-
-// Span is the time since a call of Begin.
-type Span struct {
-	began time.Time
-	lost  time.Duration
-}
-
-// Begin starts a Span.
+// Begin starts a Span, and the witness if this is the first.
 func Begin() Span {
-	_, lost := look()
-	return Span{time.Now(), lost}
+	if !isVirtual(time.Now()) {
+		witness()
+	}
+	return Span{from: time.Now()}
 }
 
-// Disturbed reports whether the process has stalled during the span, or so shortly before it that nodes may not have recovered.
-func (s Span) Disturbed() bool {
-	woke, _ := look()
-	return woke.Add(recovery).After(s.began)
+// Between returns a Span of the past. The witness knows nothing from before the process's first call of Begin.
+func Between(from, to time.Time) Span { return Span{from, to} }
+
+// End returns the span up to now, unless it has ended already.
+func (s Span) End() Span {
+	if s.to.IsZero() {
+		s.to = time.Now()
+	}
+	return s
 }
 
-// Ran returns the length of the span without its stalls.
-func (s Span) Ran() time.Duration {
-	_, lost := look()
-	return time.Since(s.began) - (lost - s.lost)
+// Length returns how long the span is, with its stalls.
+func (s Span) Length() time.Duration { return s.End().to.Sub(s.from) }
+
+// WithAftermath returns the span begun earlier by Aftermath, for what a stall that has just ended can still spoil.
+func (s Span) WithAftermath() Span { return Span{s.from.Add(-Aftermath), s.to} }
+
+func (s Span) gaps() gaps {
+	if isVirtual(s.from) {
+		return nil
+	}
+	return witness().between(s.from, earlier(s.End().to, time.Now()))
 }
 
-// Await returns once nodes have had time to recover from the latest stall.
-func Await() {
-	for Begin().Disturbed() {
-		time.Sleep(lookEvery)
+// Lost returns how much of the span the stalls took. It waits for the witness to report on the span's end, which takes about 40 ms.
+func (s Span) Lost() time.Duration { return s.gaps().total() }
+
+// Judges reports whether to make a check of one duration, or of one query's outcome, that has so much time to spare on a quiet host.
+// If stalls took that much of the span, it records the check as set aside.
+func (s Span) Judges(t testing.TB, check string, slack time.Duration) bool {
+	t.Helper()
+	s = s.End()
+	return s.JudgesEach(t, check, s.Length(), slack)
+}
+
+// JudgesEach is Judges for a check of many things in the span, each of which takes up to limit. It is set aside if stalls took
+// the slack out of any stretch that long.
+func (s Span) JudgesEach(t testing.TB, check string, limit, slack time.Duration) bool {
+	t.Helper()
+	lost := s.gaps().worst(limit)
+	if lost == 0 || lost < slack {
+		return true
+	}
+	SetAside(t, check, fmt.Sprintf("stalls took %v of %v, and the slack is %v", lost.Round(time.Millisecond), limit.Round(time.Millisecond), slack))
+	return false
+}
+
+// SetAside logs that a check is not judged, and why, and adds it to the file that NotJudgedEnv names.
+func SetAside(t testing.TB, check, seen string) {
+	t.Helper()
+	t.Logf("not judged: %s: %s", check, seen)
+	path := os.Getenv(NotJudgedEnv)
+	if path == "" {
+		return
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
+	if err == nil {
+		defer file.Close()
+		_, err = fmt.Fprintf(file, "%s\t%s\t%s\n", t.Name(), check, seen)
+	}
+	if err != nil {
+		t.Errorf("can't record a check that is set aside: %v", err)
 	}
 }
 
-// Try returns an attempt's result. It makes another only if the process has stalled, and the result is one that a stall explains.
-func Try[R any](attempt func() (result R, explained bool)) R {
-	for {
-		span := Begin()
-		if result, explained := attempt(); !explained || !span.Disturbed() {
-			return result
-		}
-		Await()
-	}
-}
-
-// Within waits until a condition holds, and fails the test once the process has run for that long.
+// Within waits until a condition holds, and fails the test once the host has run for that long, stalls aside.
 func Within(t testing.TB, limit time.Duration, what string, holds func() bool) {
 	t.Helper()
-	for span := Begin(); !holds(); time.Sleep(5 * time.Millisecond) {
-		if span.Ran() > limit {
+	for span := Begin(); ; time.Sleep(5 * time.Millisecond) {
+		waited := span.End()
+		if holds() {
+			return
+		}
+		if waited.Length() > limit && waited.Length()-waited.Lost() > limit {
 			t.Fatalf("it didn't come true within %v that %s", limit, what)
 		}
 	}
