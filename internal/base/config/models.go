@@ -77,6 +77,8 @@ type ModelVersion struct {
 	Shadow float64 `json:"shadow,omitempty"`
 	// Apart says that it is a shadow, or has had no weight since it was one. It answers only the queries that name it.
 	Apart bool `json:"apart,omitempty"`
+	// Unproven says that it must not get more than its weight because another version has no machine. Read it with MayStandIn.
+	Unproven bool `json:"unproven,omitempty"`
 	// Unrated says that no version of its model is rated for any load, though other models are. Clients aren't sent it.
 	Unrated bool `json:"unrated,omitempty"`
 	// RatedPart is as in a Snapshot, for its machines. Clients aren't sent it.
@@ -88,6 +90,9 @@ type ModelVersion struct {
 	// Configs has the digests that its machines may have, by wire.ConfigKey. Clients aren't sent it.
 	Configs map[string]wire.Digests `json:"configs,omitempty"`
 }
+
+// MayStandIn reports whether the version may score the shoppers of one that has no machine.
+func (v *ModelVersion) MayStandIn() bool { return !v.Apart && !v.Unproven }
 
 // VersionUsage counts the queries that one model version was given, or that were refused in its name.
 type VersionUsage struct {

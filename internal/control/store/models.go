@@ -258,6 +258,7 @@ func (c *Config) listModels() (models []config.Model) {
 			v := &m.Versions[j]
 			version := config.ModelVersion{Version: v.Version, Weight: v.Weight, Tag: s.PoolTag(v.Tag), Dormant: c.Dormant(m, v), MemoryGB: v.MemoryGB, Configs: v.Configs}
 			version.Settings, version.Unrated, version.Shadow, version.Apart = v.Settings, unrated, m.ShadowOf(v), m.IsApart(v)
+			version.Unproven = !m.MayStandIn(v)
 			if v.Weight < config.WholeWeight { // so a model that has one version costs a snapshot nothing more
 				version.Places = places
 			}
