@@ -200,3 +200,23 @@ func TestOnlyAFloodThatIsTooLargeToRefuseIsLeftUnread(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleLoopTakesABurst(t *testing.T) {
+	for _, usual := range []time.Duration{deadline, 20 * time.Second} {
+		for _, wasLoaded := range []bool{false, true} {
+			l := newLoop(1, 25*us, 5*us)
+			l.SetDeadline(usual)
+			if wasLoaded {
+				l.run(time.Second, newSender(1, 1, 2*l.limit()))
+			}
+			l.run(max(5*time.Second, 3*usual))
+			p := hostgate.Party{ID: 1, Share: 1}
+			for i := range 600 { // 15 ms of work
+				if !l.HasRoom(p, 0, usual) {
+					t.Fatalf("with a deadline of %v, and an earlier load %t, it took %d queries", usual, wasLoaded, i)
+				}
+				l.Charge(p, 1, usual)
+			}
+		}
+	}
+}

@@ -59,10 +59,13 @@ func (m *meter) review(span, worked time.Duration) (took time.Duration) {
 }
 
 // fitsIn returns the work that a full loop would do in that time.
+//
+// An idle loop still takes turns, for timers and heartbeats, while its measured work fades to 0. So its time is divided by leastTurn
+// at least, or the last query would be blamed for all of it, and the next burst would be refused.
 func (m *meter) fitsIn(span time.Duration) Work {
 	const unlimited = 1e12 // for a loop that has taken no time
 	if spent := m.atWork * m.busy; spent > 0 {
-		return min(m.work*Work(float64(span)/spent), unlimited)
+		return min(max(m.work, leastTurn)*Work(float64(span)/spent), unlimited)
 	}
 	return unlimited
 }
