@@ -41,6 +41,9 @@ func (m *Machine) followPace(multiple float64, started, finished time.Duration) 
 		m.stalledUntil = finished
 	}
 	slowed := m.pace.observe(multiple, 2*took >= longestHiccup)
+	if slowed && multiple > maxStep*before {
+		m.stall.note(before, started-took)
+	}
 	if slowed && m.hiccup.before == 0 {
 		m.hiccup = hiccup{before: before, since: finished, workedFrom: m.knee.worked - 2*took}
 		m.noteSlowdown(finished, before)

@@ -32,6 +32,7 @@ type Link struct {
 //
 //   - pace: how much slower or noisier than its profile the machine is
 //   - hiccup: whether a slowdown has lasted
+//   - stall: whether a large one may still prove to be only stalls
 //   - credit: how much longer it can work before it is throttled
 //   - knee: where the profile has that credit wrong
 //   - shapes: whether it stalls on the first batch of each size
@@ -52,6 +53,7 @@ type Machine struct {
 	knee   knee
 	shapes shapes
 	hiccup hiccup
+	stall  stall
 	// stalledUntil is when the latest batch that met a stall ended.
 	stalledUntil time.Duration
 	// open holds the unfinished batches in the order sent. The first Type.Slots of them have a slot; the rest wait.

@@ -23,7 +23,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	index, ahead := p.queue.place(q.Deadline)
 	p.plan.noteGap(p, q.Arrived)
 	fits := p.fitted == fitted{q, now, q.Size, p.queue.products} || p.hasRoom(now, &e, index, ahead)
-	admitted := fits || (index == 0 && p.express(now, &e) != nil)
+	admitted := fits || (index == 0 && p.express(now, &e) != nil) || p.fitsOnRebound(now, &e)
 	if p.isExpress(now, &e) && e.allowed-p.transit() >= p.quickest {
 		p.expressUntil = now + expressMemory
 	}
@@ -113,6 +113,25 @@ func (p *Policy) worthTrying(e *entry, usable time.Duration) bool {
 		}
 	}
 	return float64(e.work) <= rate*usable.Seconds()
+}
+
+// fitsOnRebound reports whether the capacity that stalls may have hidden would soon score the whole queue, and that entry too.
+func (p *Policy) fitsOnRebound(now time.Duration, e *entry) bool {
+	doubt := match.Doubt(e.allowed)
+	return doubt > 0 && float64(p.queue.products+p.work(e.Count)) <= p.reboundWithin(now, doubt)*doubt.Seconds()
+}
+
+// reboundWithin returns the products a second that the machines would gain, if what has slowed them in that time was only stalls.
+func (p *Policy) reboundWithin(now, doubt time.Duration) (rate float64) {
+	if doubt == 0 {
+		return 0
+	}
+	for _, g := range p.groups {
+		for m := range g.all {
+			rate += m.Rebound(now-doubt) * m.strength / g.strength * g.rate
+		}
+	}
+	return rate
 }
 
 // beyondIdle returns how many of those products would be left by the machines that are ready now, at the next Match. Without

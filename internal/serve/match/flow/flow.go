@@ -52,7 +52,8 @@ type Policy struct {
 	quickest  time.Duration // the shortest batch of any type
 	slowest   time.Duration // the longest
 	capacity  float64       // products a second, at the present batch length
-	utmost    float64       // the same at the longest, which is what an overload must exceed
+	rebound   float64       // what stalls may have hidden of that, for the usual query: see match.Doubt
+	utmost    float64       // the capacity at the longest, which is what an overload must exceed
 	slots     int
 	lone      bool    // there is one machine, so no other may free sooner
 	pins      bool    // a query stays on the machine that it starts on: see pinned.go
@@ -262,6 +263,7 @@ func (p *Policy) review(now time.Duration) {
 		}
 	}
 	p.waitShare /= max(1, p.capacity)
+	p.rebound = p.reboundWithin(now, match.Doubt(p.mix.usual))
 	p.reviewWork()
 	p.reviewRivalry()
 	p.lone, p.pins = machines == 1 && !p.hasRivals(), machines == 2 && p.real && !p.hasRivals()

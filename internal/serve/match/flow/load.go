@@ -25,7 +25,7 @@ func (p *Policy) Load(now time.Duration) float64 {
 	if p.hasRivals() {
 		return p.crowding(node.Never) / fullCrowd
 	}
-	work := max(1, p.capacity*(p.mix.usual-p.transit()).Seconds())
+	work := max(1, (p.capacity+p.rebound)*(p.mix.usual-p.transit()).Seconds())
 	_, queued := p.queue.place(p.mix.patientAfter(now))
 	waiting := float64(p.beyondIdle(now, queued))
 	if p.slots <= fewSlots {

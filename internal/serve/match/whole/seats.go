@@ -97,9 +97,29 @@ func (ss *seats) upcoming(now time.Duration) []*seat {
 // rate is the queries of that size which the machines score in a second.
 func (ss *seats) rate(products int) (queries float64) {
 	for _, g := range ss.groups {
-		queries += g.strength * float64(g.Slots) * g.SustainedShare() / g.Time(products, 1).Seconds()
+		queries += g.strength * g.rateOfEach(products)
 	}
 	return queries
+}
+
+// rebound is what a query may count on beyond that rate, since stalls may have hidden it.
+func (ss *seats) rebound(now time.Duration, q *match.Query, products int) (queries float64) {
+	doubt := match.Doubt(q.Deadline - q.Arrived)
+	if doubt == 0 {
+		return 0
+	}
+	for _, g := range ss.groups {
+		each := g.rateOfEach(products)
+		for _, s := range g.seats {
+			queries += s.Rebound(now-doubt) * s.strength * each
+		}
+	}
+	return queries
+}
+
+// rateOfEach is the queries of that size which a machine scores in a second, by its profile.
+func (g *group) rateOfEach(products int) float64 {
+	return float64(g.Slots) * g.SustainedShare() / g.Time(products, 1).Seconds()
 }
 
 // opens returns when a batch would start. A machine whose result is overdue is taken to need as long again.

@@ -123,7 +123,7 @@ func (p *policy) hasRoom(now time.Duration, q *match.Query, ahead int) bool {
 			products, queries = products+part.Count, queries+1
 		}
 	}
-	rate := p.rate(products/queries) * p.unheld(now)
+	rate := p.rate(products/queries)*p.unheld(now) + p.rebound(now, q, products/queries)
 	queued := match.Scale(time.Second, float64(ahead)/rate)
 	opens, ends, longest := node.Never, node.Never, node.Never
 	for _, s := range next {
