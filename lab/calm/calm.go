@@ -6,6 +6,7 @@
 package calm
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -16,7 +17,7 @@ import (
 const NotJudgedEnv = "LARKSPUR_NOT_JUDGED"
 
 // Aftermath is how long nodes get to find each other again after a stall.
-const Aftermath = 500 * time.Millisecond
+const Aftermath = time.Second
 
 var started = time.Now()
 
@@ -61,6 +62,12 @@ func (s Span) gaps() gaps {
 // Lost returns how much of the span the stalls took. It waits for the witness to report on the span's end, which takes about 40 ms.
 func (s Span) Lost() time.Duration { return s.gaps().total() }
 
+// Ran returns the length of the span without its stalls.
+func (s Span) Ran() time.Duration {
+	s = s.End()
+	return s.Length() - s.Lost()
+}
+
 // Judges reports whether to make a check of one duration, or of one query's outcome, that has so much time to spare on a quiet host.
 // If stalls took that much of the span, it records the check as set aside.
 func (s Span) Judges(t testing.TB, check string, slack time.Duration) bool {
@@ -85,18 +92,42 @@ func (s Span) JudgesEach(t testing.TB, check string, limit, slack time.Duration)
 func SetAside(t testing.TB, check, seen string) {
 	t.Helper()
 	t.Logf("not judged: %s: %s", check, seen)
-	path := os.Getenv(NotJudgedEnv)
-	if path == "" {
-		return
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
-	if err == nil {
-		defer file.Close()
-		_, err = fmt.Fprintf(file, "%s\t%s\t%s\n", t.Name(), check, seen)
-	}
-	if err != nil {
+	if err := Record(t.Name(), check, seen); err != nil {
 		t.Errorf("can't record a check that is set aside: %v", err)
 	}
+}
+
+// Record adds a check that is set aside to the file that NotJudgedEnv names, if it names one.
+func Record(test, check, seen string) error {
+	path := os.Getenv(NotJudgedEnv)
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%s\t%s\t%s\n", test, check, seen)
+	return errors.Join(err, file.Close())
+}
+
+// RefusalSlack is how much of a request's time, and of the Aftermath before it, stalls must take to explain its refusal. It is under
+// every wait on a request's way. Some don't grow with the deadline, such as a dispatcher's for the registrars.
+const RefusalSlack = 100 * time.Millisecond
+
+// Excuses reports whether a stall overlapped the span of one request, and if so records its refusal or loss as set aside.
+func (s Span) Excuses(t testing.TB) bool {
+	t.Helper()
+	return !s.WithAftermath().Judges(t, "a refusal", RefusalSlack)
+}
+
+// SkipRest ends a test that can't go on without an answer whose loss has been set aside. A test that has failed stays failed.
+func SkipRest(t testing.TB) {
+	t.Helper()
+	if !t.Failed() {
+		SetAside(t, "the rest of the test", "it needs an answer that was lost in a stall")
+	}
+	t.SkipNow()
 }
 
 // Within waits until a condition holds, and fails the test once the host has run for that long, stalls aside.
@@ -107,7 +138,7 @@ func Within(t testing.TB, limit time.Duration, what string, holds func() bool) {
 		if holds() {
 			return
 		}
-		if waited.Length() > limit && waited.Length()-waited.Lost() > limit {
+		if waited.Length() > limit && waited.Ran() > limit {
 			t.Fatalf("it didn't come true within %v that %s", limit, what)
 		}
 	}

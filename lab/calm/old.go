@@ -5,12 +5,6 @@ import "time"
 // Disturbed reports whether stalls took 150 ms of the span and the Aftermath before it.
 func (s Span) Disturbed() bool { return s.WithAftermath().Lost() > 150*time.Millisecond }
 
-// Ran returns the length of the span without its stalls.
-func (s Span) Ran() time.Duration { s = s.End(); return s.Length() - s.Lost() }
-
-// Await starts the witness.
-func Await() { Begin() }
-
 // Try returns an attempt's result. It makes another only if the host has stalled, and the result is one that a stall explains.
 func Try[R any](attempt func() (result R, explained bool)) R {
 	for {
@@ -20,3 +14,6 @@ func Try[R any](attempt func() (result R, explained bool)) R {
 		}
 	}
 }
+
+// Await starts the witness.
+func Await() { Begin() }
