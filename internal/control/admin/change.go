@@ -33,6 +33,11 @@ func (s *Service) change(q request, done func(reply)) {
 		edit.Base = &issuedIn
 	}
 	edit.Unordered = edit.Base == nil && !c.DryRun
+	if err := checkWord(&edit, c.DryRun); err != nil {
+		release()
+		done(s.failure(err))
+		return
+	}
 	if edit.Members == nil { // which is vetted first. Any other is queued at once, and a list of versions waits for the queue
 		release()
 	}

@@ -82,6 +82,9 @@ func (c *Client) Change(ctx context.Context, change Change) (r Result, err error
 	if c.operator.Err != nil {
 		return r, c.operator.Err
 	}
+	if change.Members.IsWord() && change.Members.About == nil {
+		return c.giveWord(ctx, change)
+	}
 	if change.BaseVersion == nil {
 		base, err := c.base(ctx)
 		if err != nil {

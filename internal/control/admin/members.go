@@ -24,13 +24,15 @@ type Members struct {
 	Controllers []telemetry.ControllerMember `json:"controllers"`
 	Registrars  []telemetry.Registrar        `json:"registrars"`
 	Change      *telemetry.MembersChange     `json:"members_change,omitempty"`
+	// WordAbout is for members.Edit.About.
+	WordAbout *members.Subjects `json:"word_about,omitempty"`
 }
 
 func (s *Service) members() Members {
 	m := Members{Controllers: []telemetry.ControllerMember{}, Registrars: s.meter.Registrars()}
 	if driver := s.Members(); driver != nil {
 		m.Controllers, m.Change = driver.Status()
-		m.Registrars = driver.Registrars(m.Registrars)
+		m.Registrars, m.WordAbout = driver.Registrars(m.Registrars), driver.Subjects()
 	}
 	return m
 }

@@ -29,6 +29,8 @@ type Edit struct {
 	// ReleaseIDs is the operator's word that every gateway and proxy which is silent has stopped for good, so that the registrars may
 	// let its last IDs expire. It goes alone too.
 	ReleaseIDs bool `json:"release_ids,omitempty"`
+	// About says which processes either word is about. Only a word that can't have been held up may lack it, as in a simulation.
+	About *Subjects `json:"about,omitempty"`
 }
 
 // Vetted is an edit whose newcomer has been asked whether it can join.
@@ -39,8 +41,11 @@ type Vetted struct {
 
 func (e Edit) check() error {
 	switch {
-	case e.Withdraw && e != Edit{Withdraw: true}, e.Forget && e != Edit{Forget: true}, e.ReleaseIDs && e != Edit{ReleaseIDs: true}:
+	case e.Withdraw && e != Edit{Withdraw: true}, e.Forget && e != Edit{Forget: true, About: e.About},
+		e.ReleaseIDs && e != Edit{ReleaseIDs: true, About: e.About}:
 		return errors.New("withdraw, forget and release_ids each go alone, with no role and no address")
+	case e.About != nil && !e.IsWord():
+		return errors.New("about goes only with forget or release_ids")
 	case e.Withdraw, e.Forget, e.ReleaseIDs:
 	case e.Role != node.Controller && e.Role != node.Registrar:
 		return fmt.Errorf("the role must be controller or registrar, not %q", e.Role)
@@ -129,14 +134,15 @@ func (d *Driver) askNewcomer(e Edit, until time.Duration, done func(Vetted)) {
 // Begin returns the lists that start an edit and a note for the version, or why it is refused. It changes nothing itself.
 func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 	l, e := d.cluster.Lists(), v.edit
-	switch err := e.check(); {
+	ago, outdated := d.checkWord(e)
+	switch err := cmp.Or(e.check(), outdated); {
 	case err != nil:
 		return l, "", err
 	case e.Withdraw:
 		return d.withdraw(l)
 	case e.ReleaseIDs:
 		l = l.atStep(l.Handover.Step)
-		l.Handover.Released, l.Handover.ReleasedAt = l.Handover.Number, d.env.WallClock()
+		l.Handover.Released, l.Handover.ReleasedAt = l.Handover.Number, d.env.WallClock()-ago
 		return l, "the IDs of silent gateways and proxies may expire", nil
 	case e.Forget:
 		next, note = d.forget(l)

@@ -169,8 +169,9 @@ type Inquiry struct {
 // Account is what a registrar says of itself.
 type Account struct {
 	// Run is drawn by each process, so that one registrar can't be listed under two addresses.
-	Run  uint64 `json:"run"`
-	Zone string `json:"zone,omitempty"`
+	Run    uint64        `json:"run"`
+	Uptime time.Duration `json:"uptime,omitempty"`
+	Zone   string        `json:"zone,omitempty"`
 	// Lineup is the latest that it knows, and Copied says that it has made the copy for that one.
 	Lineup  config.Lineup `json:"lineup"`
 	Copied  bool          `json:"copied,omitempty"`
@@ -232,6 +233,7 @@ func (n *session) account(q Inquiry) Account {
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 		Voting: s.Voting() && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
 		Identity: cmp.Or(s.tenure.held, s.claim()), Candidate: s.tenure.candidate, Blank: s.isBlank(), Kept: s.outlets.kept(),
+		Uptime: s.env.Now() - s.started,
 	}
 }
 

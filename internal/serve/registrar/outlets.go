@@ -184,7 +184,7 @@ func (ol *outlets) end(o *outlet) {
 func (ol *outlets) release(given time.Duration) {
 	now := ol.server.env.Now()
 	for _, o := range ol.all {
-		if o.heard <= given && now-o.heard > Window {
+		if min(given, now)-o.heard > Window {
 			o.absent = true
 			ol.settle(o, now)
 			ol.note(o)
