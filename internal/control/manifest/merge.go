@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -69,24 +70,57 @@ func (m *merger) merge(path []string, last, live, file any) *selection {
 	if equal(live, file) {
 		return nil
 	}
-	d := Difference{Field: strings.Join(path, "."), Path: path, Last: show(last), Live: show(live), File: show(file)}
+	return m.record(judge(last, live, file, Covers(m.overwrite, path...)), differenceAt(path, last, live, file))
+}
+
+func differenceAt(path []string, last, live, file any) Difference {
+	return Difference{Field: strings.Join(path, "."), Path: path, Last: show(last), Live: show(live), File: show(file)}
+}
+
+// verdict is what an apply does where the cluster and the file differ.
+type verdict int
+
+const (
+	change verdict = iota
+	keep
+	refuse
+)
+
+func judge(last, live, file any, overwritten bool) verdict {
 	switch {
-	case Covers(m.overwrite, path...):
+	case overwritten:
+		return change
 	case equal(last, file):
-		m.Kept = append(m.Kept, d)
-		return nil
+		return keep
 	case !equal(last, live):
-		d.Why = changedSince
-		m.Refused = append(m.Refused, d)
-		return nil
+		return refuse
 	}
-	m.Changed = append(m.Changed, d)
-	return &selection{all: true}
+	return change
+}
+
+// record puts a difference in the report, and returns what merge does.
+func (m *merger) record(v verdict, d Difference) *selection {
+	switch v {
+	case keep:
+		m.Kept = append(m.Kept, d)
+	case refuse:
+		d.Why = cmp.Or(d.Why, changedSince)
+		m.Refused = append(m.Refused, d)
+	case change:
+		m.Changed = append(m.Changed, d)
+		return &selection{all: true}
+	}
+	return nil
 }
 
 func (m *merger) mergeEach(path []string, last, live, file Fields) (taken *selection) {
 	for _, key := range keysIn(live, file) {
-		part := m.merge(append(slices.Clip(path), key), last[key], live[key], file[key])
+		var part *selection
+		if at := append(slices.Clip(path), key); isOfOffer(at) {
+			part = m.mergeOffer(at, last, live, file)
+		} else {
+			part = m.merge(at, last[key], live[key], file[key])
+		}
 		if part == nil {
 			continue
 		}
