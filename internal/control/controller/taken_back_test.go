@@ -50,6 +50,30 @@ func TestAnOldFileWithOtherWeightsBringsBackNoVersion(t *testing.T) {
 	}
 }
 
+func TestAnEndedArmStaysEndedAfterAWayBackWasRolledBack(t *testing.T) {
+	t.Parallel()
+	for _, byCommand := range []bool{true, false} {
+		r, second, arm := foundedFrom(t, modelsFile), modelsFile.with("v1", "v2"), modelsFile.with("v1", "{v2: 0.9, v3: 0.1}")
+		settle := func() {
+			r.await("the weights", 5*time.Minute, func() bool { return !r.model("search").Rollout.Active() && r.steady() })
+		}
+		r.apply(second)
+		settle()
+		r.change(rolloutOf("search/v1"))
+		r.change(edits.Edit{Rollback: &edits.RollbackEdit{}})
+		settle()
+		r.apply(arm)
+		settle()
+		if end := rolloutOf("search/v3"); byCommand {
+			end.Rollout.Weight = 0
+			r.change(end)
+		}
+		r.apply(second)
+		settle()
+		r.refuses(arm, edits.ErrConflict, "it has been rolled back")
+	}
+}
+
 func TestARetiredModelKeepsItsRollbacks(t *testing.T) {
 	t.Parallel()
 	for name, file := range map[string]settingsFile{"pools": modelsFile, "shared machines": sharedFile} {

@@ -87,6 +87,10 @@ func (m *Model) RollBack(now bool, hasMachines func(*Version) bool) error {
 	case !m.hasWayBack():
 		return fmt.Errorf("a version that %s would return to has been retired: roll it out again", m.Name)
 	}
+	// The operator asks for the control anew, which a rollout of an earlier version has taken back.
+	if control := m.Versions[m.control()]; r.Phase != RollingBack && m.Aims()[control.Version] == 0 {
+		m.TakenBack = without(m.TakenBack, control.Version)
+	}
 	m.aimBack()
 	// A version without machines gets its weight with the first of them. The others answer until then, and so keep theirs.
 	r.Now = now && slices.ContainsFunc(m.Versions, func(v Version) bool { return v.Goal > v.Weight && !hasMachines(&v) })
@@ -113,6 +117,7 @@ func (m *Model) aimBack() {
 	}
 	m.Rollout.Untried = false
 	m.endShadows()
+	m.saveRollback()
 }
 
 // Retire marks a version as retired, or with nil, every version.

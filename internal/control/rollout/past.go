@@ -13,24 +13,42 @@ import (
 // maxRemembered bounds Model.TakenBack and Model.Proven.
 const maxRemembered = 64
 
-// AllTakenBack returns TakenBack, and then the versions that the latest rollout was to raise, if that was rolled back.
+// AllTakenBack returns TakenBack, with the versions of the latest rollback. An earlier release saved those only in the Rollout.
 func (m *Model) AllTakenBack() []string {
-	r := &m.Rollout
-	if (r.Phase != RollingBack && r.Phase != RolledBack) || r.Cause == byRestore {
-		return m.TakenBack
-	}
-	rolled := m.Version(r.Version)
-	if rolled == nil || r.Weight >= rolled.Before {
-		return append(slices.Clip(m.TakenBack), r.Version)
-	}
-	// The rollout named the version that was to lose weight.
-	all, aims := slices.Clip(m.TakenBack), m.rolloutAims()
-	for _, v := range m.Versions {
-		if aims[v.Version] > v.Before && !m.isEarlier(v.Version, r.Version) {
-			all = append(all, v.Version)
+	all := slices.Clip(m.TakenBack)
+	for _, version := range m.rolledBack() {
+		if !slices.Contains(all, version) {
+			all = append(all, version)
 		}
 	}
 	return all
+}
+
+// rolledBack returns the versions that the latest rollout was to raise, if it has been rolled back.
+func (m *Model) rolledBack() (versions []string) {
+	r := &m.Rollout
+	if (r.Phase != RollingBack && r.Phase != RolledBack) || r.Cause == byRestore {
+		return nil
+	}
+	rolled := m.Version(r.Version)
+	if rolled == nil || r.Weight >= rolled.Before {
+		return []string{r.Version}
+	}
+	// The rollout named the version that was to lose weight.
+	aims := m.rolloutAims()
+	for _, v := range m.Versions {
+		if aims[v.Version] > v.Before && !m.isEarlier(v.Version, r.Version) {
+			versions = append(versions, v.Version)
+		}
+	}
+	return versions
+}
+
+// saveRollback puts the versions of the latest rollback in TakenBack, where they stay until an operator asks for them anew.
+func (m *Model) saveRollback() {
+	for _, version := range m.rolledBack() {
+		m.takeBack(version)
+	}
 }
 
 // Revives reports whether some weights would bring back a rollout or a version that was taken back.
@@ -40,7 +58,7 @@ func (m *Model) Revives(weights map[string]int) bool {
 }
 
 // isEarlier reports whether moving weight from version b to version a is going back. Proven gives the order where it has a.
-// The list of versions doesn't, since one that returns is listed last.
+// The list of versions doesn't, since one that returns is listed last. One that was taken back, and has no shoppers, starts anew.
 func (m *Model) isEarlier(a, b string) bool {
 	if i, j := slices.Index(m.Proven, a), slices.Index(m.Proven, b); i >= 0 {
 		return j < 0 || i < j
@@ -48,7 +66,8 @@ func (m *Model) isEarlier(a, b string) bool {
 	place := func(name string) int {
 		return slices.IndexFunc(m.Versions, func(v Version) bool { return v.Version == name })
 	}
-	return place(a) < place(b) && !slices.Contains(m.TakenBack, a)
+	startsAnew := slices.Contains(m.TakenBack, a) && m.Version(a).Before == 0
+	return place(a) < place(b) && !startsAnew
 }
 
 // listLastIfDark keeps the versions in the order of their first rollouts. A dark one may have been listed long before its own,
@@ -62,9 +81,7 @@ func (m *Model) listLastIfDark(version string) {
 
 // closeRollout brings both memories up to date, before something overwrites the latest rollout or its weights from before.
 func (m *Model) closeRollout() {
-	for _, version := range m.AllTakenBack()[len(m.TakenBack):] {
-		m.takeBack(version)
-	}
+	m.saveRollback()
 	for _, weight := range []func(*Version) int{before, settledWeight(m)} {
 		for version, w := range m.byVersion(weight) {
 			if w == config.WholeWeight && !slices.Contains(m.Proven, version) && !slices.Contains(m.TakenBack, version) {
@@ -80,7 +97,7 @@ func settledWeight(m *Model) func(*Version) int {
 }
 
 // noteAims follows a change of the model's aims. A version that loses all its weight to an earlier one is taken back, whichever of
-// them the rollout names. One that gains has been asked for anew.
+// them the rollout names. So is an arm that the rollout ends by name, unless it has proved itself. One that gains has been asked for anew.
 func (m *Model) noteAims(was, is map[string]int) {
 	var gainers []string
 	for _, v := range m.Versions {
@@ -88,9 +105,10 @@ func (m *Model) noteAims(was, is map[string]int) {
 			gainers = append(gainers, v.Version)
 		}
 	}
-	for _, v := range m.Versions {
+	for i, v := range m.Versions {
 		ends := was[v.Version] > 0 && is[v.Version] == 0
-		if ends && slices.ContainsFunc(gainers, func(gainer string) bool { return m.isEarlier(gainer, v.Version) }) {
+		isNamedArm := v.Version == m.Rollout.Version && i != m.control() && !m.isProven(v.Version)
+		if ends && (isNamedArm || slices.ContainsFunc(gainers, func(gainer string) bool { return m.isEarlier(gainer, v.Version) })) {
 			m.takeBack(v.Version)
 		}
 	}

@@ -12,16 +12,20 @@ import (
 )
 
 // played returns a model that began as version a, after some steps. "b" rolls b out to all the shoppers, and "b=10" to 10%. With
-// a "?" it stays a canary. "back" is a rollback. As in a cluster, a new version unlists those that no rollback can reach.
+// a "?" it stays a canary. "back" is an operator's rollback, and "fail" the leader's.
+// As in a cluster, a new version unlists those that no rollback can reach.
 func played(t *testing.T, steps string) *Model {
 	m := new(New(catalog.ModelID{Model: "m", Version: "a"}, &catalog.Catalog{}, nil))
 	for step := range strings.FieldsSeq(steps) {
 		step, baking := strings.CutSuffix(step, "?")
 		name, percent, _ := strings.Cut(step, "=")
 		var err error
-		if name == "back" {
+		switch name {
+		case "back":
 			err = m.RollBack(false, nil)
-		} else {
+		case "fail":
+			m.aimBack()
+		default:
 			err = start(m, name, percent)
 		}
 		if err != nil {
@@ -70,14 +74,23 @@ func TestWhichVersionsAreTakenBack(t *testing.T) {
 		"b a b":            "",
 		"b a=10 b":         "",
 		"b back b=10 b=20": "",
+
+		"b a back":               "a",
+		"b a back c=10 c=0":      "a c",
+		"b a fail":               "b a",
+		"b a fail c=10 c=0":      "a c",
+		"b a fail c=10 b":        "a c",
+		"b=10 c=90 b=0":          "b", // c has taken the control's place
+		"b=10 b back b=0 back":   "b",
+		"b=10 b=0 back c=10 c=0": "b c",
 	} {
 		m := played(t, steps)
-		if got := strings.Join(m.AllTakenBack(), " "); got != want {
+		if got := strings.Join(m.TakenBack, " "); got != want || !slices.Equal(m.AllTakenBack(), m.TakenBack) {
 			t.Errorf("after %s, %q is taken back, and not %q", steps, got, want)
 		}
 		for _, version := range strings.Fields(want) {
 			for more := m.Aims()[version] + 1; more <= config.WholeWeight; more++ {
-				if !m.Revives(map[string]int{version: more, "a": config.WholeWeight - more}) {
+				if version != "a" && !m.Revives(map[string]int{version: more, "a": config.WholeWeight - more}) {
 					t.Fatalf("after %s, a file may give %s %s", steps, version, Percent(more))
 				}
 			}
