@@ -85,7 +85,7 @@ func TestAStuckControllerSaysSoOverPlainHTTP(t *testing.T) {
 	}
 	c.saveTimes[stuck].Store(0)
 	// Once it has passed on a later request, it has been through those that waited.
-	for c.client().send(ctx, c.admins[stuck], exchange{path: changesPath, body: []byte(`{"demand_qps": 5}`), reply: new(Result)}) != nil {
+	for c.client().send(ctx, c.admins[stuck], exchange{path: changesPath, body: []byte(`{"demand_qps": 5, "base_version": 1}`), reply: new(Result)}) != nil {
 		time.Sleep(retryPause)
 		if ctx.Err() != nil {
 			t.Fatal("it never came back")

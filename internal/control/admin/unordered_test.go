@@ -52,6 +52,14 @@ func TestAChangeThatWasHeldUpUndoesNoCutOrRevocation(t *testing.T) {
 		expect("one with an earlier ticket", http.StatusConflict, request{Change: change, Ticket: early[i]})
 		expect("a retry with a new ticket", http.StatusBadRequest, request{Change: change, Ticket: newTicket(), Resent: true})
 	}
+	for _, text := range []string{
+		`{"price": {"type": "box", "usd_per_hour": 0.5}}`, `{"demand_qps": 5}`,
+		`{"in_time_target": 0.995}`, `{"budget_usd_per_hour": 2, "demand_qps": 5}`,
+	} {
+		var change Change
+		must(0, json.Unmarshal([]byte(text), &change))
+		expect(text, http.StatusBadRequest, request{Change: change})
+	}
 	expect("a restore's confirmation", http.StatusBadRequest, request{Change: Change{ConfirmRestore: true}})
 	expect("a dry run", http.StatusOK, request{Change: Change{BudgetUSD: new(9.0), DryRun: true}})
 	if got := s.Config().Settings; got.Budget != 3*catalog.Dollar || len(got.Tenants) > 0 {

@@ -64,6 +64,7 @@ func TestADispatchersKeyHaltsAndCutsNothingAfterARestartOrARestore(t *testing.T)
 			r.RunFor(100 * time.Millisecond)
 		}
 		r.expect(!r.halted(), "the claim of %s halted them", kind)
+		r.change(edits.Edit{ConfirmRestore: true})
 		r.change(edits.Edit{DemandQPS: new(2000.0)})
 		r.expect(r.latest().Budget == 100*catalog.Dollar, "the claim cut the budget after %s", kind)
 	}

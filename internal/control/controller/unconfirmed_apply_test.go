@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -20,7 +21,9 @@ func TestAFileBringsNothingBackWhileARestoreIsUnconfirmed(t *testing.T) {
 	for _, f := range []settingsFile{
 		generous,
 		generous + "revision: 7\n",
-		modelsFile.with("hour: 100\n", "hour: 90\n"), // which would undo a cut to 80
+		modelsFile.with("boot: 4s", "boot: 5s"),
+		modelsFile.with("qps: 500", "qps: 400"),
+		modelsFile.with("{name: bulk}", "{name: bulk}, {name: more}"),
 		modelsFile.with("version: v1", "version: v2"),
 		modelsFile.with("version: v1", "version: {v1: 0.9, v2: 0.1}"),
 		modelsFile + "  - {name: retired}\n",
@@ -29,12 +32,13 @@ func TestAFileBringsNothingBackWhileARestoreIsUnconfirmed(t *testing.T) {
 		r.refuses(f, edits.ErrConflict, "has yet to be confirmed")
 	}
 	r.apply(modelsFile)
-	r.apply(modelsFile.with("qps: 500", "qps: 400"))
 	_, err := r.try(r.applying(generous, "budget_usd_per_hour"), true)
-	r.expect(err == nil, "a raise with --overwrite: %v", err)
+	r.expect(errors.Is(err, edits.ErrConflict), "a raise with --overwrite: %v", err)
+	r.apply(modelsFile.with("hour: 100\n", "hour: 90\n", ", {name: bulk}", ""))
+	r.expect(r.leader().state.Limits.Budget.Undated, "the file's cut would outrank a lower one")
 
 	r.change(edits.Edit{ConfirmRestore: true})
-	r.apply(generous.with("version: v1", "version: v2"))
+	r.change(r.applying(generous.with("version: v1", "version: v2", ", {name: bulk}", "")))
 }
 
 // Only a dispatcher knows of the cut to $30, and it comes back after the restore has been confirmed.

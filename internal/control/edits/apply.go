@@ -173,36 +173,4 @@ func refuseReturns(s *store.State, r *manifest.Report, e *ApplyEdit) {
 			refuse(versionField(id.Model), "it has been rolled back", 0)
 		}
 	}
-	if s.Unconfirmed() {
-		refuseUntilConfirmed(s, r, e, inFile)
-	}
-}
-
-// refuseUntilConfirmed refuses to change the budget or a price, to let a revoked tenant in, or to raise any version's weight. An unconfirmed
-// restore has yet to hear of later cuts, rollbacks and revisions.
-// The file's change would count as the operator's latest word, and so outlast what the restore then hears.
-func refuseUntilConfirmed(s *store.State, r *manifest.Report, e *ApplyEdit, inFile map[string]*manifest.Model) {
-	const why = "the controllers' state has yet to be confirmed, so this may undo a cut or a rollback (see 'larkspur status')"
-	r.Refuse([]string{budgetField}, why, e.Overwrite) // even a lower one than the backup's may be above a later cut
-	for _, t := range e.File.Tenants {
-		if s.Limits.Tenants[t.Name].Revoked {
-			r.Refuse([]string{"tenants", t.Name}, why, e.Overwrite)
-		}
-	}
-	for _, changed := range slices.Clone(r.Changed) {
-		if changed.Path[len(changed.Path)-1] == "usd_per_hour" {
-			r.Refuse(changed.Path, why, e.Overwrite)
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(inFile)) {
-		var aims map[string]int
-		if m := s.Settings.Model(name); m != nil {
-			aims = m.Aims()
-		}
-		for version, weight := range inFile[name].Weights {
-			if weight > aims[version] {
-				r.Refuse(versionField(inFile[name].Name), why, e.Overwrite)
-			}
-		}
-	}
 }

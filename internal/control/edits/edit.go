@@ -128,7 +128,11 @@ func (ed Editor) Write(d *store.Draft, e Edit) error {
 		return errors.New("it changes nothing")
 	}
 	d.Change.Undated = e.mayBeOld() && ed.saved.MayLackChanges()
-	return ed.checkOrder(d, &e)
+	if err := cmp.Or(ed.checkOrder(d, &e), ed.checkWait(d, &e)); err != nil {
+		return err
+	}
+	ed.saved.NoteRepriced(d, e.Prices)
+	return nil
 }
 
 // write is the part of edit that changes the settings, without the checks of the whole. An apply calls it many times.

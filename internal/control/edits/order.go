@@ -153,10 +153,10 @@ func (e *Edit) modelSettings(s *store.Settings) (names []string) {
 }
 
 // anySetSince returns a conflict if an operator has set any of some settings, or a related one, after a version. A restore since the
-// base conflicts with every one.
+// base conflicts with every one, and so does a restart on disks that may be old.
 func anySetSince(s *store.State, names []string, base uint64) error {
-	if s.Restored > base {
-		return conflict{store.AnySetting, s.Restored, base}
+	if doubted := s.MayLackChangesBefore(); doubted > base {
+		return conflict{store.AnySetting, doubted, base}
 	}
 	var related error // which is named only if none of the settings themselves has been set
 	for _, set := range sets.Sorted(s.SetIn) {

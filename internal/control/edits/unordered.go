@@ -2,7 +2,6 @@ package edits
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -11,36 +10,36 @@ import (
 )
 
 // An Unordered edit may have been held up on its way, and sent before a change that it would undo. So the leader saves one only if it
-// can see that the edit undoes no cut or revocation. An unconfirmed restore can't see that, since it has yet to hear of the later
-// changes. It takes only cuts and revocations, and such a cut yields to any lower one that turns up (limits.Budget.Undated).
+// cuts the budget, revokes a tenant, or adds one that the cluster has never had. After a restore, such a cut yields to any lower one
+// that turns up (limits.Budget.Undated).
 
 const mustSayWhen = `so it must say when it was sent. Give it "base_version", which is the "version" from GET /v1/base, ` +
 	`or send the "ticket" from GET /v1/ticket in the header Larkspur-Ticket`
 
 var (
-	errLoosens = errors.New("a change that raises the budget, lets a revoked tenant in again or confirms a restore could undo a later one " +
-		"if it were held up, " + mustSayWhen)
-	errUnconfirmed = fmt.Errorf("the controllers' state has yet to be confirmed (see 'larkspur status'). Until then, any change but a budget cut "+
-		"or a revocation could undo one that they have yet to hear of, %s", mustSayWhen)
+	errUnordered   = errors.New("this change could undo a later one if it were held up, " + mustSayWhen)
+	errUnconfirmed = errors.New("the controllers' state has yet to be confirmed (see 'larkspur status'). Until then, any change but a budget cut " +
+		"or a revocation could undo one that they have yet to hear of, " + mustSayWhen)
 )
 
-// checkOrder refuses an Unordered edit whose draft could undo a cut or a revocation. A cut or a revocation itself is never refused.
+// checkOrder refuses an Unordered edit whose draft could undo another.
 func (ed Editor) checkOrder(d *store.Draft, e *Edit) error {
 	switch {
-	case !e.Unordered:
-	case e.ConfirmRestore || d.LoosensLimits():
-		return errLoosens
-	case ed.saved.Unconfirmed() && !e.onlyTightens(d):
+	case !e.Unordered, setsOnly(d):
+		return nil
+	case ed.saved.Unconfirmed():
 		return errUnconfirmed
+	case e.Tenant != nil && e.Tenant.Add && setsOnly(d, store.TenantSetting+e.Tenant.Name):
+		return nil
 	}
-	return nil
+	return errUnordered
 }
 
-// onlyTightens reports whether an edit that raises no budget sets nothing but the budget and a revocation.
-func (e *Edit) onlyTightens(d *store.Draft) bool {
-	return !slices.ContainsFunc(d.Change.Set, func(name string) bool {
-		revokes := e.Tenant != nil && e.Tenant.Revoke && name == store.TenantSetting+e.Tenant.Name
-		return !revokes && name != store.BudgetSetting && !strings.HasPrefix(name, store.EditID)
+// setsOnly reports whether a draft sets nothing but those settings, beside cutting the budget and revoking tenants.
+// It is false for any draft that raises the budget or lets a revoked tenant in.
+func setsOnly(d *store.Draft, settings ...string) bool {
+	return !d.LoosensLimits() && !slices.ContainsFunc(d.Change.Set, func(name string) bool {
+		return !d.Tightens(name) && !strings.HasPrefix(name, store.EditID) && !slices.Contains(settings, name)
 	})
 }
 

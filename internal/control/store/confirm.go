@@ -13,7 +13,7 @@ import (
 
 // A backup can't show whether the operator cut the budget or revoked a token after it was taken, and nor can a registrar that is down
 // or has a blank folder. So every restore begins unconfirmed: the leader rents nothing, and dispatchers aren't given the backup's tokens.
-// The machines that already run keep serving. Time never ends that wait. Either of these does:
+// The machines that already run keep serving, and most edits are refused (edits/waiting.go). Time never ends that wait. Either of these does:
 //
 //   - Every registrar has shown its keepsake (keepsake.go), and the restore has taken over the limits in it. A majority isn't enough:
 //     a cut waits for no registrar, so the one that is silent may be the only one that was up at the time.
@@ -174,7 +174,8 @@ func (s *State) HearWitnesses(d *Draft, kept map[string]*uplink.Used) {
 func (s *State) AwaitRegistrars(d *Draft) {
 	if !s.Unconfirmed() {
 		u := s.newUnconfirmed()
-		u.AfterRestart, s.EditRestoration(d).Unconfirmed = true, u
+		r := s.EditRestoration(d)
+		u.AfterRestart, r.Unconfirmed, r.Restarted = true, u, d.Change.Base+d.Change.Skip+1
 		d.Note("nothing is rented, and no tenant's token is accepted, until most registrars answer")
 	}
 }

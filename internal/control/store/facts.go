@@ -167,12 +167,22 @@ func (d *Draft) rememberPrices(prices map[string]catalog.Money) {
 	}
 }
 
+// NoteRepriced records in a draft the types that the operator has given a price by name since a restore. A file or a catalog is no
+// such word, since it may have been written before the price rose.
+func (s *State) NoteRepriced(d *Draft, prices map[string]catalog.Money) {
+	for _, name := range sets.Sorted(prices) {
+		if s.Restored > 0 {
+			d.Change.Set = append(d.Change.Set, repricedSetting+PlainType(name))
+		}
+	}
+}
+
 // keepPrices raises each uncapped price to an informant's. The budget holds only at what the cloud now charges.
-// A price that the operator has set since the restore is the later word.
+// A price that NoteRepriced has recorded is the later word.
 func (s *State) keepPrices(d *Draft, heard map[string]catalog.Money) {
 	own, raised := uncappedPrices(d.Settings().Catalog.Types), map[string]catalog.Money{}
 	for _, t := range d.Settings().Catalog.Types {
-		if s.SetIn[PriceSetting+PlainType(t.Name)] > s.Restored {
+		if s.SetIn[repricedSetting+PlainType(t.Name)] > s.Restored {
 			delete(own, t.Offer())
 		}
 	}

@@ -20,6 +20,27 @@ func (d *Draft) LoosensLimits() bool {
 	})
 }
 
+// Tightens reports whether a draft, which sets a setting, thereby revokes a tenant or leaves the budget no higher.
+func (d *Draft) Tightens(setting string) bool {
+	if name, isTenant := strings.CutPrefix(setting, TenantSetting); isTenant {
+		return limits.AccessIn(d.Settings().Tenants, name, limits.Stamp{}).Revoked
+	}
+	return setting == BudgetSetting && d.Settings().Budget <= d.Base.Settings.Budget
+}
+
+// OnlyRaisesUncappedPrices reports whether each price that a draft changes rises, and is one that the cloud doesn't enforce.
+// The budget then buys fewer machines.
+func (d *Draft) OnlyRaisesUncappedPrices() bool {
+	uncapped := uncappedPrices(d.Settings().Catalog.Types)
+	return slices.EqualFunc(d.Base.Settings.Catalog.Types, d.Settings().Catalog.Types, func(was, is catalog.Type) bool {
+		return is.Price == was.Price || uncapped[is.Offer()] > was.Price
+	})
+}
+
+// MayLackChangesBefore returns the latest version that followed a restore, or a restart on disks that may be old. A change with an
+// earlier base may have been overtaken by one that this history lacks.
+func (s *State) MayLackChangesBefore() uint64 { return max(s.Restored, s.Restoration.Restarted) }
+
 // MayLackChanges reports whether an informant may yet tell of a change that this history lacks.
 func (s *State) MayLackChanges() bool { return s.Restored > 0 || s.Unconfirmed() }
 

@@ -21,6 +21,7 @@ const (
 	// Each of these is followed by a name.
 	FloorSetting      = "floor "
 	PriceSetting      = "price of "
+	repricedSetting   = "stated price of "
 	WorkerSetting     = "state of worker "
 	DispatcherSetting = "membership of dispatcher "
 	// ForModel and a model's or a version's name follow the name of a setting that is not the default model's.

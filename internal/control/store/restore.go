@@ -24,6 +24,8 @@ type restoration struct {
 	Unheard bool `json:"unheard,omitempty"`
 	// Unconfirmed is set until the registrars or the operator have confirmed the restore (confirm.go).
 	Unconfirmed *unconfirmed `json:"unconfirmed,omitempty"`
+	// Restarted is the version that began the latest wait after a restart of most controllers.
+	Restarted uint64 `json:"restarted,omitempty"`
 	// Answered says that every dispatcher, having kept running, or every registrar has told the restore what it knows.
 	Answered bool `json:"answered,omitempty"`
 	// See consensus.Identity.

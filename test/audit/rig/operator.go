@@ -42,9 +42,20 @@ func (n *Node) post(change map[string]any) (status int) {
 	return response.StatusCode
 }
 
+// base returns the version that a change is based on if it is sent now, or 0 if the controller can't say.
+func (n *Node) base() uint64 {
+	var latest struct{ Version uint64 }
+	if response, err := http.Get("http://" + n.http + "/v1/base"); err == nil {
+		defer response.Body.Close()
+		_ = json.NewDecoder(response.Body).Decode(&latest) // the change itself then fails
+	}
+	return latest.Version
+}
+
 // Change asks the leader for a change that must be saved.
 func (c *Cluster) Change(key string, value any) {
-	if status := c.Leader().post(map[string]any{key: value}); status != http.StatusOK {
+	leader := c.Leader()
+	if status := leader.post(map[string]any{key: value, "base_version": leader.base()}); status != http.StatusOK {
 		c.Complain("operator", "%s %v gave %d", key, value, status)
 	}
 }
