@@ -1,12 +1,21 @@
 """What the examples share. demo.sh puts this folder on Python's path."""
 
+import os
+import re
 import subprocess
 import sys
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
-PATIENCE_SECONDS = 300
+# Set this on a host that stalls. The examples then take deadlines of 5 s, and still check every answer.
+SLOW_HOST = bool(os.environ.get("LARKSPUR_SLOW_HOST"))
+PATIENCE_SECONDS = 300 if SLOW_HOST else 120
+
+
+def read_settings(path: Path) -> str:
+    text = path.read_text()
+    return re.sub(r"deadline: \d+ms", "deadline: 5s", text) if SLOW_HOST else text
 
 
 class Runner(ExitStack):

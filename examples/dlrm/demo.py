@@ -3,7 +3,6 @@
 import argparse
 import itertools
 import json
-import shutil
 import signal
 import sys
 import time
@@ -17,7 +16,7 @@ import numpy as np
 import model
 from calling import RefusedError, call
 from protocol import Message, Tensors, decode, encode
-from runner import PATIENCE_SECONDS, Runner
+from runner import PATIENCE_SECONDS, Runner, read_settings
 
 HERE = Path(__file__).parent.resolve()
 PATH = "/v2/models/dlrm"
@@ -116,7 +115,7 @@ def serve(demo: Demo) -> None:
     profile = demo.run("profile", urls["1"], "--type=cpu", "--usd-per-hour=0.05", *quickly)
     catalog = f"model: dlrm\nversion: '1'\n{profile}    boot: 2s\n    start: {json.dumps(start)}\n"
     (demo.folder / "catalog.yaml").write_text(catalog)
-    shutil.copy(HERE / "scenario.yaml", demo.folder)
+    (demo.folder / "scenario.yaml").write_text(read_settings(HERE / "scenario.yaml"))
     print(catalog, demo.run("plan", "scenario.yaml"), sep="\n")
 
     cluster = json.loads(demo.announce(demo.larkspur, "up", "scenario.yaml", "--json"))

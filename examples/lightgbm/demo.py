@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import shutil
 import signal
 import subprocess
 import sys
@@ -19,6 +18,7 @@ import lightgbm
 import numpy as np
 import numpy.typing as npt
 
+from runner import SLOW_HOST, read_settings
 from train import train
 
 HERE = Path(__file__).parent
@@ -63,7 +63,7 @@ def ask(address: str, rows: Rows) -> Rows:
 
 def insist(address: str, rows: Rows) -> Rows:
     """Asks again after a refusal, which a cluster gives until its workers have settled, or when it is overloaded."""
-    give_up = time.monotonic() + 300
+    give_up = time.monotonic() + (300 if SLOW_HOST else 30)
     while True:
         try:
             return ask(address, rows)
@@ -77,7 +77,8 @@ def insist(address: str, rows: Rows) -> Rows:
 
 def serve(larkspur: str, model: Path, folder: Path, queries: Sequence[Rows]) -> list[Rows]:
     """Returns the cluster's scores for each query."""
-    catalog, scenario = folder / "catalog.yaml", shutil.copy(HERE / "scenario.yaml", folder)
+    catalog, scenario = folder / "catalog.yaml", folder / "scenario.yaml"
+    scenario.write_text(read_settings(HERE / "scenario.yaml"))
     with ExitStack() as started:
 
         def start_server() -> str:

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs the sh blocks of docs/guide.md as they are written, but for their deadlines, in a copy of this example. Its arguments are the
-# folders of the python and the larkspur to use.
+# Runs the sh blocks of docs/guide.md as they are written, in a copy of this example. Its arguments are the folders of
+# the python and the larkspur to use. Under LARKSPUR_SLOW_HOST, the deadlines are 5 s.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 PATH=$(realpath "$1"):$(realpath "$2"):$PATH
@@ -13,7 +13,11 @@ export XDG_CACHE_HOME=$work/cache
 {
   # A failed step must not leave the servers running.
   echo "trap 'jobs -p | xargs -r kill 2>/dev/null || true' EXIT"
-  awk '/^```/ { inside = ($0 == "```sh"); next } inside' "$here/../../docs/guide.md" |
-    sed -E 's/deadline: [0-9]+ms/deadline: 5s/' # the check is of the steps, so a slow host mustn't fail it
+  awk '/^```/ { inside = ($0 == "```sh"); next } inside' "$here/../../docs/guide.md"
 } > steps.sh
-timeout 900 bash -ex steps.sh
+patience=300
+if [ -n "${LARKSPUR_SLOW_HOST-}" ]; then
+  sed -i -E 's/deadline: [0-9]+ms/deadline: 5s/' steps.sh
+  patience=900
+fi
+timeout "$patience" bash -ex steps.sh

@@ -16,7 +16,7 @@ import numpy as np
 import numpy.typing as npt
 
 from models import MODELS, Model
-from runner import PATIENCE_SECONDS, Runner
+from runner import PATIENCE_SECONDS, SLOW_HOST, Runner, read_settings
 
 SERVER = Path(__file__).resolve().parent.parent / "lightgbm" / "server.py"
 START = [sys.executable, str(SERVER), "{model}-{version}.txt", "--name={model}", "--version={version}", "--port=0"]
@@ -69,7 +69,7 @@ class Shop(Runner):
             f"  - {{name: {model.name}, version: '{latest}', share: {model.share:.3}, {common}}}\n"
             for model, latest in self.versions.items()
         ]
-        (self.folder / "shop.yaml").write_text(Path(__file__).with_name("shop.yaml").read_text() + "".join(lines))
+        (self.folder / "shop.yaml").write_text(read_settings(Path(__file__).with_name("shop.yaml")) + "".join(lines))
 
     def check(self, model: Model) -> str:
         """Sends a new shopper's query, and returns the NAME/VERSION that answered, or "refused"."""
@@ -130,7 +130,7 @@ def serve(shop: Shop) -> None:
     answers = traffic.result()
     print("Its answers meanwhile:", {name: n for name, n in answers.items() if name.startswith(MODELS[0].name)})
     # A renewal costs no query, but a host that stalls costs a few. The renewed model has over a quarter of them.
-    if answers["refused"] > answers.total() / 10:
+    if answers["refused"] > (answers.total() / 10 if SLOW_HOST else 0):
         sys.exit(f"{answers['refused']} of {answers.total()} queries were refused during the renewal")
 
     print(shop.run("models", *operator))

@@ -5,5 +5,5 @@ budget_usd_per_hour: 0.15
 demand_qps: 100
 dispatchers: 1
 classes:
-  - {name: ranking, share: 1, deadline: 5s, sizes: [[1, 1], [20, 4], [200, 1]]} # so long that even a profile of a starved host has a plan
+  - {name: ranking, share: 1, deadline: 250ms, sizes: [[1, 1], [20, 4], [200, 1]]}
 models:

@@ -15,10 +15,11 @@ import (
 const defaultBudget, podPrice = 2, 0.057
 
 // slowPool is the fewest Pods that carry the demand of slowMachines with 30% of them gone. A slow host can only add to it.
-const slowPool = 15
+const slowPool = 16
 
-// slowMachines are flags for a pool whose rated load is light. Their boot is long enough that it shows if a Pod stops at its notice.
-const slowMachines = "--set settings.demand_qps=210,machines.types.small.podAnnotations.standin/boot=3s --set-json " +
+// slowMachines are flags for a pool whose rated load is light enough to run beside the other tests.
+// Their boot is long enough that queries are missed if a Pod stops at its notice.
+const slowMachines = "--set settings.demand_qps=200,machines.types.small.podAnnotations.standin/boot=3s --set-json " +
 	`'catalog.types=[{"name": "small", "usd_per_hour": 0.057, "preemptible": true, "boot": "3s", "curve": [[10, 6], [100, 45], [400, 175]]}]'`
 
 func isMachine(pod *core.Pod) bool { return pod.Labels["larkspur/cluster"] != "" }

@@ -15,8 +15,9 @@ import (
 	"larkspur/test/kubernetes/standin"
 )
 
+// The tests at the rated load run alone, since another test's install can take every core.
 func TestTheRatedLoadIsServedThroughARestartAndARotation(t *testing.T) {
-	u := newUser(t, "restarted")
+	u := newSoleUser(t, "restarted")
 	u.watchBill(defaultBudget, 0)
 	u.install(slowMachines)
 	rated := u.awaitReady().Rated
@@ -28,11 +29,11 @@ func TestTheRatedLoadIsServedThroughARestartAndARotation(t *testing.T) {
 	caller.keepsAnswering("the rotation", u.awaitReady().Rated, func() { u.rotate(caller) })
 }
 
-// The hold is the chart's default here, so the Pods that go keep their money throughout. It runs alone, since it taints a node.
+// The hold is the chart's default here, so the Pods that go keep their money throughout.
 func TestTheRatedLoadIsServedThroughEvictionsATaintAndADrain(t *testing.T) {
 	u := newSoleUser(t, "evicted")
 	u.watchBill(defaultBudget, 0)
-	// All three events fall within one hold, so the budget must pay for the 15 Pods and for up to 5, 15 and 15 that have left.
+	// All three events fall within one hold, so the budget must pay for the 16 Pods and for up to 5, 16 and 16 that have left.
 	// The Pods that exist at one time must still fit the default budget.
 	u.install(slowMachines + " --set machines.hold=3m,machines.taints.ending=2m --set-json settings.budget_usd_per_hour=3.1")
 	rated := u.awaitReady().Rated

@@ -17,27 +17,21 @@ import (
 
 	core "k8s.io/api/core/v1"
 
+	"larkspur/lab/calm"
 	"larkspur/test/kubernetes/standin"
 )
 
-// The queries are those of the chart's default workload, with a deadline that a slow host meets too. lab/sim plays the same events at the
-// default deadline, in virtual time: see TestTheChartsWorkloadIsInTimeThroughEveryEvent.
+// These are the chart's default workload.
 const (
-	deadline         = 20 * time.Second
+	deadline         = 500 * time.Millisecond
 	productsPerQuery = 100
 )
 
-// patientClass is a flag that declares those queries. It also shortens the plan that each founding controller makes before it listens.
-var patientClass = fmt.Sprintf(`--set-json 'settings.classes=[{"name": "search", "share": 1, "deadline": %q, "sizes": [[%d, 1]]}]'`, deadline, productsPerQuery)
+// patientDeadline is one that a starved host meets too.
+const patientDeadline = 20 * time.Second
 
-// mostOpen queries wait at once, so a host that is slow gets less load.
-const mostOpen = 400
-
-// A host that stalls can fail a query whatever its deadline: if too many registrars or dispatchers stall for a moment, or if it is put
-// off until its last moment. It is then tried again. A majority of registrars that is down is away for over 6 s, which outlasts the tries.
-const mostTries, retryAfter = 4, time.Second
-
-var causedByAStall = regexp.MustCompile("too few registrars|its ID could not be held|no dispatcher can be reached|^504 ")
+// A stall explains a miss if it took the slack, during the query or in the time that the nodes get to be over a fault.
+const slack, aftermath = deadline / 10, 3 * time.Second
 
 // kinds is how many different queries a caller has.
 const kinds = 20
@@ -51,7 +45,7 @@ type tensor struct {
 	Data     []float64 `json:"data"`
 }
 
-// caller is a stock client of the Service. It keeps the credentials that it was made with.
+// caller is a stock client of the Service. It keeps the credentials that it was made with, and never sends a query again.
 type caller struct {
 	*user
 	client     http.Client
@@ -71,7 +65,7 @@ func (u *user) newCaller(withShopper bool) *caller {
 	c.url = "https://" + service.Spec.ClusterIP + ":8000/v2/models/ranker/infer"
 	for kind := range kinds {
 		u.await("a first answer", func() (err error) {
-			c.want[kind], err = c.ask(kind)
+			c.want[kind], err = c.ask(kind, patientDeadline)
 			return err
 		})
 	}
@@ -85,15 +79,15 @@ func productsOf(kind int) (products []float64) {
 	return products
 }
 
-// ask sends a query with a new ID, and returns its scores even if they are late.
-func (c *caller) ask(kind int) ([]float64, error) {
+// ask sends a query with a new ID, and returns its scores if they come in time.
+func (c *caller) ask(kind int, limit time.Duration) ([]float64, error) {
 	inputs := []tensor{{"products", "UINT64", []int{productsPerQuery}, productsOf(kind)}}
 	if c.withShopper {
 		inputs = append(inputs, tensor{"shopper", "UINT64", []int{1}, []float64{float64(kind)}})
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*deadline)
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	body := must(json.Marshal(map[string]any{"id": rand.Text(), "inputs": inputs, "parameters": map[string]any{"timeout": deadline.Microseconds()}}))
+	body := must(json.Marshal(map[string]any{"id": rand.Text(), "inputs": inputs, "parameters": map[string]any{"timeout": limit.Microseconds()}}))
 	request := must(http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	response, err := c.client.Do(request)
@@ -112,48 +106,39 @@ func (c *caller) ask(kind int) ([]float64, error) {
 	return answer.Outputs[0].Data, nil
 }
 
-// keepsAnswering sends queries at a steady rate while something is done. No answer may be wrong, and of every 10 s worth of queries,
-// 99% must be answered.
+// keepsAnswering sends queries at a steady rate while something is done. No answer may be wrong, and in every 10 s,
+// 99% must be in time or have met a stall. Afterwards it must be answered, however much the host stalls.
 func (c *caller) keepsAnswering(what string, qps float64, do func()) {
 	c.Helper()
 	var (
 		mu     sync.Mutex
 		sent   int
 		missed []int // the queries' numbers
+		spared int   // misses that met a stall
 		causes = map[string]int{}
 		open   sync.WaitGroup
 	)
-	began, places := time.Now(), make(chan struct{}, mostOpen)
-	ask := func(kind int) ([]float64, error) {
-		scores, err := c.ask(kind)
-		if err != nil {
-			mu.Lock()
-			defer mu.Unlock()
-			causes[time.Now().Format(time.TimeOnly)+" "+queryID.ReplaceAllString(err.Error(), "ID")]++
-		}
-		return scores, err
-	}
+	calm.Begin()
+	began := time.Now()
 	send := func(number int) {
-		defer func() { <-places }()
-		kind := number % kinds
-		scores, err := ask(kind)
-		for try := 1; try < mostTries && err != nil && causedByAStall.MatchString(err.Error()); try++ {
-			time.Sleep(retryAfter)
-			scores, err = ask(kind)
-		}
+		kind, at := number%kinds, time.Now()
+		scores, err := c.ask(kind, deadline)
+		stalled := err != nil && calm.Between(at.Add(-aftermath), time.Now()).Lost() >= slack
 		mu.Lock()
 		defer mu.Unlock()
-		if err != nil {
+		if stalled {
+			spared++
+		} else if err != nil {
 			missed = append(missed, number)
+			causes[time.Now().Format(time.TimeOnly)+" "+queryID.ReplaceAllString(err.Error(), "ID")]++
 		} else if !slices.Equal(scores, c.want[kind]) {
 			c.Errorf("during %s, a query got the wrong scores", what)
 		}
 	}
 	ctx, stop := context.WithCancel(c.Context())
 	open.Go(func() {
-		for due := time.Tick(time.Duration(float64(time.Second) / qps)); ctx.Err() == nil; sent++ {
-			<-due
-			places <- struct{}{}
+		for ; ctx.Err() == nil; sent++ {
+			time.Sleep(time.Until(began.Add(time.Duration(float64(sent) / qps * float64(time.Second)))))
 			number := sent
 			open.Go(func() { send(number) })
 		}
@@ -163,13 +148,23 @@ func (c *caller) keepsAnswering(what string, qps float64, do func()) {
 		defer stop()
 		do()
 	}()
-	c.Logf("%s took %.0f s at up to %.0f queries a second, and %d of %d missed. Tries failed by %v", what, time.Since(began).Seconds(), qps, len(missed), sent, causes)
+	c.Logf("%s took %.0f s at %.0f queries a second, and %d of %d missed %v", what, time.Since(began).Seconds(), qps, len(missed), sent, causes)
+	if spared > 0 {
+		calm.SetAside(c, "99% in time during "+what, fmt.Sprintf("stalls met %d of the misses", spared))
+	}
+	c.await("an answer after "+what, func() error {
+		scores, err := c.ask(0, patientDeadline)
+		if err == nil && !slices.Equal(scores, c.want[0]) {
+			c.Errorf("after %s, a query got the wrong scores", what)
+		}
+		return err
+	})
 	window := min(sent, int(10*qps))
 	allowed := window / 100
 	slices.Sort(missed)
 	for i := allowed; i < len(missed); i++ {
 		if first := missed[i-allowed]; missed[i]-first < window {
-			c.Errorf("from query %d of %s on, under 99%% were answered", first, what)
+			c.Errorf("from %.0f s into %s, under 99%% of the queries were in time", float64(first)/qps, what)
 			return
 		}
 	}

@@ -47,7 +47,8 @@ func newSoleUser(t *testing.T, namespace string) *user {
 	output, w, err := os.Pipe()
 	check(err)
 	defer w.Close()
-	shell := exec.Command("bash", "-e", "-o", "pipefail")
+	// A user's commands run on a host of their own, so they must not take the cores from a cluster that is under load.
+	shell := exec.Command("nice", "bash", "-e", "-o", "pipefail")
 	shell.Dir, shell.Stdout, shell.Stderr = home, w, w
 	shell.Env = []string{
 		"HOME=" + home, "PATH=" + release + ":" + os.Getenv("PATH"), "KUBECONFIG=" + cluster.Kubeconfig(namespace),
@@ -144,7 +145,7 @@ func (u *user) connect() {
 // install follows the manual with more flags for Helm. The commands then go to the Service, since only one test can forward the ports.
 func (u *user) install(flags string) {
 	u.Helper()
-	u.run(strings.TrimSpace(steps()["Install"][0]) + " " + patientClass + " " + flags)
+	u.run(strings.TrimSpace(steps()["Install"][0]) + " " + flags)
 	u.operate()
 }
 

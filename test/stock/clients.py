@@ -4,11 +4,9 @@ import base64
 import json
 import queue
 import subprocess
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import wraps
 from types import ModuleType
 from typing import Any
 
@@ -42,22 +40,6 @@ class RefusedError(Exception):
 Client = Callable[[dict[str, str], Query], list[float]]
 
 
-def resend[R](attempt: Callable[[], R]) -> R:
-    """Sends an ID again if the registrars were too slow, as they are in any stall of 0.4 s. That is no response."""
-    for _ in range(5):
-        try:
-            return attempt()
-        except RefusedError as refusal:
-            if "too few registrars" not in str(refusal):
-                raise
-        time.sleep(0.3)
-    return attempt()
-
-
-def resending(client: Client) -> Client:
-    return wraps(client)(lambda dispatcher, query: resend(lambda: client(dispatcher, query)))
-
-
 def triton_inputs(module: ModuleType, query: Query, **encoding: bool) -> list[Any]:
     inputs = []
     for name, values in (("shopper", [query.shopper]), ("products", query.products)):
@@ -77,12 +59,10 @@ def triton_infer(module: ModuleType, address: str, query: Query, inputs: list[An
         return list(result.as_numpy("scores").tolist())
 
 
-@resending
 def triton_binary(dispatcher: dict[str, str], query: Query) -> list[float]:
     return triton_infer(triton_http, dispatcher["http"], query, triton_inputs(triton_http, query))
 
 
-@resending
 def triton_json(dispatcher: dict[str, str], query: Query) -> list[float]:
     inputs = triton_inputs(triton_http, query, binary_data=False)
     outputs = [triton_http.InferRequestedOutput("scores", binary_data=False)]
@@ -91,12 +71,10 @@ def triton_json(dispatcher: dict[str, str], query: Query) -> list[float]:
     )
 
 
-@resending
 def triton_unary(dispatcher: dict[str, str], query: Query) -> list[float]:
     return triton_infer(triton_grpc, dispatcher["grpc"], query, triton_inputs(triton_grpc, query))
 
 
-@resending
 def triton_stream(dispatcher: dict[str, str], query: Query) -> list[float]:
     ended: queue.Queue[tuple[Any, Any]] = queue.Queue()
     with triton_grpc.InferenceServerClient(dispatcher["grpc"]) as client:
@@ -121,7 +99,6 @@ def plain_inputs(query: Query, data: Callable[[list[int]], dict[str, object]]) -
     return [{"name": name, "datatype": "UINT64", "shape": [len(values)], **data(values)} for name, values in tensors]
 
 
-@resending
 def curl(dispatcher: dict[str, str], query: Query) -> list[float]:
     inputs = plain_inputs(query, lambda values: {"data": values})
     body = {"id": query.id, "parameters": {"timeout": query.timeout_us} | query.date, "inputs": inputs}
@@ -133,7 +110,6 @@ def curl(dispatcher: dict[str, str], query: Query) -> list[float]:
     return list(response["outputs"][0]["data"])
 
 
-@resending
 def grpcurl(dispatcher: dict[str, str], query: Query) -> list[float]:
     inputs = plain_inputs(query, lambda values: {"contents": {"uint64_contents": values}})
     parameters = {name: {"int64_param": n} for name, n in ({"timeout": query.timeout_us} | query.date).items()}

@@ -1,7 +1,9 @@
 """tritonclient rides out the death or freeze of a dispatcher: by `larkspur proxy`, HAProxy or gRPC's own balancing."""
 
 import json
+import math
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -10,6 +12,7 @@ import unittest
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,13 +21,23 @@ import tritonclient.grpc as triton_grpc
 import tritonclient.http as triton_http
 from tritonclient.utils import InferenceServerException
 
+from calm import AFTERMATH, judges, wait_until
 from clients import MODEL, Query, RefusedError, triton_binary, triton_inputs, triton_json, triton_stream, triton_unary
-from test_up import HERE, fresh, larkspur, score, wait_until
+from test_up import HERE, PATIENCE_SECONDS, fresh, larkspur, score
 
 BALANCERS = HERE / "../../deploy/balancers"
-DEADLINE = 3  # seconds, as in failover.yaml
+DEADLINE = 0.5  # seconds, as in failover.yaml
+SLACK = DEADLINE / 10
+PATIENT_DEADLINE = 3  # seconds, which a starved host meets too
 GAP = 0.02  # seconds between queries
 Send = Callable[[Query], list[float]]
+
+
+@dataclass
+class Outcome:
+    sent: float
+    ended: float
+    refusal: str | None
 
 
 def is_ready(address: str) -> bool:
@@ -74,39 +87,51 @@ class Failover(unittest.TestCase):
         time.sleep(3 * GAP)
         os.kill(pid, signal.SIGKILL)
 
-    def play(self, senders: list[Send], fault: Callable[[int], None]) -> list[str]:
-        """Checks every score, and returns the refusals. Each query must end, though a frozen dispatcher never wakes.
+    def offer(self, senders: list[Send], seconds: int, deadline: float) -> list[Outcome]:
+        """Sends queries open-loop, and checks every score. Each must end, though a frozen dispatcher never wakes."""
 
-        All of a second's queries must be answered before the fault, and again after it. The simulator judges how soon.
-        """
-        refusals: list[str] = []
-
-        def one(send: Send) -> str | None:
-            query = fresh(timeout_us=DEADLINE * 1_000_000)
+        def one(send: Send) -> Outcome:
+            query, sent, refusal = fresh(timeout_us=int(deadline * 1e6)), time.time(), None
             try:
                 self.assertEqual(send(query), [score(query.shopper, p) for p in query.products])
             except RefusedError as error:
-                return str(error)
-            return None
+                refusal = str(error)
+            return Outcome(sent, time.time(), refusal)
 
-        def is_a_second_answered(halfway: Callable[[], None] = lambda: None) -> bool:
-            began, queries = time.monotonic(), int(1 / GAP)
-            futures = []
-            with ThreadPoolExecutor(queries + 1) as pool:
-                for i in range(queries):
-                    time.sleep(max(0, began + i * GAP - time.monotonic()))
-                    if i == queries // 2:
-                        struck = pool.submit(halfway)
-                    futures.append(pool.submit(one, senders[i % len(senders)]))
-                struck.result()
-                refused = [refusal for future in futures if (refusal := future.result(timeout=30))]
-            refusals.extend(refused)
-            return not refused
+        began, futures = time.monotonic(), []
+        with ThreadPoolExecutor(100) as pool:
+            for i in range(int(seconds / GAP)):
+                time.sleep(max(0, began + i * GAP - time.monotonic()))
+                futures.append(pool.submit(one, senders[i % len(senders)]))
+            return [future.result(timeout=PATIENCE_SECONDS) for future in futures]
 
-        wait_until(is_a_second_answered)
-        is_a_second_answered(halfway=partial(fault, self.scoring_dispatcher()))
-        wait_until(is_a_second_answered)
-        return refusals
+    def play(self, senders: list[Send], fault: Callable[[int], None]) -> list[Outcome]:
+        """Sends queries from a second before the fault until four after. Only those around it may be refused."""
+
+        def strike(victim: int) -> float:
+            time.sleep(1)
+            began = time.time()
+            fault(victim)
+            return began
+
+        with ThreadPoolExecutor(1) as pool:
+            striking = pool.submit(strike, self.scoring_dispatcher())
+            outcomes = self.offer(senders, 5, DEADLINE)
+        struck = striking.result()
+        self.expect_none(
+            "no refusal before the fault", [o for o in outcomes if o.refusal and o.sent < struck - 2 * DEADLINE]
+        )
+        after = [o for o in outcomes if o.refusal and o.sent > struck + 3]
+        self.expect_none("no refusal from 3 s after the fault", after, since=struck)
+        # However much the host stalls, the lost dispatcher must be left.
+        wait_until(lambda: not any(o.refusal for o in self.offer(senders, 1, PATIENT_DEADLINE)))
+        return outcomes
+
+    def expect_none(self, check: str, failures: list[Outcome], since: float = math.inf) -> None:
+        """Only a stall in a query's time, just before it, or since that time, sets it aside."""
+        self.assertEqual(
+            [o for o in failures if judges(self, check, min(since, o.sent - AFTERMATH), o.ended, SLACK)], []
+        )
 
 
 def each_client(addresses: dict[str, str]) -> list[Send]:
@@ -122,9 +147,12 @@ class Proxy(Failover):
             wait_until(lambda: is_ready(addresses["http"]))
             with triton_http.InferenceServerClient(addresses["http"]) as client:
                 self.assertEqual(client.get_model_metadata(MODEL)["versions"], ["1"])
-            refusals = self.play(each_client(addresses), fault)
-        for refusal in refusals:
-            self.assertRegex(refusal, "(overloaded|deadline exceeded): query")
+            outcomes = self.play(each_client(addresses), fault)
+        self.expect_none("a query ends within two deadlines", [o for o in outcomes if o.ended - o.sent > 2 * DEADLINE])
+        others = [
+            o for o in outcomes if o.refusal and not re.search("(overloaded|deadline exceeded): query", o.refusal)
+        ]
+        self.expect_none("a refusal is overloaded or deadline exceeded", others)
 
     def test_killed(self) -> None:
         self.ride_out(self.kill)
@@ -133,7 +161,15 @@ class Proxy(Failover):
         self.ride_out(self.freeze)
 
 
-class HAProxy(Failover):
+class Balancer(Failover):
+    def expect_bounded(self, outcomes: list[Outcome]) -> None:
+        """A balancer only starts to give up after two deadlines."""
+        self.expect_none(
+            "a query ends within three deadlines", [o for o in outcomes if o.ended - o.sent > 3 * DEADLINE]
+        )
+
+
+class HAProxy(Balancer):
     @contextmanager
     def haproxy(self) -> Iterator[dict[str, str]]:
         addresses = {protocol: self.enterContext(free_address()) for protocol in ("http", "grpc")}
@@ -151,14 +187,14 @@ class HAProxy(Failover):
 
     def test_killed(self) -> None:
         with self.haproxy() as addresses:
-            self.play(each_client(addresses), self.kill)
+            self.expect_bounded(self.play(each_client(addresses), self.kill))
 
     def test_frozen(self) -> None:
         with self.haproxy() as addresses:
-            self.play(each_client(addresses), self.freeze)
+            self.expect_bounded(self.play(each_client(addresses), self.freeze))
 
 
-class GRPCBalancing(Failover):
+class GRPCBalancing(Balancer):
     def sender(self) -> Send:
         target = "ipv4:" + ",".join(d["grpc"] for d in self.dispatchers)  # in production, a DNS name with these
         options = [
@@ -173,8 +209,9 @@ class GRPCBalancing(Failover):
         def send(query: Query) -> list[float]:
             inputs = triton_inputs(triton_grpc, query)
             try:
+                seconds = 2 * query.timeout_us / 1e6
                 result = client.infer(
-                    MODEL, inputs, request_id=query.id, timeout=query.timeout_us, client_timeout=2 * DEADLINE
+                    MODEL, inputs, request_id=query.id, timeout=query.timeout_us, client_timeout=seconds
                 )
             except InferenceServerException as error:
                 raise RefusedError(error.message()) from error
@@ -183,7 +220,7 @@ class GRPCBalancing(Failover):
         return send
 
     def test_killed(self) -> None:
-        self.play([self.sender()], self.kill)
+        self.expect_bounded(self.play([self.sender()], self.kill))
 
     def test_frozen(self) -> None:
-        self.play([self.sender()], self.freeze)
+        self.expect_bounded(self.play([self.sender()], self.freeze))

@@ -12,8 +12,9 @@ import tritonclient.grpc as triton_grpc
 import tritonclient.http as triton_http
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
+from calm import wait_until
 from server import Model, Tensors, serve, tensor
-from test_up import HERE, LARKSPUR, Cluster, larkspur, output, wait_until
+from test_up import HERE, LARKSPUR, Cluster, larkspur, output
 
 
 def dawdle(inputs: Tensors) -> Tensors:

@@ -2,11 +2,12 @@
 
 import json
 import random
+import re
 import subprocess
 import time
 import unittest
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -15,12 +16,14 @@ from typing import Any, ClassVar
 import tritonclient.grpc as triton_grpc
 import tritonclient.http as triton_http
 
+from calm import AFTERMATH, judges, wait_until
 from clients import CLIENTS, MODEL, SERVICE, Client, Query, RefusedError
 
 HERE = Path(__file__).parent
 LARKSPUR = str(HERE / "../../bin/larkspur")
 MASK = 2**64 - 1
-PATIENCE_SECONDS = 300  # for anything, on a starved host
+PATIENCE_SECONDS = 300  # only ends a command that hangs
+SLACK = 0.2  # seconds: half of the time that the registrars get to answer
 
 
 def embed(identifier: int, salt: int) -> list[int]:
@@ -37,20 +40,13 @@ def score(shopper: int, product: int) -> float:
     return sum(s * p for s, p in towers) / 4096
 
 
-def fresh(products: int = 3, timeout_us: int = 10_000_000) -> Query:
+def fresh(products: int = 3, timeout_us: int = 5_000_000) -> Query:
     draw = random.Random(products)
     return Query(uuid.uuid4().hex, draw.getrandbits(64), [draw.getrandbits(64) for _ in range(products)], timeout_us)
 
 
 def output(*command: str) -> str:
     return subprocess.check_output(command, text=True, timeout=PATIENCE_SECONDS)
-
-
-def wait_until(ready: Callable[[], bool]) -> None:
-    give_up = time.monotonic() + PATIENCE_SECONDS
-    while not ready():
-        assert time.monotonic() < give_up, "gave up waiting"
-        time.sleep(0.05)
 
 
 @contextmanager
@@ -74,14 +70,23 @@ class Cluster(unittest.TestCase):
         cls.cluster = json.loads(up.stdout.readline())
         cls.first = cls.cluster["dispatchers"][0]
 
-    def refusal(self, client: Client, query: Query) -> str:
-        with self.assertRaises(RefusedError) as caught:
-            client(self.first, query)
-        return str(caught.exception)
+    def ask(self, client: Client, query: Query, dispatcher: int = 0, failure: str | None = None) -> list[float]:
+        """Skips the rest of the test if a stall can explain a refusal other than that failure."""
+        sent = time.time()
+        try:
+            return client(self.cluster["dispatchers"][dispatcher], query)
+        except RefusedError as refusal:
+            unexpected = not failure or f"{failure}: query" not in str(refusal)
+            is_of_time = re.search("(unavailable|overloaded|deadline exceeded): query", str(refusal))
+            if unexpected and is_of_time and not judges(self, "a refusal", sent - AFTERMATH, time.time(), SLACK):
+                self.skipTest(str(refusal))
+            raise
 
-    def expect(self, client: Client, query: Query, failure: str, text: str) -> None:
-        self.assertIn(CLIENTS[client][failure], text)
-        self.assertIn(f'{failure}: query "{query.id}"', text)
+    def expect(self, client: Client, query: Query, failure: str) -> None:
+        with self.assertRaises(RefusedError) as caught:
+            self.ask(client, query, failure=failure)
+        self.assertIn(CLIENTS[client][failure], str(caught.exception))
+        self.assertIn(f'{failure}: query "{query.id}"', str(caught.exception))
 
 
 class Serving(Cluster):
@@ -92,15 +97,16 @@ class Serving(Cluster):
             for products in (1, 250, 10_000):
                 with self.subTest(client.__name__, products=products):
                     query = fresh(products)
-                    self.assertEqual(client(self.first, query), [score(query.shopper, p) for p in query.products])
+                    self.assertEqual(self.ask(client, query), [score(query.shopper, p) for p in query.products])
 
     def test_an_id_is_answered_once_across_protocols_and_dispatchers(self) -> None:
         for client in CLIENTS:
-            query = fresh()
-            client(self.cluster["dispatchers"][-1], query)
-            for again in CLIENTS:
-                with self.subTest(client.__name__, again=again.__name__):
-                    self.expect(again, query, "duplicate ID", self.refusal(again, query))
+            with self.subTest(client.__name__):
+                query = fresh()
+                self.ask(client, query, dispatcher=-1)
+                for again in CLIENTS:
+                    with self.subTest(again=again.__name__):
+                        self.expect(again, query, "duplicate ID")
 
     def test_a_dated_query_is_remembered_or_unavailable(self) -> None:
         for client in CLIENTS:
@@ -108,16 +114,16 @@ class Serving(Cluster):
                 query = fresh()
                 for seconds_ago in (70, -70):
                     query.sent_at_us = time.time_ns() // 1000 - seconds_ago * 1_000_000
-                    self.expect(client, query, "unavailable", self.refusal(client, query))
+                    self.expect(client, query, "unavailable")
                 query.sent_at_us = time.time_ns() // 1000
-                self.assertEqual(client(self.first, query), [score(query.shopper, p) for p in query.products])
-                self.expect(client, query, "duplicate ID", self.refusal(client, query))
+                self.assertEqual(self.ask(client, query), [score(query.shopper, p) for p in query.products])
+                self.expect(client, query, "duplicate ID")
 
     def test_too_many_products(self) -> None:
         for client in CLIENTS:
             with self.subTest(client.__name__):
                 query = fresh(10_001)
-                self.expect(client, query, "invalid", self.refusal(client, query))
+                self.expect(client, query, "invalid")
 
     def test_metadata_and_health(self) -> None:
         for module, address in ((triton_http, "http"), (triton_grpc, "grpc")):
@@ -138,7 +144,7 @@ class Serving(Cluster):
     def test_query_and_explain_commands(self) -> None:
         flags = ["--json", "--admin", ",".join(self.cluster["controllers"])]
         flags += ["--credentials", self.cluster["credentials"]]
-        result = json.loads(output(LARKSPUR, "query", *flags, "--deadline=10s", "--shopper=7", "8", "9"))
+        result = json.loads(output(LARKSPUR, "query", *flags, "--deadline=5s", "--shopper=7", "8", "9"))
         self.assertEqual(result["scores"], [score(7, 8), score(7, 9)])
         (explanation,) = json.loads(output(LARKSPUR, "explain", *flags, result["id"]))
         self.assertEqual((explanation["dispatcher"], explanation["products"]), (result["dispatcher"], 2))
@@ -151,8 +157,8 @@ class WithoutMachines(Cluster):
         for client in CLIENTS:
             with self.subTest(client.__name__):
                 query = fresh()
-                self.expect(client, query, "overloaded", self.refusal(client, query))
-                self.expect(client, query, "duplicate ID", self.refusal(client, query))
+                self.expect(client, query, "overloaded")
+                self.expect(client, query, "duplicate ID")
 
     def test_too_slow(self) -> None:
         worker = ["worker", "--simulate", "--catalog", str(HERE / "stalled.yaml"), "--log-level=warn"]
@@ -161,12 +167,12 @@ class WithoutMachines(Cluster):
             # A new machine each time, since the dispatcher learns how slow it is.
             with self.subTest(client.__name__), larkspur(*worker) as machine:
                 self.wait_until_ready(True)
-                query = fresh(timeout_us=2_000_000)
-                text = self.refusal(client, query)
-                machine.kill()
-                self.wait_until_ready(False)
-                self.expect(client, query, "deadline exceeded", text)
+                try:
+                    self.expect(client, fresh(timeout_us=2_000_000), "deadline exceeded")
+                finally:
+                    machine.kill()
+                    self.wait_until_ready(False)
 
     def wait_until_ready(self, ready: bool) -> None:
         with triton_http.InferenceServerClient(self.first["http"]) as client:
-            wait_until(lambda: client.is_server_ready() == ready)
+            wait_until(lambda: client.is_server_ready() == ready, limit=10)

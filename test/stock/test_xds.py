@@ -3,11 +3,13 @@
 import json
 import os
 import signal
+import sys
 import time
 import unittest
 import uuid
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from functools import partial
 from itertools import repeat, takewhile
 from unittest.mock import patch
@@ -15,15 +17,24 @@ from unittest.mock import patch
 import tritonclient.grpc as triton_grpc
 from tritonclient.utils import InferenceServerException
 
-from clients import MODEL, Query, RefusedError, resend, triton_inputs
+from calm import AFTERMATH, WATCH, judges, wait_until
+from clients import MODEL, triton_inputs
 from test_failover import child_named
-from test_up import HERE, LARKSPUR, fresh, larkspur, output, score, wait_until
+from test_up import HERE, LARKSPUR, fresh, larkspur, output, score
 
 GAP = 0.01  # seconds between queries
 EACH_SECOND = round(1 / GAP)
 TIMEOUT = 0.2  # seconds: two of steered.yaml's deadlines
 PATIENT_TIMEOUT = 4.0  # seconds: a stall of the host seldom fails such a call, but a frozen gateway still does
-LONG_TIMEOUT = 20.0  # seconds: no stall does
+SLACK = 0.05  # seconds
+
+
+@dataclass
+class Failure:
+    sent: float
+    ended: float
+    timeout: float
+    text: str
 
 
 def has_ended(pid: int) -> bool:
@@ -44,26 +55,19 @@ class XDS(unittest.TestCase):
         # The library reads the variable again for each new target.
         self.client = self.enterContext(triton_grpc.InferenceServerClient(f"xds:///{uuid.uuid4().hex}"))
 
-    def send(self, query: Query, timeout: float) -> list[float]:
-        inputs = triton_inputs(triton_grpc, query)
-        try:
-            result = self.client.infer(
-                MODEL, inputs, request_id=query.id, timeout=query.timeout_us, client_timeout=timeout
-            )
-        except InferenceServerException as error:
-            raise RefusedError(error.message()) from error
-        return list(result.as_numpy("scores").tolist())
+    def failures(self, timeouts: Iterable[float]) -> list[Failure]:
+        """Sends a query for each timeout, open-loop, and checks its scores."""
 
-    def failures(self, timeouts: Iterable[float]) -> list[tuple[float, str]]:
-        """Sends a query for each timeout, open-loop, and checks its scores. Returns each failure's timeout and text."""
-
-        def one(timeout: float) -> tuple[float, str] | None:
-            query = fresh(timeout_us=int(timeout / 2 * 1e6))
+        def one(timeout: float) -> Failure | None:
+            query, sent = fresh(timeout_us=int(timeout / 2 * 1e6)), time.time()
+            inputs = triton_inputs(triton_grpc, query)
             try:
-                scores = resend(lambda: self.send(query, timeout))
-            except RefusedError as refusal:
-                return timeout, str(refusal)
-            self.assertEqual(scores, [score(query.shopper, p) for p in query.products])
+                result = self.client.infer(
+                    MODEL, inputs, request_id=query.id, timeout=query.timeout_us, client_timeout=timeout
+                )
+            except InferenceServerException as error:
+                return Failure(sent, time.time(), timeout, error.message())
+            self.assertEqual(result.as_numpy("scores").tolist(), [score(query.shopper, p) for p in query.products])
             return None
 
         began, futures = time.monotonic(), []
@@ -76,18 +80,30 @@ class XDS(unittest.TestCase):
     def is_a_second_answered(self) -> bool:
         return not self.failures([PATIENT_TIMEOUT] * EACH_SECOND)
 
-    def has_left(self) -> bool:
-        """A second of calls that fail quickly gives the library its cause. The calls after them must be answered."""
-        failures = self.failures([TIMEOUT] * EACH_SECOND + [PATIENT_TIMEOUT] * 2 * EACH_SECOND)
-        return all(timeout == TIMEOUT for timeout, _ in failures)
+    def play_three_seconds(self) -> list[Failure]:
+        """A second of calls that fail quickly gives the library its cause. The calls after them are patient."""
+        return self.failures([TIMEOUT] * EACH_SECOND + [PATIENT_TIMEOUT] * 2 * EACH_SECOND)
 
-    def test_a_frozen_dispatcher_is_left(self) -> None:
-        """The tests in virtual time judge how soon."""
-        for pid in self.pids:
-            wait_until(self.is_a_second_answered)
+    def is_settled(self) -> bool:
+        """Two seconds of calls fail only where the host has stalled."""
+        failures = self.failures([TIMEOUT] * EACH_SECOND + [PATIENT_TIMEOUT] * EACH_SECOND)
+        return all(f.timeout == TIMEOUT and WATCH.lost(f.sent - AFTERMATH, f.ended) >= SLACK for f in failures)
+
+    def has_left(self) -> bool:
+        return all(failure.timeout == TIMEOUT for failure in self.play_three_seconds())
+
+    def test_a_frozen_dispatcher_costs_its_share_for_under_a_second(self) -> None:
+        for index, pid in enumerate(self.pids):
+            wait_until(self.is_settled)
             os.kill(pid, signal.SIGSTOP)
             try:
-                wait_until(self.has_left)
+                struck, failures = time.time(), self.play_three_seconds()
+                if judges(self, "a frozen dispatcher is left in a second", struck - AFTERMATH, struck + 3, SLACK):
+                    self.assertTrue(failures, "the frozen dispatcher had no share")
+                    print(f"dispatcher {index}: {len(failures)} failed; the last was {failures[-1]}", file=sys.stderr)
+                    self.assertLess(failures[-1].sent - struck, 1)
+                else:
+                    wait_until(self.has_left)
             finally:
                 os.kill(pid, signal.SIGCONT)
 
@@ -96,12 +112,15 @@ class XDS(unittest.TestCase):
             for pid in self.pids[:-1]:
                 time.sleep(0.5)
                 os.kill(pid, signal.SIGTERM)
-                wait_until(partial(has_ended, pid))
+                wait_until(partial(has_ended, pid), limit=3)
             time.sleep(1)
 
         wait_until(self.is_a_second_answered)
         with ThreadPoolExecutor(1) as pool:
             stops = pool.submit(stop_in_turn)
-            self.assertEqual(self.failures(takewhile(lambda _: not stops.done(), repeat(LONG_TIMEOUT))), [])
+            failures = self.failures(takewhile(lambda _: not stops.done(), repeat(2.0)))
             stops.result()
+        self.assertEqual(
+            [f for f in failures if judges(self, "a stop loses no call", f.sent - AFTERMATH, f.ended, SLACK)], []
+        )
         self.assertFalse(has_ended(self.pids[-1]))
