@@ -6,7 +6,7 @@
   {{- fail (printf "the cluster has %s controllers, and an upgrade can't change that, since it would start or stop them behind the back of their majority: set controller.replicas back" $founded) }}
 {{- end }}
 {{- /* That of the release that this chart goes with. A chart that noted none had 5. */}}
-{{- $protocol := "7" }}
+{{- $protocol := "8" }}
 {{- if $running }}
   {{- $speaks := dig "spec" "template" "metadata" "annotations" "larkspur/protocol" "5" $running }}
   {{- if ne $speaks $protocol }}

@@ -17,9 +17,9 @@ import (
 // field can be added without touching any earlier version's hash.
 const (
 	// LatestFormat is the latest that this build reads and writes.
-	LatestFormat = 8
+	LatestFormat = 9
 	// protocolFormat is the format that every controller reads if it can connect to this one at all.
-	protocolFormat = 8
+	protocolFormat = 9
 )
 
 // Command encodes a change to this version, for Apply. allRead is the latest format that every controller is known to read.

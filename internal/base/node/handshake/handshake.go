@@ -22,7 +22,7 @@ import (
 const (
 	magic = "larkspur"
 	// Version is that of the handshake and of every frame. Both ends must have the same.
-	Version      = 7
+	Version      = 8
 	maxHelloSize = 1024
 )
 
