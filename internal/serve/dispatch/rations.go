@@ -28,16 +28,16 @@ func (c *client) scope(of wire.Shortage, target uint64) ration.Scope {
 }
 
 // noteArrival counts a query that has reached the gate for that shortage.
-func (c *client) noteArrival(at wire.Shortage, target uint64, keptBack wire.Shortage) {
+func (c *client) noteArrival(at wire.Shortage, target uint64, work float64, keptBack wire.Shortage) {
 	if issuer := &c.d.rations; !issuer.Idle(&c.rations) && !c.gateway {
-		issuer.Arrive(c.scope(at, target), keptBack, &c.rations, c.conn)
+		issuer.Arrive(c.scope(at, target), work, keptBack, &c.rations, c.conn)
 	}
 }
 
 // noteNoRoom counts one that the gate has refused.
-func (c *client) noteNoRoom(now time.Duration, why wire.Shortage, target uint64) {
+func (c *client) noteNoRoom(now time.Duration, why wire.Shortage, target uint64, work float64) {
 	if !c.gateway {
-		c.d.rations.Refused(now, c.scope(why, target), c.d.gate.Busy() > rationingBusy)
+		c.d.rations.Refused(now, c.scope(why, target), work, c.d.gate.Busy() > rationingBusy)
 	}
 }
 
@@ -45,7 +45,7 @@ func (c *client) noteNoRoom(now time.Duration, why wire.Shortage, target uint64)
 func (q *query) refuse(now time.Duration, why cause) {
 	if part, _ := q.divided(); part.queue.Load() >= rationingLoad && !q.isStage {
 		q.client.overShare = why == overShare
-		q.client.noteNoRoom(now, wire.ShortOfMachines, q.wanted)
+		q.client.noteNoRoom(now, wire.ShortOfMachines, q.wanted, float64(q.Listed()))
 	}
 	q.end(now, why)
 }

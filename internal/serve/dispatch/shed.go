@@ -18,7 +18,8 @@ func (c *client) shed(now, due time.Duration, of *share.Party, in *wire.Query) (
 		return nil
 	}
 	party, bytes := c.gateParty(of, in), int64(in.Rows.PayloadBytes())
-	c.noteArrival(wire.ShortOfCPU, 0, in.KeptBack)
+	work := hostgate.Query(bytes, 0)
+	c.noteArrival(wire.ShortOfCPU, 0, float64(work), in.KeptBack)
 	switch {
 	case in.KeptBack == wire.ShortOfCPU:
 		d.gate.ChargeKeptBack(party)
@@ -28,13 +29,13 @@ func (c *client) shed(now, due time.Duration, of *share.Party, in *wire.Query) (
 		cause = causeRationed
 	case !d.gate.HasRoom(party, now-due-c.link.Hop(), in.Deadline):
 		d.gate.ChargeRefusal(party, hostgate.Refusal(bytes))
-		c.noteNoRoom(now, wire.ShortOfCPU, 0)
+		c.noteNoRoom(now, wire.ShortOfCPU, 0, float64(work))
 		return hostgate.Cause
 	default:
-		d.gate.Charge(party, hostgate.Query(bytes, 0), in.Deadline)
+		d.gate.Charge(party, work, in.Deadline)
 	}
 	if !in.IsStage {
-		c.noteArrival(wire.ShortOfMachines, in.ModelVersion, in.KeptBack)
+		c.noteArrival(wire.ShortOfMachines, in.ModelVersion, float64(in.Rows.Count), in.KeptBack)
 	}
 	return cause
 }

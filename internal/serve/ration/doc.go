@@ -6,7 +6,8 @@
 //
 // A dispatcher has an [Issuer], and a client a [Card] for each connection. Each tenant has one ration for the dispatcher's CPU, and one
 // for the machines of each model version, so that a flood keeps back no query of another tenant or model. All of a tenant's connections
-// are given the same rate, so the heaviest are held back first.
+// are given the same rate, so the heaviest are held back first. One whose queries take under half the work of those that are refused
+// gets as many more as make up for that. Work is products for the machines, and hostgate.Work for the CPU.
 //
 // # The control law
 //

@@ -16,6 +16,7 @@ const (
 	risesIn, fallsIn                         = 20 * time.Millisecond, 200 * time.Millisecond
 	leastChange                              = 12 // divides the gap
 	floodShare, floodReviews                 = 0.15, 2
+	weighedQueries, lightShare               = 64, 0.5
 )
 
 // maxTargets bounds the rations that are kept, since peers name the targets.
@@ -47,7 +48,18 @@ type account struct {
 	whole, refused, kept int
 	flooded              int     // the reviews in a row that found a flood
 	room                 float64 // in queries a second
+	refusedWork          weight
 }
+
+// weight is the mean work of about the last weighedQueries queries, in any unit that is the same for all of a scope's.
+type weight struct{ sum, count float64 }
+
+func (w *weight) add(work float64) {
+	const kept = 1 - 1.0/weighedQueries
+	w.sum, w.count = w.sum*kept+work, w.count*kept+1
+}
+
+func (w *weight) mean() float64 { return w.sum / max(1, w.count) }
 
 // Holder is what one connection has been told. Its zero value has been told nothing.
 type Holder struct {
@@ -58,6 +70,15 @@ type Holder struct {
 type told struct {
 	*account
 	heard int // edition
+	work  weight
+}
+
+// ownGap is the account's gap, shortened for a connection whose queries are far lighter than those that are refused.
+func (t *told) ownGap() time.Duration {
+	if own, light := t.work.mean(), lightShare*t.refusedWork.mean(); own > 0 && own < light {
+		return time.Duration(math.Ceil(float64(t.gap) * own / light))
+	}
+	return t.gap
 }
 
 // Idle reports whether Arrive would do nothing, for any query of that connection.
@@ -66,7 +87,7 @@ func (s *Issuer) Idle(h *Holder) bool {
 }
 
 // Arrive counts a query as it reaches the gate that guards against the scope's shortage. It tells the connection of any new ration.
-func (s *Issuer) Arrive(scope Scope, keptBack wire.Shortage, h *Holder, c node.Conn) {
+func (s *Issuer) Arrive(scope Scope, work float64, keptBack wire.Shortage, h *Holder, c node.Conn) {
 	t := h.find(scope, s.accounts)
 	if t == nil {
 		return
@@ -75,10 +96,11 @@ func (s *Issuer) Arrive(scope Scope, keptBack wire.Shortage, h *Holder, c node.C
 		t.kept++
 	} else {
 		t.whole++
+		t.work.add(work)
 	}
 	if t.heard != t.edition {
 		t.heard = t.edition
-		(&wire.Ration{Of: scope.Of, Target: scope.Target, Gap: t.gap}).Send(c)
+		(&wire.Ration{Of: scope.Of, Target: scope.Target, Gap: t.ownGap()}).Send(c)
 	}
 	if t.closed || t.Scope != scope {
 		h.forget(scope)
@@ -119,9 +141,10 @@ func (h *Holder) forget(scope Scope) {
 }
 
 // Refused counts a query that came with its rows, and for which there was no room. mayBegin says that this may begin a ration.
-func (s *Issuer) Refused(now time.Duration, scope Scope, mayBegin bool) {
+func (s *Issuer) Refused(now time.Duration, scope Scope, work float64, mayBegin bool) {
 	if a := s.accounts[scope]; a != nil {
 		a.refused++
+		a.refusedWork.add(work)
 		return
 	}
 	if s.accounts == nil {

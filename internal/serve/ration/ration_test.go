@@ -33,6 +33,7 @@ type client struct {
 	holder ration.Holder
 	card   ration.Card
 	mail   []letter
+	work   float64 // of each query
 	counts
 }
 
@@ -52,7 +53,7 @@ func newFlood(t *testing.T, seed uint64, clients int) *flood {
 	f := &flood{t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, of: wire.ShortOfCPU + wire.Shortage(seed%2)}
 	f.capacity, f.lag = 10_000+90_000*f.rand.Float64(), time.Duration(1+f.rand.IntN(4))*ms
 	for range clients {
-		f.clients = append(f.clients, &client{flood: f})
+		f.clients = append(f.clients, &client{flood: f, work: 1})
 	}
 	return f
 }
@@ -91,7 +92,7 @@ func (c *client) send(target uint64) {
 	if c.of == wire.ShortOfMachines {
 		scope.Target = target
 	}
-	c.issuer.Arrive(scope, q.KeptBack, &c.holder, c)
+	c.issuer.Arrive(scope, c.work, q.KeptBack, &c.holder, c)
 	switch {
 	case q.KeptBack != wire.NoShortage:
 		if q.Rows.PayloadBytes() > 0 || q.Rows.Count != 1 || q.KeptBack != c.of {
@@ -100,11 +101,11 @@ func (c *client) send(target uint64) {
 		c.kept++
 	case target != 1:
 		c.admitted++
-	case c.owed > c.capacity*0.008:
+	case c.owed > c.capacity*0.008 && c.work == 1: // the fair queue spares a light sender
 		c.refused++
-		c.issuer.Refused(c.now, scope, true)
+		c.issuer.Refused(c.now, scope, c.work, true)
 	default:
-		c.admitted, c.owed = c.admitted+1, c.owed+1
+		c.admitted, c.owed = c.admitted+1, c.owed+c.work
 	}
 }
 
@@ -165,5 +166,18 @@ func TestARationThatIsNotRenewedLapses(t *testing.T) {
 	f.play(wire.RationLasts, 3, 1)
 	if got := f.play(50*ms, 3, 1); got.kept > 0 {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestManySmallQueriesAreNotKeptBackForAFloodOfLargeOnes(t *testing.T) {
+	for seed := range uint64(20) {
+		f := newFlood(t, seed, 2)
+		light := f.clients[0] // which sends twice as many queries as the other, and a tenth of the capacity
+		light.work = 0.02
+		f.play(time.Second, 8, 1)
+		f.play(time.Second, 8, 1)
+		if heavy := f.clients[1]; light.kept > 0 || heavy.kept < heavy.refused {
+			t.Errorf("seed %d: the light client had %+v, and the heavy one %+v", seed, light.counts, heavy.counts)
+		}
 	}
 }
