@@ -113,10 +113,10 @@ func TestALogAndBackupsOfFormat5OpenWhole(t *testing.T) {
 //
 // ad381864 wrote those of format 7. It was founded from a file with two models and three tenants, applied version 2, and took the early
 // backup. It then revoked a tenant, replaced another's token, applied version 3 and rolled that back, rolled the other model's next
-// version out to 40%, set a price, and cut to $2.50.
-func TestLogsAndBackupsOfFormats6And7OpenWhole(t *testing.T) {
+// version out to 40%, set a price, and cut to $2.50. 21d73ed4 wrote those of format 8, in the same steps.
+func TestLogsAndBackupsOfFormats6To8OpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"format6", "format6-shared", "format7"} {
+	for _, name := range []string{"format6", "format6-shared", "format7", "format8"} {
 		s := newStored(t, name)
 		final, early := backupIn(s, name+".backup"), backupIn(s, name+"-early.backup")
 		parse := func(snapshot []byte) (fields map[string]any) {
