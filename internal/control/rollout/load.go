@@ -66,8 +66,8 @@ func (m *Model) Rating(of func(*Version) pool.Rating) pool.Rating {
 }
 
 // rating returns the load at which the first of a model's versions reaches its own rating. A version without machines
-// leaves its weight to the heaviest that has some, as clients do.
-func (m *Model) rating(of func(*Version) pool.Rating, qps func(pool.Rating) float64) (least float64) {
+// leaves its weight to the heaviest that has some and may stand in, as clients do. If there is none, no load is answered in full.
+func (m *Model) rating(of func(*Version) pool.Rating, qps func(pool.Rating) float64) float64 {
 	var serving []*Version
 	orphaned := 0.0
 	for i := range m.Versions {
@@ -78,14 +78,20 @@ func (m *Model) rating(of func(*Version) pool.Rating, qps func(pool.Rating) floa
 		}
 	}
 	slices.SortStableFunc(serving, func(a, b *Version) int { return b.Weight - a.Weight })
+	heir := 0
+	if orphaned > 0 {
+		heir = slices.IndexFunc(serving, m.MayStandIn)
+	}
+	var holds []float64
 	for i, v := range serving {
-		if share := min(1, m.share(v, present)+orphaned*float64(count(i == 0))); share > 0 {
-			if holds := max(0, qps(of(v))-v.DemandQPS) / share; i == 0 || holds < least {
-				least = holds
-			}
+		if share := min(1, m.share(v, present)+orphaned*float64(count(i == heir))); share > 0 {
+			holds = append(holds, max(0, qps(of(v))-v.DemandQPS)/share)
 		}
 	}
-	return least
+	if heir < 0 || holds == nil {
+		return 0
+	}
+	return slices.Min(holds)
 }
 
 // Indispensable reports whether queries would fail if the version had no machine at all.

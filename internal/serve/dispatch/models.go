@@ -265,12 +265,18 @@ func (q *query) hasStandIn() bool {
 	if q.passedOn || q.track == nil || q.version == nil {
 		return false
 	}
-	d, given := q.d, q.version.track
-	if given != q.track {
-		return true
-	}
-	owedAnother := q.owed != nil && given != q.owed
-	return owedAnother && d.policy.machinesOf(q.owed) == 0 && !d.relayServes(q.owed)
+	given := q.version.track
+	return given != q.track || (given != q.owed && q.ownIsAway())
+}
+
+// ownIsAway reports whether the version that the query's shopper belongs to has no machine in reach.
+func (q *query) ownIsAway() bool {
+	return q.owed != nil && q.d.policy.machinesOf(q.owed) == 0 && !q.d.relayServes(q.owed)
+}
+
+// mayGoTo reports whether a version may score the query in place of one that is away. One that isn't proven gets only its own shoppers.
+func (q *query) mayGoTo(t *track) bool {
+	return t.model == q.track.model && (t == q.owed || t.MayStandIn())
 }
 
 // elsewhere reports whether another cell should score a query, because this one has no machine for its version. Another
@@ -298,7 +304,7 @@ func (q *query) elsewhere(now time.Duration) bool {
 		return true
 	}
 	return !q.named && !d.policy.canScore(q) && slices.ContainsFunc(d.listing.tracks, func(t *track) bool {
-		return t.model == q.track.model && !t.Apart && d.relayServes(t)
+		return q.mayGoTo(t) && d.relayServes(t)
 	})
 }
 

@@ -175,11 +175,10 @@ func (vs *versions) mayScore(v *version, q *query) bool {
 	switch {
 	case q.track == nil || q.track.open(): // its model may have got named versions since it came
 		return slices.Contains(v.targets, q.wanted)
-	case v.track == q.track:
-		return true
+	case v.track == q.track: // its sender may have chosen it in place of one that is away
+		return q.owed == nil || q.mayGoTo(v.track) || !q.ownIsAway()
 	}
-	mayStandIn := !q.named && v.track != nil && v.track.model == q.track.model && !v.track.Apart
-	return mayStandIn && vs.machinesOf(q.track) == 0
+	return !q.named && v.track != nil && q.mayGoTo(v.track) && vs.machinesOf(q.track) == 0
 }
 
 // ofModel returns the versions that mayScore need be asked about.
@@ -318,7 +317,7 @@ func (vs *versions) choose(now time.Duration, q *query, except []*version) (best
 	if len(candidates) == 1 && except == nil { // the usual case, in which there is nothing to compare
 		v := candidates[0]
 		onTrack := v.track == q.track && q.track != nil
-		if onTrack && !q.named && len(v.machines) > 0 {
+		if onTrack && !q.named && len(v.machines) > 0 && vs.mayScore(v, q) {
 			return v
 		}
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/shoppers"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
@@ -20,7 +21,7 @@ func takesAnyInputs(m wire.Model) bool { return tensor.SignatureOf(&m).TakesAnyI
 //
 // If some served versions take a ranking query unchanged and others convert it, the query is read for one of them and names it. No version
 // of the other kind may then stand in, since it would score tensors in a form that nobody chose for it. That version is the shopper's, or
-// else the heaviest. With no rollout there are no weights, so the versions get equal shares of the shoppers.
+// else the heaviest that may take its place. With no rollout there are no weights, so the versions get equal shares of the shoppers.
 func (s *State) versionFor(r *oip.Request) string {
 	served := s.candidates(r.Version)
 	if len(served) < 2 || r.Model != Model || !slices.ContainsFunc(served, takesAnyInputs) || !isRanking(r) {
@@ -44,8 +45,16 @@ func (s *State) versionFor(r *oip.Request) string {
 	}
 	if s.listed.Open() {
 		return able[shoppers.Place(shopper, 0)%len(able)].Version
-	} else if own := s.listed.VersionFor(shopper); own != nil && len(route.Candidates(able, nil, own.Version)) > 0 {
-		return own.Version
+	}
+	if own := s.listed.VersionFor(shopper); own != nil {
+		if len(route.Candidates(served, nil, own.Version)) == 0 {
+			able = slices.DeleteFunc(able, func(m wire.Model) bool {
+				return !slices.ContainsFunc(s.listed.Versions, func(v config.ModelVersion) bool { return v.Version == m.Version && v.MayStandIn() })
+			})
+		}
+		if len(able) == 0 || len(route.Candidates(able, nil, own.Version)) > 0 {
+			return own.Version
+		}
 	}
 	return s.heaviest(able).Version
 }

@@ -79,3 +79,19 @@ func TestAnAnswerThatNamesNoVersionCountsOnlyIfTheQueryWasReadForItsKind(t *test
 		}
 	}
 }
+
+func TestARankingQueryIsNotReadForAnUnprovenVersionInPlaceOfOneThatIsAway(t *testing.T) {
+	s := &State{known: []wire.Model{declaring, undeclared}}
+	s.listed = &config.Model{Name: "shop", Versions: []config.ModelVersion{
+		{Version: "0", Weight: 100}, {Version: "1", Weight: 50, Unproven: true}, {Version: "2", Weight: 50, Unproven: true},
+	}}
+	for shopper := range uint64(50) {
+		id := func(name string) oip.Tensor {
+			return oip.Tensor{Name: name, Datatype: oip.Uint64, Shape: []int64{1}, Raw: tensor.AppendBits(nil, shopper, 8)}
+		}
+		got := s.versionFor(&oip.Request{Model: Model, Inputs: []oip.Tensor{id(Products), id(Shopper)}})
+		if own := s.listed.VersionFor(shopper).Version; got != own {
+			t.Errorf("a shopper of version %s is read for %q", own, got)
+		}
+	}
+}

@@ -112,3 +112,14 @@ func TestAQueryThatWasPackedForOneVersionKeepsItsTarget(t *testing.T) {
 		t.Error("it goes as a query of the version that stands in")
 	}
 }
+
+func TestNoQueryIsPackedForAnUnprovenVersionInPlaceOfOneThatIsAway(t *testing.T) {
+	listed := &config.Model{Name: "shop", Versions: []config.ModelVersion{{Version: "1", Weight: 150}, {Version: "2", Weight: 50, Unproven: true}}}
+	choice := Choice{Listed: listed, Served: []wire.Model{{Name: "shop", Version: "2", Real: true}}}
+	for shopper := range uint64(40) {
+		_, err := choice.Prefer(shopper, func([]wire.Model) error { return nil })
+		if own := listed.VersionFor(shopper).Version; errors.Is(err, ErrNotServing) != (own == "1") {
+			t.Errorf("a shopper of version %s got %v", own, err)
+		}
+	}
+}

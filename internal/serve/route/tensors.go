@@ -135,6 +135,7 @@ func (c *Choice) RankingTarget(rows *wire.Rows) uint64 {
 }
 
 // Prefer returns the wire.Preferred of the first version whose machines try accepts: the shopper's own, and then the heaviest.
+// Past one that has no machine, it tries only those that may stand in.
 func (c *Choice) Prefer(shopper uint64, try func(served []wire.Model) error) (uint64, error) {
 	own, order := c.Listed.VersionFor(shopper), slices.Clone(c.Listed.Versions)
 	if own == nil {
@@ -154,6 +155,7 @@ func (c *Choice) Prefer(shopper uint64, try func(served []wire.Model) error) (ui
 		case v.Weight == 0 && (ownServes || len(served) == 0):
 		case len(served) == 0:
 			unknown = ErrNotServing // it may take the tensors
+		case unknown != nil && !v.MayStandIn():
 		default:
 			err := try(served)
 			if err == nil {

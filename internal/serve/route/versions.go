@@ -52,7 +52,7 @@ type track struct {
 	preferred uint64 // its wire.Preferred
 	weight    int
 	dormant   bool
-	apart     bool
+	standsIn  bool
 	siblings  *[]*track // the heaviest first
 }
 
@@ -85,7 +85,7 @@ func decodeListing(body []byte) (listing, error) {
 		}
 		t := &track{
 			index: len(l.tracks), id: m.Name + "/" + v.Version, target: wire.Target(m.Name, v.Version),
-			preferred: wire.Preferred(m.Name, v.Version), weight: v.Weight, dormant: v.Dormant, apart: v.Apart, siblings: siblings[m.Name],
+			preferred: wire.Preferred(m.Name, v.Version), weight: v.Weight, dormant: v.Dormant, standsIn: v.MayStandIn(), siblings: siblings[m.Name],
 		}
 		l.tracks = append(l.tracks, t)
 		*t.siblings = append(*t.siblings, t)
@@ -179,7 +179,7 @@ func (v *versions) answers(s scoring) bool {
 }
 
 // trackFor returns the query's version, and whether it names that. If no cell has it, a query that doesn't name it gets
-// another version of its model. The result is nil if nothing can score the query, and any dispatcher will then say why.
+// another version of its model that may stand in. The result is nil if nothing can score the query, and any dispatcher will then say why.
 func (v *versions) trackFor(q *Query) (t *track, named bool) {
 	t, place, ok := v.table.Find(q.ModelVersion, q.Rows.Shopper)
 	named = place == config.Named
@@ -188,7 +188,7 @@ func (v *versions) trackFor(q *Query) (t *track, named bool) {
 	}
 	if ok && !named {
 		for _, other := range *t.siblings {
-			if !other.apart && v.spreaders[other.index].leadsToMachines() {
+			if other.standsIn && v.spreaders[other.index].leadsToMachines() {
 				return other, false
 			}
 		}
