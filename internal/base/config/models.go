@@ -31,6 +31,8 @@ type Model struct {
 	Unnamed bool `json:"unnamed,omitempty"`
 	// HadOthers says that a real model has had a version that is no longer listed. Read it with TakesOthersInputs.
 	HadOthers bool `json:"had_others,omitempty"`
+	// Only, if set, has the versions whose machines an open model takes. A restore sets it, since any other may be a shadow.
+	Only []string `json:"only,omitempty"`
 }
 
 // TakesOthersInputs reports whether callers may send inputs that a version doesn't declare, which it then doesn't get. That never

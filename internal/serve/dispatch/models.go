@@ -164,6 +164,9 @@ func (d *Dispatcher) typeOf(plain string, m wire.Model, shared bool) (string, er
 	case t == nil:
 		d.listing.noteUnlisted(m)
 		return "", fmt.Errorf("model %v is not one that the cluster serves: 'larkspur rollout %[1]v' adds it", m)
+	case len(t.model.Only) > 0 && !slices.Contains(t.model.Only, m.Version):
+		return "", fmt.Errorf("model %v may have been a shadow, for all that the restored cluster knows: 'larkspur rollout %[1]v' adds it, "+
+			"or if no other version serves, a catalog with that version", m)
 	default:
 		name = catalog.Tagged(plain, t.Tag)
 	}
