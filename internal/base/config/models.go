@@ -107,6 +107,8 @@ type VersionUsage struct {
 	Refused  uint64 `json:"refused,omitempty"`
 	Rejected uint64 `json:"rejected,omitempty"`
 	Lent     uint64 `json:"lent,omitempty"` // its part of Summary.Lent.Products
+	// Unusable counts its answers that a pipeline couldn't rank by. The cell that scored them has counted them as answered.
+	Unusable uint64 `json:"unusable,omitempty"`
 	// Diverted counts the queries of its shoppers that another version was given, because this one had no machine or
 	// doesn't take their tensors. They are not among its Queries. A few are counted as the weights move.
 	Diverted uint64    `json:"diverted,omitempty"`
@@ -127,6 +129,7 @@ func (u *VersionUsage) Add(other *VersionUsage) {
 	u.Short += other.Short
 	u.Refused, u.Rejected, u.Lent = u.Refused+other.Refused, u.Rejected+other.Rejected, u.Lent+other.Lent
 	u.Diverted += other.Diverted
+	u.Unusable += other.Unusable
 	u.Latency.Add(other.Latency)
 	u.Scanned += other.Scanned
 	u.Shadow.Add(&other.Shadow)
