@@ -7,6 +7,6 @@
 **Fix.** `rollout.Model.MayStandIn` decides, from what a model already saves, and dispatchers and clients get the result with the routes. A version may stand in if it has had all the shoppers or has passed the latest rollout's canary, and hasn't been taken back since.
 The dispatcher also checks a stand-in that a client has chosen. The rating no longer counts an unproven version's machines for other versions' shoppers.
 
-**Cost.** Those shoppers are refused while their version is away. That includes a rollout with `--canary 0` until it ends, versions that a cluster was founded with side by side, and an arm that passed its canary before a later rollout, since only the latest pass is saved.
+**Cost.** Those shoppers are refused while their version is away. That includes a restore that finds only your own workers of a version which nobody can vouch for, a rollout with `--canary 0` until it ends, versions that a cluster was founded with side by side, and an arm that passed its canary before a later rollout, since only the latest pass is saved.
 
 **Tests.** `TestAnUnprovenVersionGetsNoShoppersOfOneThatIsAway`, `TestWhichVersionsMayStandIn`, `TestNoQueryIsPackedForAnUnprovenVersionInPlaceOfOneThatIsAway`, `TestARankingQueryIsNotReadForAnUnprovenVersionInPlaceOfOneThatIsAway`, `TestACanarysMachinesAreNotRatedForTheShoppersOfAVersionThatIsAway`.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
@@ -54,15 +56,20 @@ func TestANewInputIsRolledOutAndBackWhileCallersSendThoseOfBothVersions(t *testi
 
 // Each version would take the other's queries, and give other scores than it does with all that the caller sent.
 func TestNoVersionScoresTheInputsThatWereChosenForAnother(t *testing.T) {
-	play(t, "{name: search, version: {'1': 0.5, '2': 0.5}}", func(c *cluster) {
-		old := c.run(&model{version: "1", inputs: []string{"price"}}, 1)
+	play(t, "{name: search, version: '2'}", func(c *cluster) { // which has had all the shoppers, and so may stand in
 		c.run(&model{version: "2", inputs: []string{"price"}, optional: []string{"stock"}}, 2)
+		c.change(edits.Edit{Rollout: &edits.RolloutEdit{ModelID: catalog.ParseModelID("search/1"), Weight: config.WholeWeight / 2}})
+		old := c.run(&model{version: "1", inputs: []string{"price"}}, 2)
+		if _, ok := c.loadFor(3*time.Second, "price", "stock").answered["search/1"]; !ok {
+			c.t.Fatal("version 1 has no shoppers")
+		}
 		var stops []func() traffic
 		for range 5 {
 			stops = append(stops, c.load("search", c.callers, "price", "stock"))
 		}
 		time.Sleep(time.Second)
 		kill(old[0])
+		kill(old[1])
 		time.Sleep(time.Second)
 		for _, stop := range stops {
 			stop()

@@ -168,6 +168,10 @@ func TestARestoreFromBeforeARolloutKeepsTheOperatorsWorkers(t *testing.T) {
 		r.rollOut("ranker/3")
 		r.restoreWith(who, backup)
 		r.RunFor(20 * time.Second)
+		if who == noInformant { // nobody knows that its version has had all the shoppers
+			r.expect(r.model("ranker").Version("3") != nil && r.modelRating("ranker") == 0, "its version isn't listed, or stands in")
+			r.rollOut("ranker/3")
+		}
 		r.expect(r.modelRating("ranker") > 0, "the worker doesn't serve")
 		r.startOwnRunning("w1", "ranker/4", false)
 		r.RunFor(5 * time.Second)
