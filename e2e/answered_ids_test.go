@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larkspur/internal/serve/registrar"
+	"larkspur/lab/calm"
 )
 
 // A hold that outlived its answer would be renewed for good, at new registrars too. A restart of them all without their folders shows
@@ -19,14 +20,14 @@ func TestTheIDsOfAProxyThatRunsOrHasLeftComeFree(t *testing.T) {
 	proxy, leaves := c.startProxy()
 	var ids []string
 	for _, addr := range []string{runs, leaves} {
-		c.await("a whole prediction", func() bool {
-			conn, id := c.leaveInTheKernel(addr, 2*time.Second)
-			isWhole := arrivesWhole(conn)
-			if isWhole {
-				ids = append(ids, id)
-			}
-			return isWhole
-		})
+		query := calm.Begin()
+		conn, id := c.leaveInTheKernel(addr, 2*time.Second)
+		isWhole := arrivesWhole(conn)
+		if !isWhole && !query.Excuses(t) {
+			t.Error("a prediction was cut short")
+		}
+		c.need(isWhole)
+		ids = append(ids, id)
 	}
 	proxy.signal(syscall.SIGTERM)
 	time.Sleep(3 * registrar.Window)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"larkspur/client"
 )
@@ -17,7 +18,7 @@ func TestAWorkerOfOneModelServesWhileItsClusterBeginsToShare(t *testing.T) {
 		return u.start("worker", "--dispatchers", s.dispatcher.addr("addr"), "--catalog", u.path("catalog.yaml"), kind)
 	}
 	old := startWorker("--runs=m0/1")
-	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: longDeadline})
+	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: 2 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -29,7 +30,7 @@ func TestAWorkerOfOneModelServesWhileItsClusterBeginsToShare(t *testing.T) {
 			s.ask(c, 0, 10)
 			return s.answered["m0/1"] >= 30 && holds()
 		})
-		return s.failed
+		return s.judgedFailures(s.failed)
 	}
 	always := func() bool { return true }
 	askUntil("the first answers", always)

@@ -21,7 +21,7 @@ func (u user) modelScenario(modelURL string, features int) string {
 	u.write("catalog.yaml", fmt.Sprintf(`{name: c, features: %d, types: [{name: cpu, usd_per_hour: 0.05, curve: [[1, 11], [100, 31]],
 start: [/bin/sh, -c, "test {model}/{version} = ranker/1 || exit; echo '%s?per_row=*'; exec sleep 600"]}]}`, features, modelURL))
 	return u.write("s.yaml", `{name: s, catalog: catalog.yaml, budget_usd_per_hour: 1, pool: {cpu: 2}, dispatchers: 1, controllers: 1,
-classes: [{name: c, share: 1, deadline: 10s, sizes: [[3, 8], [150, 1]]}], load: [{at: 0s, qps: 60}, {at: 1s, qps: 60}]}`)
+classes: [{name: c, share: 1, deadline: 3s, sizes: [[3, 8], [150, 1]]}], load: [{at: 0s, qps: 60}, {at: 1s, qps: 60}]}`)
 }
 
 // echoModel has tensors of its own, and answers with its inputs. Once swapped is set, it swaps the ends of each batch.
@@ -53,8 +53,8 @@ func TestABenchChecksARealModelAgainstDirectCalls(t *testing.T) {
 			if model == "own" {
 				scenario = u.modelScenario(echoModel(t, new(atomic.Bool)), 0)
 			}
-			if r := u.start("bench", scenario, "--json", "--protocol", protocol).served(); r.Offered < 20 {
-				t.Errorf("only %d queries were offered", r.Offered)
+			if r := u.startBench(scenario, "--protocol", protocol).judged(); r.missed > 0 || r.Offered < 20 {
+				t.Errorf("%d of %d queries were checked", r.Checked, r.Offered)
 			}
 		})
 	}
@@ -62,7 +62,7 @@ func TestABenchChecksARealModelAgainstDirectCalls(t *testing.T) {
 
 func TestABenchNoticesARealModelsRowsInTheWrongOrder(t *testing.T) {
 	u, swapped := newUser(t), new(atomic.Bool)
-	bench := u.start("bench", u.modelScenario(echoModel(t, swapped), 0), "--json")
+	bench := u.startBench(u.modelScenario(echoModel(t, swapped), 0))
 	bench.awaitText("has 2 cpu") // the direct calls have been made by then
 	swapped.Store(true)
 	if r := bench.result(); bench.exit() == 0 || !slices.ContainsFunc(r.Violations, func(v check.Violation) bool { return v.Clause == check.RightScores }) {

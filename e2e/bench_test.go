@@ -5,16 +5,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"larkspur/lab/report"
 )
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
 	playTwice(t, "testdata/faults.yaml", "native", func(t *testing.T, r run) {
-		r.expectNoSteadyDelay(t, 60*time.Millisecond)
-		r.expectRecovery(t)
-		if len(r.Events) != 12 || r.Simulated && r.SecondsAtRating < 10 || r.Resent == 0 {
+		expectMedianWithin(t, r, 60)
+		if len(r.Events) != 12 || r.isTimed && r.SecondsAtRating < 10 || r.Resent == 0 {
 			t.Errorf("%d events, %v s at the rating, %d IDs sent twice", len(r.Events), r.SecondsAtRating, r.Resent)
 		}
 		// A query makes four hops that the noise delays by 3 ms each, and its median is about 14 ms without them.
@@ -26,21 +24,19 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 
 func TestAReclaimWithNoticeLosesNothing(t *testing.T) {
 	playTwice(t, "testdata/reclaim.yaml", "native", func(t *testing.T, r run) {
-		r.expectNoSteadyDelay(t, 60*time.Millisecond)
-		r.expectPredictions(t, 0.8)
-		if r.SecondsExcused > 0 || r.Simulated && (r.SecondsAboveRating > 0 || r.InTimeShare < 0.99) {
+		expectMedianWithin(t, r, 60)
+		if r.SecondsExcused > 0 || r.isTimed && (r.SecondsAboveRating > 0 || r.InTimeShare < 0.99) {
 			t.Errorf("%v in time, with %v s excused and %v s above the rating", r.InTimeShare, r.SecondsExcused, r.SecondsAboveRating)
 		}
-		if !slices.ContainsFunc(r.Versions, func(v report.Version) bool { return v.Pool["big"] > r.Pool["big"] }) {
+		if r.isTimed && !slices.ContainsFunc(r.Versions, func(v report.Version) bool { return v.Pool["big"] > r.Pool["big"] }) {
 			t.Errorf("nothing replaced the small boxes: %+v", r.Versions)
 		}
-	}, "--duration=26s") // a starved leader may be late with the replacements
+	})
 }
 
 func TestOverloadIsRefusedAndPasses(t *testing.T) {
 	playTwice(t, "testdata/overload.yaml", "native", func(t *testing.T, r run) {
-		r.expectPredictions(t, 0.15)
-		if r.Overloaded < r.Offered/3 || r.SecondsAboveRating < 10 || r.Simulated && r.SecondsAtRating < 10 {
+		if r.SecondsAboveRating < 10 || r.isTimed && (r.Overloaded < r.Offered/3 || r.SecondsAtRating < 10) {
 			t.Errorf("%+v, with %v s above the rating and %v s below", r.Totals, r.SecondsAboveRating, r.SecondsAtRating)
 		}
 	})
@@ -48,13 +44,14 @@ func TestOverloadIsRefusedAndPasses(t *testing.T) {
 
 func TestEachMachineIsAProcessUnlessTheResultSaysOtherwise(t *testing.T) {
 	u := newUser(t)
-	calm := u.withDeadlines("testdata/calm.yaml", longDeadline)
-	plain, packed := u.start("bench", calm, "--json"), u.start("bench", calm, "--json", "--pack=100")
-	run{Result: u.start("sim", "testdata/calm.yaml", "--free-cpu", "--json").passed()}.expectPredictions(t, 1)
-	if r := plain.served(); r.WorkerProcesses != r.Pool.Machines() || len(r.Notes) > 0 || r.DispatcherCores <= 0 {
+	plain, packed := u.startBench("testdata/calm.yaml"), u.startBench("testdata/calm.yaml", "--pack=100")
+	if r := u.simulate("testdata/calm.yaml"); r.Offered == 0 || r.missed > 0 {
+		t.Errorf("the simulator had %+v", r.Totals)
+	}
+	if r := plain.judged(); r.WorkerProcesses != r.Pool.Machines() || len(r.Notes) > 0 || r.missed > 0 || r.DispatcherCores <= 0 {
 		t.Errorf("%+v for %v, with %+v and notes %q", r.Bench, r.Pool, r.Totals, r.Notes)
 	}
-	if r := packed.served(); r.WorkerProcesses != 1 || !strings.Contains(strings.Join(r.Notes, ""), "packed") {
+	if r := packed.judged(); r.WorkerProcesses != 1 || !strings.Contains(strings.Join(r.Notes, ""), "packed") {
 		t.Errorf("%d worker processes, and notes %q", r.WorkerProcesses, r.Notes)
 	}
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -10,22 +11,25 @@ import (
 	"time"
 )
 
-func (u user) benchArgs(scenario, listen string, args ...string) []string {
-	return append([]string{"bench", scenario, "--json", "--listen", listen, "--credentials", u.path("certs")}, args...)
-}
-
 func (u user) hostArgs(bench, name string, args ...string) []string {
 	return append([]string{"host", "--bench", bench, "--name", name, "--cores=2", "--always-tls", "--credentials", u.path("certs")}, args...)
 }
 
-// startBench starts a bench that waits for hosts, and returns its address.
-func (u user) startBench(listen string, deadline time.Duration, args ...string) (*command, string) {
-	return u.start(u.benchArgs(u.withDeadlines("testdata/calm.yaml", deadline), listen, args...)...).awaitAddr()
+// startBenchForHosts starts a bench that waits for hosts, and returns its address.
+func (u user) startBenchForHosts(scenario, listen string, args ...string) (bench, string) {
+	b := u.startBench(scenario, append([]string{"--listen", listen, "--credentials", u.path("certs")}, args...)...)
+	b.awaitText("hosts at")
+	return b, regexp.MustCompile(`hosts at (\S+)`).FindStringSubmatch(b.stderr.String())[1]
 }
 
-func (c *command) awaitAddr() (*command, string) {
-	c.awaitText("hosts at")
-	return c, regexp.MustCompile(`hosts at (\S+)`).FindStringSubmatch(c.stderr.String())[1]
+// awaitLoad returns within the first second of a run on hosts. A generator opens its file of rows just before time 0.
+func (b bench) awaitLoad() {
+	b.Helper()
+	b.await("a generator to begin", func() bool {
+		rows, _ := filepath.Glob(b.path(".cache/larkspur/hosts/*/larkspur-run-*/*/rows")) // the pattern is well formed
+		return len(rows) > 0 || b.ended()
+	})
+	time.Sleep(time.Second)
 }
 
 func (u user) startHost(bench, name string, args ...string) *command {
@@ -45,13 +49,13 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 	if err := os.WriteFile(u.path("faults"), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	bench, addr := u.start(u.benchArgs(u.withDeadlines("testdata/steady.yaml", benchDeadline), "127.0.0.1:0",
-		"--hosts=4", "--duration=26s", "--outside-faults", u.path("faults"), "--record", u.path("record"))...).awaitAddr()
+	bench, addr := u.startBenchForHosts(u.withLongDeadlines("testdata/steady.yaml"), "127.0.0.1:0",
+		"--hosts=4", "--duration=26s", "--outside-faults", u.path("faults"))
 	rest := u.startHost(addr, "rest")
 	controllers := u.startHost(addr, "controllers", "--roles=controller")
 	frozen := u.startHost(addr, "frozen", "--roles=dispatcher")
 	u.startHost(addr, "awake", "--roles=dispatcher")
-	bench.awaitText("queries/s") // its first report, so the run has begun
+	bench.awaitLoad()
 
 	declare("kill", "controllers", time.Second)
 	controllers.signal(syscall.SIGKILL)
@@ -64,11 +68,10 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 	signalAll(family, syscall.SIGCONT)
 	u.await("the controllers to start again", func() bool { return len(controllers.family()) == 5 }) // with their agent and its witness
 
-	r := bench.keptOrder(u.path("record"))
-	r.expectNoSteadyDelay(t, 60*time.Millisecond)
-	r.expectRecovery(t)
-	if len(r.Events) != 2 {
-		t.Errorf("the events are %+v", r.Events)
+	r := bench.judged()
+	expectMedianWithin(t, r, 60)
+	if len(r.Events) != 2 || r.isTimed && r.SecondsAtRating < 10 {
+		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
 	}
 	for _, h := range []*command{rest, controllers, frozen} {
 		h.succeed()
@@ -82,8 +85,8 @@ func TestPromisesHoldThroughTheSameFaultsInTheSimulator(t *testing.T) {
   - {at: 1s, kill: {role: controller, count: 3, restart_after: 1s}}
   - {at: 2s, pause: {role: dispatcher, count: 1, for: 4s}}
 `)
-	r := run{Result: u.start("sim", scenario, "--free-cpu", "--json", "--duration=26s").passed()}
-	r.expectNoSteadyDelay(t, 60*time.Millisecond)
+	r := u.simulate(scenario, "--duration=26s")
+	expectMedianWithin(t, r, 60)
 	if len(r.Events) != 2 || r.SecondsAtRating < 10 {
 		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
 	}
@@ -92,21 +95,21 @@ func TestPromisesHoldThroughTheSameFaultsInTheSimulator(t *testing.T) {
 func TestAHostOutlivesItsBenchAndItsProcessesDont(t *testing.T) {
 	u := newUser(t)
 	u.start("certs", u.path("certs")).succeed()
-	bench, addr := u.startBench(freeAddr(t), longDeadline, "--hosts=1")
+	bench, addr := u.startBenchForHosts("testdata/calm.yaml", freeAddr(t), "--hosts=1")
 	h := u.startHost(addr, "only", "--stay")
 	bench.awaitText("rated")
 	bench.signal(syscall.SIGKILL)
 	u.await("the host to end the run", func() bool { return len(h.family()) == 1 })
 
-	bench, _ = u.startBench(addr, longDeadline, "--hosts=1", "--duration=2s")
-	bench.served()
+	bench, _ = u.startBenchForHosts("testdata/calm.yaml", addr, "--hosts=1", "--duration=2s")
+	bench.judged()
 }
 
 func TestAHostWithOtherCredentialsCantJoin(t *testing.T) {
 	u := newUser(t)
 	u.start("certs", u.path("certs")).succeed()
 	u.start("certs", u.path("other")).succeed()
-	bench, addr := u.startBench("127.0.0.1:0", longDeadline, "--hosts=2")
+	bench, addr := u.startBenchForHosts("testdata/calm.yaml", "127.0.0.1:0", "--hosts=2")
 	u.startHost(addr, "stranger", "--credentials", u.path("other")).awaitText("can't join the bench")
 	if strings.Contains(bench.stderr.String(), "joined") {
 		t.Error("it joined")

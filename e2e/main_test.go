@@ -22,17 +22,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"larkspur/lab/calm"
 	"larkspur/lab/report"
 )
 
-// patience is how long anything may take on a busy host before a test gives up on it.
-const patience = 5 * time.Minute
-
-// longDeadline is for queries that aren't about deadlines. A starved host's stalls fit in it.
-const longDeadline = 10 * time.Second
-
-// patient gives `larkspur query` the long deadline.
-var patient = "--deadline=" + longDeadline.String()
+const (
+	// patience is how long anything may take before a test gives up on it. The host's stalls don't count, up to mostPatience in all.
+	patience     = 2 * time.Minute
+	mostPatience = 15 * time.Minute
+)
 
 var binary string
 
@@ -55,6 +53,7 @@ func TestMain(m *testing.M) {
 	if out, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, out))
 	}
+	calm.Begin() // so that the witness sees every test from its start
 	m.Run()
 }
 
@@ -103,6 +102,7 @@ func (o *output) String() string {
 
 func (u user) start(args ...string) *command {
 	u.Helper()
+	u.watchLogs()
 	c := &command{user: u, mark: rand.Uint64N(1 << 62), done: make(chan struct{})}
 	// A shell has its background jobs ignore SIGINT. A command would inherit that, and miss one that came before its handler.
 	launch := []string{"--default-signal=INT", "prlimit", fmt.Sprintf("--locks=%d:", c.mark), "--", cmp.Or(u.release, binary)}
@@ -120,20 +120,12 @@ func (u user) start(args ...string) *command {
 		c.signal(syscall.SIGKILL)
 		<-c.done
 		c.expectNothingLeft()
+		u.expectNoCrash("the output of "+strings.Join(args, " "), c.stderr.String())
 		if u.Failed() {
 			u.Logf("larkspur %s\n%s", strings.Join(args, " "), &c.stderr)
-			u.logCrashes()
 		}
 	})
 	return c
-}
-
-// logCrashes shows the panics in the nodes' logs, which are about to be deleted.
-func (u user) logCrashes() {
-	out, _ := exec.Command("grep", "-rIE", "-A30", "^(panic|fatal error):", u.home).Output() // it fails if there are none
-	if len(out) > 0 {
-		u.Logf("%s", out)
-	}
 }
 
 func (c *command) signal(s syscall.Signal) { _ = c.cmd.Process.Signal(s) } // it may have ended
@@ -152,8 +144,8 @@ func (c *command) pause() {
 
 func (u user) await(what string, ok func() bool) {
 	u.Helper()
-	for limit := time.Now().Add(patience); !ok(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(limit) {
+	for wait := calm.Begin(); !ok(); time.Sleep(50 * time.Millisecond) {
+		if long := wait.Length(); long > mostPatience || long > patience && wait.Ran() > patience {
 			u.Fatalf("gave up waiting for %s", what)
 		}
 	}

@@ -3,13 +3,13 @@ package e2e
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"larkspur/client"
 	"larkspur/internal/base/telemetry"
@@ -45,10 +45,8 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	dispatcher.awaitText(`"ready"`)
 	u.start("worker", "--simulate", "--catalog=larkspur", "--type=mid", "--dispatchers", dispatcher.addr("addr"))
 	score := u.scorer(dispatcher.addr("addr"))
-	if err := score("first"); err != nil {
-		t.Fatal(err)
-	}
-	stopLoad := keepScoring(t, score)
+	u.need(u.expectError("the first ID", nil, score("first")))
+	stopLoad := u.keepScoring(score)
 
 	// The operator only ever knows the first controller, which is removed first, and left running.
 	seed := running[controllers[0]]
@@ -78,9 +76,7 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 		move("registrar", registrars, i, startRegistrar)
 	}
 	stopLoad()
-	if err := score("first"); !errors.Is(err, client.ErrDuplicate) {
-		t.Errorf("an ID that only the first registrars granted got %v", err)
-	}
+	u.expectError("an ID that only the first registrars granted", client.ErrDuplicate, score("first"))
 	checkStatus := func() {
 		t.Helper()
 		var s telemetry.Status
@@ -107,38 +103,50 @@ classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`), 0o600); er
 	}
 	u.await("the restored cluster", func() bool { return operate("versions").exit() == 0 })
 	checkStatus()
-	if err := score("after the restore"); err != nil || dispatcher.ended() {
-		t.Errorf("a query got %v, and the dispatcher said %s", err, &dispatcher.stderr)
+	u.expectError("a query after the restore", nil, score("after the restore"))
+	if dispatcher.ended() {
+		t.Errorf("the dispatcher ended, and said %s", &dispatcher.stderr)
 	}
 }
 
-// scorer returns a function that sends a query with an ID, once the cluster serves.
-func (u user) scorer(dispatcher string) func(id string) error {
-	c, err := client.Dial(u.Context(), client.Config{Addrs: []string{dispatcher}, Deadline: longDeadline})
+// scoreID returns a function that sends a query by the Go client.
+func (u user) scoreID(c *client.Client, id string) func() error {
+	return func() error {
+		_, err := c.Score(u.Context(), client.Query{ID: id, Products: []uint64{1}})
+		return err
+	}
+}
+
+// scorer returns scoreID for a new client, once the cluster serves.
+func (u user) scorer(dispatcher string) func(id string) func() error {
+	c, err := client.Dial(u.Context(), client.Config{Addrs: []string{dispatcher}, Deadline: 2 * time.Second})
 	if err != nil {
 		u.Fatal(err)
 	}
 	u.Cleanup(c.Close)
-	score := func(id string) error { return u.scoreID(c, id) }
-	u.await("the cluster to serve", func() bool { return score("") == nil })
-	return score
+	u.await("the cluster to serve", func() bool { return u.scoreID(c, "")() == nil })
+	return func(id string) func() error { return u.scoreID(c, id) }
 }
 
 // keepScoring sends queries until it is stopped, and wants a prediction for each.
-func keepScoring(t *testing.T, score func(id string) error) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
+func (u user) keepScoring(score func(id string) func() error) (stop func()) {
+	ctx, cancel := context.WithCancel(u.Context())
 	failed := make(chan error, 1)
 	go func() {
-		var err error
-		for i := 0; err == nil && ctx.Err() == nil; i++ {
-			err = score(fmt.Sprint("q", i))
+		defer close(failed)
+		for i := 0; ctx.Err() == nil; i++ {
+			if isJudged, err := u.judgedError(score(fmt.Sprint("q", i))); isJudged && err != nil {
+				failed <- err
+				return
+			}
 		}
-		failed <- err
 	}()
-	return func() {
+	stop = func() {
 		cancel()
 		if err := <-failed; err != nil {
-			t.Errorf("a query failed: %v", err)
+			u.Errorf("a query failed: %v", err)
 		}
 	}
+	u.Cleanup(stop)
+	return stop
 }

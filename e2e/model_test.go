@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/admin"
+	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 )
 
@@ -73,7 +74,7 @@ func TestARealModelTakesOverFromSimulatedMachines(t *testing.T) {
 
 func TestARealModelThatTurnsSlowStaysInTheRating(t *testing.T) {
 	u := newUser(t)
-	server, up := mockmodel.Start(t, mockmodel.Habits{}), u.start("up", u.withDeadlines("testdata/mock.yaml", longDeadline), "--no-cloud", "--json")
+	server, up := mockmodel.Start(t, mockmodel.Habits{}), u.start("up", "testdata/mock.yaml", "--no-cloud", "--json")
 	up.awaitText("credentials")
 	var cluster struct {
 		Credentials string
@@ -84,28 +85,32 @@ func TestARealModelThatTurnsSlowStaysInTheRating(t *testing.T) {
 	}
 	u.start("worker", "--model", server.URL, "--catalog=testdata/mock-catalog.yaml",
 		"--dispatchers", cluster.Dispatchers[0].Addr, "--credentials", cluster.Credentials)
-	answered := func() bool { return u.start("query", "1", "2", "--features=0.1,0,0.2,0", patient).exit() == 0 }
+	ask := func() *command { return u.start("query", "1", "2", "--features=0.1,0,0.2,0", "--deadline=2s") }
+	answered := func() bool { return ask().exit() == 0 }
 	status := func() (s telemetry.Status) {
 		if err := json.Unmarshal([]byte(u.start("status", "--json").succeed()), &s); err != nil {
 			t.Fatal(err)
 		}
 		return s
 	}
-	var before float64 // the highest, since a starved host lowers the rating too
-	u.await("a rating", func() bool {
-		before = status().RatedQPS
-		return before > 0
-	})
+	well := calm.Begin()
+	u.await("a rating", func() bool { return answered() && status().RatedQPS > 0 })
 	for range 20 {
-		u.await("an answer", answered) // so that it is known to have been well
+		answered() // so that it is known to have been well
 	}
-	before = max(before, status().RatedQPS)
+	before := status().RatedQPS
+	isTimed := well.JudgesEach(t, "the fall of the rating, which stalls lower too", time.Second, benchSlack)
+	slow := calm.Begin()
 	server.Set(mockmodel.Habits{Delay: 60 * time.Millisecond})
-	u.await("a lower rating", func() bool { return answered() && status().RatedQPS < before/2 })
+	u.await("a lower rating", func() bool { return answered() && (!isTimed || status().RatedQPS < before/2) })
 	// The alert that the pool serves nothing fires on a rating of 0, or on no machine serving.
 	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); {
-		if ok, s := answered(), status(); !ok || s.RatedQPS == 0 || s.Types[0].Serving != 1 {
-			t.Fatalf("answered: %v; rated at %v, with %+v", ok, s.RatedQPS, s.Types)
+		if query, c := calm.Begin(), ask(); !c.wasRefusedInAStall(query) {
+			c.succeed()
+		}
+		// A stall adds to the model's time, and may take it past the deadline.
+		if s := status(); (s.RatedQPS == 0 || s.Types[0].Serving != 1) && slow.JudgesEach(t, "the slow model's rating", time.Second, 500*time.Millisecond) {
+			t.Fatalf("rated at %v, with %+v", s.RatedQPS, s.Types)
 		}
 	}
 }
@@ -113,7 +118,7 @@ func TestARealModelThatTurnsSlowStaysInTheRating(t *testing.T) {
 // A worker that left at once would look like a lost machine, and a fatal query would be retried until no server was left.
 func TestAWorkerAnswersItsBatchesBeforeItEndsWithItsServer(t *testing.T) {
 	u := newUser(t)
-	server, up := mockmodel.Start(t, mockmodel.Habits{}), u.start("up", u.withDeadlines("testdata/mock.yaml", longDeadline), "--no-cloud", "--json")
+	server, up := mockmodel.Start(t, mockmodel.Habits{}), u.start("up", "testdata/mock.yaml", "--no-cloud", "--json")
 	up.awaitText("credentials")
 	var cluster admin.Target
 	if err := json.Unmarshal([]byte(up.stdout.String()), &cluster); err != nil {
@@ -124,7 +129,7 @@ start: [/bin/sh, -c, "echo %s; until [ -e %s ]; do sleep 0.02; done; exit 3"]}]}
 	worker := u.start("worker", "--catalog", catalog,
 		"--dispatchers", cluster.Dispatchers[0].Addr, "--credentials", cluster.Credentials)
 	ask := func(first int) *command {
-		return u.start("query", "1", fmt.Sprintf("--features=%d,0", first), patient)
+		return u.start("query", "1", fmt.Sprintf("--features=%d,0", first), "--deadline=5s")
 	}
 	u.await("an answer", func() bool { return ask(1).exit() == 0 })
 

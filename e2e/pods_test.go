@@ -18,6 +18,7 @@ import (
 
 	"larkspur/internal/base/health"
 	"larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 )
 
@@ -81,10 +82,11 @@ func TestRolesWaitForEachOtherAsPodsMust(t *testing.T) {
 	u.await("the worker to be ready", worker.ready)
 	u.await("the dispatcher to be ready", dispatcher.ready)
 
+	stopping := calm.Begin()
 	dispatcher.signal(syscall.SIGTERM)
 	u.await("the dispatcher to turn not ready", func() bool { return !dispatcher.ready() })
 	time.Sleep(2 * time.Second)
-	if !probe(dispatcher.health, health.LivePath) {
+	if !probe(dispatcher.health, health.LivePath) && stopping.Judges(t, "the time that probes get to notice a stop", 500*time.Millisecond) {
 		t.Error("the dispatcher gave its probes no time to notice its stop")
 	}
 }

@@ -11,7 +11,7 @@ func TestStockClientsAreJudgedAsTheGoClientIs(t *testing.T) {
 	for _, protocol := range catalog.ProtocolNames[1:] {
 		t.Run(protocol, func(t *testing.T) {
 			playTwice(t, "testdata/stock.yaml", protocol, func(t *testing.T, r run) {
-				if r.Protocol.String() != protocol || r.InTime < r.Offered/2 || r.Resent == 0 {
+				if r.Protocol.String() != protocol || r.missed > r.Offered/2 || r.Resent == 0 {
 					t.Errorf("by %v: %+v", r.Protocol, r.Totals)
 				}
 			})

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"larkspur/client"
+	"larkspur/lab/calm"
 	"larkspur/lab/mocktriton"
 )
 
@@ -28,7 +30,7 @@ func init() {
 		err = s.Load(os.Args[4], `{"backend": "mock", "version_policy": {"specific": {"versions": [`+os.Args[5]+`]}}}`)
 	}
 	if err != nil {
-		panic(err)
+		log.Fatal(err)
 	}
 	fmt.Printf("%s://%s/v2/models/%s?per_row=*\n", os.Args[3], map[string]string{"http": s.HTTP, "grpc": s.GRPC}[os.Args[3]], path)
 	<-s.Closed()
@@ -43,7 +45,22 @@ type sharedShop struct {
 
 	mu       sync.Mutex
 	answered map[string]int // by NAME/VERSION
-	failed   []error
+	failed   []failedQuery
+}
+
+type failedQuery struct {
+	err error
+	calm.Span
+}
+
+// judgedFailures leaves out the refusals that a stall overlapped.
+func (s *sharedShop) judgedFailures(queries []failedQuery) (failed []error) {
+	for _, q := range queries {
+		if !isRefusal(q.err) || !q.Excuses(s) {
+			failed = append(failed, q.err)
+		}
+	}
+	return failed
 }
 
 // offsetOf is what a version adds to a product's first feature. No two have the same.
@@ -87,7 +104,7 @@ func startKey(u user, arguments string) string {
 
 // keepAsking sends queries for every model until the test ends, and checks each score against the version that the answer names.
 func (s *sharedShop) keepAsking() {
-	c, err := client.Dial(s.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: longDeadline})
+	c, err := client.Dial(s.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: 2 * time.Second})
 	if err != nil {
 		s.Fatal(err)
 	}
@@ -110,11 +127,13 @@ func (s *sharedShop) ask(c *client.Client, model, products int) {
 	for i := range products {
 		q.Features = append(q.Features, slices.Repeat([]float32{float32(200 + i)}, widthOf(model))...)
 	}
+	query := calm.Begin()
 	r, err := c.Score(context.WithoutCancel(s.Context()), q)
+	query = query.End()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
-		s.failed = append(s.failed, fmt.Errorf("%s: %w", q.Model, err))
+		s.failed = append(s.failed, failedQuery{fmt.Errorf("%s: %w", q.Model, err), query})
 		return
 	}
 	s.answered[q.Model+"/"+r.ModelVersion]++
@@ -128,8 +147,9 @@ func (s *sharedShop) ask(c *client.Client, model, products int) {
 }
 
 // awaitAnswers waits for new answers from each model, by the version in its place. It returns the failures since the last call.
-func (s *sharedShop) awaitAnswers(versions [sharedModels]int) (failed []error) {
+func (s *sharedShop) awaitAnswers(versions [sharedModels]int) []error {
 	s.Helper()
+	var failed []failedQuery
 	s.mu.Lock()
 	clear(s.answered)
 	s.mu.Unlock()
@@ -144,7 +164,7 @@ func (s *sharedShop) awaitAnswers(versions [sharedModels]int) (failed []error) {
 		failed, s.failed = s.failed, nil
 		return true
 	})
-	return failed
+	return s.judgedFailures(failed)
 }
 
 // expectRollback rolls out a version that must fail for some reason.

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"larkspur/lab/calm"
 )
 
 // startProxy returns a proxy that is ready, and its REST address.
@@ -101,22 +103,22 @@ func TestAnAnswerInAKilledServersKernelIsDropped(t *testing.T) {
 	atGateway, _ := c.leaveInTheKernel(c.Dispatchers[1].HTTP, 2*time.Second)
 	proxy.signal(syscall.SIGKILL)
 	dispatcher := c.signalDispatcher(syscall.SIGKILL)
-	c.await("both to end", func() bool { return proxy.ended() && syscall.Kill(dispatcher, 0) != nil })
+	calm.Within(t, time.Second, "both have ended", func() bool { return proxy.ended() && syscall.Kill(dispatcher, 0) != nil })
 	if fromProxy, fromGateway := arrivesWhole(atProxy), arrivesWhole(atGateway); fromProxy || fromGateway {
 		t.Errorf("the proxy's answer arrived: %v; the gateway's: %v", fromProxy, fromGateway)
 	}
 }
 
-// leaveInTheKernel returns a connection on which only the start of a prediction has arrived, and its ID. A starved host may
-// refuse a few other IDs first.
+// leaveInTheKernel returns a connection on which only the start of a prediction has arrived, and its ID.
 func (c cluster) leaveInTheKernel(addr string, deadline time.Duration) (conn net.Conn, id string) {
-	c.await("the start of a prediction", func() bool {
-		id = rand.Text()
+	id = rand.Text()
+	c.need(c.expectStatus("an ID's first attempt", http.StatusOK, func() (code int) {
 		conn = c.sendUnread(addr, namedQuery(id, deadline, 200))
-		status := make([]byte, len("HTTP/1.1 200"))
-		_, _ = io.ReadFull(conn, status)
-		return string(status) == "HTTP/1.1 200"
-	})
+		start := make([]byte, len("HTTP/1.1 200"))
+		_, _ = io.ReadFull(conn, start)
+		_, _ = fmt.Sscanf(string(start), "HTTP/1.1 %d", &code) // it stays 0 without a response
+		return code
+	}))
 	return conn, id
 }
 
@@ -132,8 +134,11 @@ func (c cluster) expectOnePrediction(addr string, deadline time.Duration, stop f
 	time.Sleep(500 * time.Millisecond)
 	stop()
 	time.Sleep(9 * time.Second)
-	again := resend(func() int { return c.infer(namedQuery(id, deadline, 1)) }, is503)
-	if arrivesWhole(first) && again != http.StatusConflict {
+	repeat := calm.Begin()
+	again := c.infer(namedQuery(id, deadline, 1))
+	// Any other refusal would be a second response.
+	isJudged := again != http.StatusServiceUnavailable || !repeat.Excuses(c)
+	if arrivesWhole(first) && isJudged && again != http.StatusConflict {
 		c.Errorf("the first attempt got its prediction, and the repeat got %d", again)
 	}
 }

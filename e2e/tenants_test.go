@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -33,13 +34,9 @@ func decoded[T any](u user, args ...string) (v T) {
 
 // postAs sends a query by REST, and returns the status.
 func postAs(u user, addr, token, id string) int {
-	return resend(func() int { return postOnceAs(u, addr, token, id) }, is503)
-}
-
-func postOnceAs(u user, addr, token, id string) int {
 	u.Helper()
-	body := fmt.Sprintf(`{"id": %q, "parameters": {"timeout": %d}, "inputs": [{"name": "shopper", "datatype": "INT64", "shape": [1], "data": [1]},
-		{"name": "products", "datatype": "INT64", "shape": [1], "data": [2]}]}`, id, longDeadline.Microseconds())
+	body := fmt.Sprintf(`{"id": %q, "parameters": {"timeout": 5000000}, "inputs": [{"name": "shopper", "datatype": "INT64", "shape": [1], "data": [1]},
+		{"name": "products", "datatype": "INT64", "shape": [1], "data": [2]}]}`, id)
 	r, _ := http.NewRequest(http.MethodPost, "http://"+addr+"/v2/models/ranker/infer", strings.NewReader(body))
 	r.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(r)
@@ -64,10 +61,11 @@ func TestTenantsAreAddedKeptApartAndRevoked(t *testing.T) {
 	becomes(partner, http.StatusOK)
 
 	// One ID is answered once for each tenant, whichever protocol brings it.
+	expect := func(what, token, id string, want int) bool {
+		return u.expectStatus(what, want, func() int { return postAs(u, d.HTTP, token, id) })
+	}
 	for i, token := range []string{web, partner, "", web} {
-		if got, want := postAs(u, d.HTTP, token, "same"), []int{200, 200, 200, 409}[i]; got != want {
-			t.Errorf("use %d of an ID got status %d, want %d", i+1, got, want)
-		}
+		u.need(expect(fmt.Sprint("use ", i+1, " of an ID"), token, "same", []int{200, 200, 200, 409}[i]))
 	}
 	u.start("explain", "same", "--tenant=partner").succeed()
 	var ca []byte
@@ -81,18 +79,15 @@ func TestTenantsAreAddedKeptApartAndRevoked(t *testing.T) {
 		}
 		return nil
 	})
-	to := client.Config{Addrs: []string{d.Addr}, CA: ca, Token: partner, Deadline: longDeadline}
+	to := client.Config{Addrs: []string{d.Addr}, CA: ca, Token: partner, Deadline: 5 * time.Second}
 	native, err := client.Dial(t.Context(), to)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer native.Close()
-	if err := u.scoreID(native, "native"); err != nil {
-		t.Error(err)
-	}
-	if own, other := postAs(u, d.HTTP, partner, "native"), postAs(u, d.HTTP, web, "native"); own != http.StatusConflict || other != http.StatusOK {
-		t.Errorf("an ID of the Go client's got status %d for its tenant, and %d for another", own, other)
-	}
+	u.need(u.expectError("the Go client's ID", nil, u.scoreID(native, "native")))
+	expect("that ID by REST", partner, "native", http.StatusConflict)
+	expect("that ID for another tenant", web, "native", http.StatusOK)
 
 	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
@@ -117,7 +112,7 @@ func TestTenantsAreAddedKeptApartAndRevoked(t *testing.T) {
 	if err := exchange(); status.Code(err) != codes.Unauthenticated {
 		t.Errorf("a revoked tenant's open stream gave %v", err)
 	}
-	u.await("the end of a revoked tenant's open connections", func() bool { return u.scoreID(native, "") != nil })
+	u.await("the end of a revoked tenant's open connections", func() bool { return u.scoreID(native, "")() != nil })
 
 	renewed := decoded[admin.Result](u, "tenant", "token", "web").Token
 	becomes(web, http.StatusUnauthorized)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"go.opentelemetry.io/otel/propagation"
 	collector "go.opentelemetry.io/proto/otlp/collector/trace/v1"
@@ -27,6 +28,7 @@ import (
 	"larkspur/internal/control/admin"
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/mockmodel"
 )
 
@@ -90,7 +92,7 @@ func TestATraceReachesTheModelServerByEveryProtocol(t *testing.T) {
 	}})
 	t.Cleanup(front.Close)
 	u.env = []string{"OTEL_EXPORTER_OTLP_ENDPOINT=" + sink.URL, "OTEL_BSP_SCHEDULE_DELAY=50"}
-	up := u.start("up", u.withDeadlines("testdata/mock.yaml", longDeadline), "--no-cloud", "--json")
+	up := u.start("up", "testdata/mock.yaml", "--no-cloud", "--json")
 	up.awaitText("credentials")
 	var cluster admin.Target
 	check(json.Unmarshal([]byte(up.stdout.String()), &cluster))
@@ -100,10 +102,19 @@ func TestATraceReachesTheModelServerByEveryProtocol(t *testing.T) {
 
 	const caller = "00f067aa0ba902b7"
 	want := map[string]string{} // the path to the query's span, by trace
+	var traces int
+	var trace string // the latest
 	traceparent := func(path, flags string) string {
-		trace := fmt.Sprintf("%032x", len(want)+1)
+		traces++
+		trace = fmt.Sprintf("%032x", traces)
 		want[trace] = path
 		return "00-" + trace + "-" + caller + "-" + flags
+	}
+	// A query that was refused in a stall never reached the model, so its trace isn't wanted.
+	forgetUnless := func(isAnswered bool) {
+		if !isAnswered {
+			delete(want, trace)
+		}
 	}
 	request := &pb.ModelInferRequest{ModelName: gateway.Model, Inputs: []*pb.ModelInferRequest_InferInputTensor{
 		{Name: "shopper", Datatype: "UINT64", Shape: []int64{1}, Contents: &pb.InferTensorContents{Uint64Contents: []uint64{7}}},
@@ -125,32 +136,40 @@ func TestATraceReachesTheModelServerByEveryProtocol(t *testing.T) {
 	for _, d := range cluster.Dispatchers {
 		u.await("a gateway that ignores a malformed header", func() bool { return post(d.HTTP, "nonsense") == http.StatusOK })
 		post(d.HTTP, traceparent("", "00"))
-		post(d.HTTP, traceparent("/infer/query", "01"))
+		forgetUnless(u.expectStatus("a query by REST", http.StatusOK, func() int { return post(d.HTTP, traceparent("/infer/query", "01")) }))
 
 		conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		check(err)
 		t.Cleanup(func() { _ = conn.Close() })
 		stub := pb.NewGRPCInferenceServiceClient(conn)
-		_, err = stub.ModelInfer(metadata.AppendToOutgoingContext(t.Context(), "traceparent", traceparent("/infer/query", "01")), request)
-		check(err)
+		forgetUnless(u.expectError("a query by gRPC", nil, func() error {
+			_, err := stub.ModelInfer(metadata.AppendToOutgoingContext(t.Context(), "traceparent", traceparent("/infer/query", "01")), request)
+			return err
+		}))
 		stream, err := stub.ModelStreamInfer(metadata.AppendToOutgoingContext(t.Context(), "traceparent", traceparent("/infer/query", "01")))
 		check(err)
+		exchange := func(r *pb.ModelInferRequest) {
+			query := calm.Begin()
+			check(stream.Send(r))
+			answer, err := stream.Recv()
+			check(err)
+			forgetUnless(!printedRefusal.MatchString(answer.GetErrorMessage()) || !query.Excuses(t))
+		}
+		exchange(request)
 		own := proto.CloneOf(request)
 		own.Parameters = map[string]*pb.InferParameter{
 			"traceparent": {ParameterChoice: &pb.InferParameter_StringParam{StringParam: traceparent("/infer/query", "01")}},
 		}
-		for _, r := range []*pb.ModelInferRequest{request, own} {
-			check(stream.Send(r))
-			_, err = stream.Recv()
-			check(err)
-		}
+		exchange(own)
 	}
-	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{cluster.Dispatchers[0].Addr}, Deadline: longDeadline})
+	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{cluster.Dispatchers[0].Addr}, Deadline: time.Second})
 	check(err)
 	defer c.Close()
 	ctx := propagation.TraceContext{}.Extract(t.Context(), propagation.MapCarrier{"traceparent": traceparent("/query", "01")})
-	_, err = c.Score(ctx, client.Query{Products: []uint64{1}, Features: []float32{1, 2}})
-	check(err)
+	forgetUnless(u.expectError("a query by the Go client", nil, func() error {
+		_, err := c.Score(ctx, client.Query{Products: []uint64{1}, Features: []float32{1, 2}})
+		return err
+	}))
 
 	for trace, path := range want {
 		for _, below := range []string{"/batch/model", "/batch/server"} {

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"io"
 	"net/http"
 	"path/filepath"
 	"regexp"
@@ -12,21 +11,21 @@ import (
 
 func TestUpServesUntilCtrlC(t *testing.T) {
 	u := newUser(t)
-	up := u.start("up", u.withDeadlines("testdata/calm.yaml", longDeadline))
+	up := u.start("up", "testdata/calm.yaml")
 	up.awaitText("curl")
 	curl := regexp.MustCompile(`curl (\S+) -d '(.*)'`).FindStringSubmatch(up.stdout.String())
-	response, err := http.Post(curl[1], "application/x-www-form-urlencoded", strings.NewReader(curl[2]))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = response.Body.Close() }()
-	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK || !strings.Contains(string(body), "scores") {
-		t.Errorf("%s: %s", response.Status, body)
-	}
+	u.expectStatus("the printed query", http.StatusOK, func() int {
+		code, body := statusAndText(http.Post(curl[1], "application/x-www-form-urlencoded", strings.NewReader(curl[2]))) //nolint:bodyclose // statusAndText closes it
+		if t.Log(body); code == http.StatusOK && !strings.Contains(body, "scores") {
+			t.Error("the answer has no scores")
+		}
+		return code
+	})
 	if status := u.start("status").succeed(); !strings.Contains(status, "small") {
 		t.Errorf("status said %s", status)
 	}
 
+	u.expectNoCrashInLogs() // before it deletes them
 	up.signal(syscall.SIGINT)
 	up.succeed()
 	if folders, _ := filepath.Glob(u.path("larkspur-*")); len(up.family()) > 0 || len(folders) > 0 {

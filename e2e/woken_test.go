@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"fmt"
 	"net"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"larkspur/lab/calm"
 )
 
 // answeredAt waits for the start of an answer, and returns the bounds of when the kernel had it.
@@ -28,57 +31,82 @@ func (c cluster) answeredAt(conn net.Conn) (earliest, latest time.Time) {
 	return earliest, latest
 }
 
-// So many requests queue up while a proxy is paused. They and the new one are malformed, so that the proxy answers each as it reads it,
-// and no stall of a dispatcher changes their order.
-const backlog, malformed = 3000, "{"
+// backlog is how many requests queue up while a proxy is paused.
+const backlog = 3000
 
-// startProxyOnOneThread returns a proxy whose work a stall can delay, but can't reorder.
-func startProxyOnOneThread(t *testing.T) (c cluster, proxy *command, addr string) {
-	c = newUser(t).startCluster()
-	c.env = []string{"GOMAXPROCS=1"}
-	proxy, addr = c.startProxy()
-	return c, proxy, addr
+// waking is a way to wake a proxy: with some requests, on some threads.
+type waking struct {
+	cluster
+	proxy   *command
+	addr    string
+	request func(id string) string
+	// isRace says that a new request's way to a dispatcher and back races the refusals of the stale ones, which a stall can decide.
+	isRace bool
 }
 
-// expectNewRequestFirst sends a paused proxy a new request and wakes it. It goes by order and not by time.
-func (c cluster) expectNewRequestFirst(proxy *command, addr string, stale []net.Conn) {
+// wakeTwice plays a case on two proxies. The first has one thread and gets only malformed requests, which it answers as it reads them.
+// So a stall can delay its answers, but can't reorder them. The second is as users run it, and gets real queries.
+func wakeTwice(t *testing.T, queueUp func(w waking) (stale []net.Conn)) {
+	c := newUser(t).startCluster()
+	for _, w := range []waking{
+		{request: func(string) string { return "{" }},
+		{request: func(id string) string { return namedQuery(id, 20*time.Millisecond, 10) }, isRace: true},
+	} {
+		if c.env = nil; !w.isRace {
+			c.env = []string{"GOMAXPROCS=1"}
+		}
+		w.cluster = c
+		w.proxy, w.addr = c.startProxy()
+		w.expectNewRequestFirst(queueUp(w))
+	}
+}
+
+// expectNewRequestFirst sends a paused proxy a new request and wakes it.
+func (w waking) expectNewRequestFirst(stale []net.Conn) {
 	time.Sleep(time.Second)
-	fresh := c.sendUnread(addr, malformed)
-	proxy.signal(syscall.SIGCONT)
-	answered, _ := c.answeredAt(fresh)
-	ahead := 0
+	fresh, woke := w.sendUnread(w.addr, w.request("new")), time.Now()
+	w.proxy.signal(syscall.SIGCONT)
+	answered, _ := w.answeredAt(fresh)
+	ahead, last := 0, answered
 	for _, conn := range stale {
-		if _, at := c.answeredAt(conn); at.Before(answered) {
+		_, at := w.answeredAt(conn)
+		if at.Before(answered) {
 			ahead++
 		}
+		if at.After(last) {
+			last = at
+		}
 	}
-	c.Logf("%d of %d stale requests were answered first", ahead, backlog)
-	if ahead > backlog/2 {
-		c.Error("that is over half")
+	for _, conn := range stale {
+		_ = conn.Close()
+	}
+	w.Logf("%d of %d stale requests were answered first, and all within %v", ahead, backlog, last.Sub(woke))
+	if (!w.isRace || calm.Between(woke, last).Judges(w, "the new query's race with the stale ones", 20*time.Millisecond)) && ahead > backlog/2 {
+		w.Error("that is over half")
 	}
 }
 
 func TestAProxyThatWakesServesNewConnectionsFirst(t *testing.T) {
-	c, proxy, addr := startProxyOnOneThread(t)
-	proxy.pause()
-	var stale []net.Conn
-	for range backlog {
-		stale = append(stale, c.sendUnread(addr, malformed))
-	}
-	c.expectNewRequestFirst(proxy, addr, stale)
+	wakeTwice(t, func(w waking) (stale []net.Conn) {
+		w.proxy.pause()
+		for i := range backlog {
+			stale = append(stale, w.sendUnread(w.addr, w.request(fmt.Sprint(i))))
+		}
+		return stale
+	})
 }
 
 func TestAProxyThatWakesServesNewRequestsAheadOfThoseOnOpenConnections(t *testing.T) {
-	c, proxy, addr := startProxyOnOneThread(t)
-	var open []net.Conn
-	for range backlog {
-		open = append(open, c.dialUnread(addr))
-	}
-	c.answeredAt(c.sendUnread(addr, malformed))
-	time.Sleep(time.Second)
-	proxy.pause()
-	for _, conn := range open {
-		postOn(conn, malformed)
-	}
-	c.expectNewRequestFirst(proxy, addr, open)
+	wakeTwice(t, func(w waking) (open []net.Conn) {
+		for range backlog {
+			open = append(open, w.dialUnread(w.addr))
+		}
+		w.answeredAt(w.sendUnread(w.addr, w.request("first")))
+		time.Sleep(time.Second)
+		w.proxy.pause()
+		for i, conn := range open {
+			postOn(conn, w.request(fmt.Sprint(i)))
+		}
+		return open
+	})
 }

@@ -18,6 +18,7 @@ import (
 
 	"larkspur/internal/control/admin"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/calm"
 	"larkspur/lab/tiny"
 	"larkspur/lab/virtual/bubble"
 )
@@ -32,9 +33,9 @@ type steeredCall struct {
 // shortDeadline is steered.yaml's.
 const shortDeadline = 100 * time.Millisecond
 
-// callFor makes 200 calls a second, each with a timeout of two deadlines. While it is hasty, they have the short deadline.
+// callFor makes 200 calls a second, each with a timeout of two deadlines. Those of the first second have the short deadline.
 // The later ones have so long a one that a stall of the host seldom fails them, but a frozen gateway still does.
-func callFor(conn *grpc.ClientConn, hasty, span time.Duration) []steeredCall {
+func callFor(conn *grpc.ClientConn, span time.Duration) []steeredCall {
 	const gap, laterDeadline = 5 * time.Millisecond, 2 * time.Second
 	ids := func(name string) *pb.ModelInferRequest_InferInputTensor {
 		return &pb.ModelInferRequest_InferInputTensor{Name: name, Datatype: "UINT64", Shape: []int64{1}, Contents: &pb.InferTensorContents{Uint64Contents: []uint64{7}}}
@@ -47,7 +48,7 @@ func callFor(conn *grpc.ClientConn, hasty, span time.Duration) []steeredCall {
 		wg.Go(func() {
 			calls[i].sent = time.Since(began)
 			deadline := shortDeadline
-			if calls[i].sent >= hasty {
+			if calls[i].sent >= time.Second {
 				deadline = laterDeadline
 			}
 			request := &pb.ModelInferRequest{ModelName: "ranker", Inputs: inputs, Parameters: map[string]*pb.InferParameter{
@@ -71,13 +72,13 @@ func awaitGateways(u user, conn *grpc.ClientConn, gateways int) {
 	u.Helper()
 	u.await("every gateway to answer", func() bool {
 		used := map[string]bool{}
-		for _, c := range callFor(conn, 0, time.Second) {
-			if c.err != nil {
-				return false
+		span, failed := calm.Begin(), false
+		for _, c := range callFor(conn, time.Second) {
+			if failed = failed || c.err != nil; c.err == nil {
+				used[c.gateway] = true
 			}
-			used[c.gateway] = true
 		}
-		return len(used) == gateways
+		return len(used) == gateways && (!failed || !span.Judges(u, "a second of calls with no failure", shortDeadline))
 	})
 }
 
@@ -91,8 +92,7 @@ func lastFailure(calls []steeredCall) *steeredCall {
 	return nil
 }
 
-// The next test times this.
-func TestXDSCallersLeaveAFrozenDispatcher(t *testing.T) {
+func TestXDSCallersLeaveAFrozenDispatcherWithinASecond(t *testing.T) {
 	u := newUser(t)
 	up := u.start("up", "testdata/steered.yaml", "--json")
 	up.awaitText(`"dispatchers"`)
@@ -119,10 +119,20 @@ func TestXDSCallersLeaveAFrozenDispatcher(t *testing.T) {
 		}
 		awaitGateways(u, conn, len(cluster.Dispatchers))
 		signalAll(process, syscall.SIGSTOP)
-		u.await("the caller to leave "+victim.Name, func() bool {
-			last := lastFailure(callFor(conn, time.Second, 3*time.Second))
-			return last == nil || last.sent < time.Second
-		})
+		span := calm.Begin().WithAftermath()
+		last := lastFailure(callFor(conn, 3*time.Second))
+		t.Logf("with %s frozen, the last call to fail was %+v", victim.Name, last)
+		if !span.JudgesEach(t, "how soon the caller leaves", time.Second, benchSlack) {
+			u.await("the caller to leave "+victim.Name+" at all", func() bool {
+				if last == nil || last.sent < time.Second {
+					return true
+				}
+				last = lastFailure(callFor(conn, 2*time.Second))
+				return false
+			})
+		} else if last == nil || last.sent >= time.Second {
+			t.Error("some calls of the first second should have failed, and no later one")
+		}
 		signalAll(process, syscall.SIGCONT)
 	}
 }
@@ -138,7 +148,7 @@ func TestAFrozenDispatcherCostsXDSCallersItsShareForUnderASecond(t *testing.T) {
 		for _, victim := range dispatchers {
 			awaitGateways(user{T: t}, conn, len(dispatchers))
 			thaw := victim.Freeze(t)
-			last := lastFailure(callFor(conn, time.Second, 3*time.Second))
+			last := lastFailure(callFor(conn, 3*time.Second))
 			thaw()
 			if last == nil || last.sent >= time.Second {
 				t.Errorf("with %s frozen, the last call to fail was %+v", victim.Name, last)
@@ -152,8 +162,7 @@ func TestARollingRestartCostsXDSCallersNothing(t *testing.T) {
 	for _, protocol := range []string{"grpc", "grpc-stream"} {
 		t.Run(protocol, func(t *testing.T) {
 			playTwice(t, "testdata/rolling.yaml", protocol, func(t *testing.T, r run) {
-				r.expectPredictions(t, 0.8) // a stall has some refused, but breaks no call
-				if len(r.Events) != 1 || r.Local > 0 || r.Simulated && r.InTime != r.Offered {
+				if len(r.Events) != 1 || r.Offered == 0 || r.missed > 0 {
 					t.Errorf("%+v, through %+v", r.Totals, r.Events)
 				}
 			})

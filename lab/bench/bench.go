@@ -186,6 +186,7 @@ func (c *cluster) conclude(o *play.Outcome) *Run {
 	c.noteStockLimits()
 	c.noteDispatchersCauses(o.Zero)
 	usage := c.meter.summary(o.Zero)
+	usage.TimeZero = time.Now().Add(o.Zero - c.env.Now())
 	return &Run{o, usage, c.meter.writes(o), c.meter.machines(o.Zero), c.notes}
 }
 

@@ -112,6 +112,8 @@ type Result struct {
 // Bench is what a run has used of its hosts. Cores are CPU seconds a second, from the operating system or from the simulator's
 // charges. The simulator sets only the cores, processes and work of the roles that it charges.
 type Bench struct {
+	// TimeZero is when the run's time 0 fell, by the wall clock of the bench's host.
+	TimeZero time.Time `json:"time_zero,omitzero"`
 	WorkerProcesses int     `json:"worker_processes"`
 	DispatcherCores float64 `json:"dispatcher_cores"`
 	ControllerCores float64 `json:"controller_cores"`
