@@ -80,12 +80,12 @@ func TestErrors(t *testing.T) {
 	cluster := tiny.Start(t, tiny.Options{BatchTime: 50 * time.Millisecond, Features: 2})
 	conn, other := dial(t, cluster, client.Config{}), dial(t, cluster, client.Config{})
 	good := client.Query{Products: []uint64{1}, Features: []float32{1, 2}}
-	var r client.Result
-	err := calm.Try(func() (err error, _ bool) {
-		good.ID += "used"
-		r, err = other.Score(t.Context(), good)
-		return err, errors.Is(err, client.ErrUnavailable)
-	})
+	good.ID = "used"
+	first := calm.Begin()
+	r, err := other.Score(t.Context(), good)
+	if errors.Is(err, client.ErrUnavailable) && first.Excuses(t) {
+		calm.SkipRest(t)
+	}
 	checkScores(t, good, r, err)
 	for _, c := range []struct {
 		q    client.Query
@@ -101,10 +101,11 @@ func TestErrors(t *testing.T) {
 		{client.Query{Products: []uint64{1}, Deadline: -time.Second}, client.ErrInvalid, "deadline"},
 		{client.Query{Products: []uint64{1}, ID: strings.Repeat("x", 257)}, client.ErrInvalid, "has 257"},
 	} {
-		err := calm.Try(func() (error, bool) {
-			_, err := conn.Score(t.Context(), c.q)
-			return err, errors.Is(err, client.ErrUnavailable)
-		})
+		query := calm.Begin()
+		_, err := conn.Score(t.Context(), c.q)
+		if errors.Is(err, client.ErrUnavailable) && query.Excuses(t) {
+			continue
+		}
 		if !errors.Is(err, c.want) || !strings.Contains(err.Error(), c.text) {
 			t.Errorf("got %v, want %v with %q", err, c.want, c.text)
 		}
@@ -173,13 +174,11 @@ func TestOffLoopbackNeedsTheToken(t *testing.T) {
 	r, err := dial(t, cluster, client.Config{CA: ca, Token: string(token)}).Score(t.Context(), q)
 	checkScores(t, q, r, err)
 
-	err = calm.Try(func() (error, bool) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := client.Dial(ctx, client.Config{Addrs: []string{cluster.Dispatchers[0].Addr}, CA: ca, Token: "wrong"})
-		return err, err != nil && !strings.Contains(err.Error(), "token")
-	})
-	if err == nil || !strings.Contains(err.Error(), "token") {
+	dialing := calm.Begin()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = client.Dial(ctx, client.Config{Addrs: []string{cluster.Dispatchers[0].Addr}, CA: ca, Token: "wrong"})
+	if err == nil || !strings.Contains(err.Error(), "token") && dialing.Judges(t, "a handshake within a second", time.Second/2) {
 		t.Errorf("with a wrong token: got %v", err)
 	}
 }

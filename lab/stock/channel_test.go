@@ -75,17 +75,14 @@ func (c *cutCaller) sendFor(span time.Duration) (lost, answered int64) {
 
 // rideOutACut requires that a caller leaves the second gateway while it is cut off, and then comes back.
 func rideOutACut(t *testing.T, protocol catalog.Protocol) {
-	var first, later int64
+	c, span := newCutCaller(t, protocol), calm.Begin()
+	c.sendFor(time.Second / 2)
+	c.cut.Store(true)
+	first, _ := c.sendFor(1200 * time.Millisecond) // a second, and the last call's timeout
+	later, _ := c.sendFor(time.Second / 2)
 	// A stall fails the calls to both gateways, and the caller may then leave either.
-	c := calm.Try(func() (*cutCaller, bool) {
-		c := newCutCaller(t, protocol)
-		c.sendFor(time.Second / 2)
-		c.cut.Store(true)
-		first, _ = c.sendFor(1200 * time.Millisecond) // a second, and the last call's timeout
-		later, _ = c.sendFor(time.Second / 2)
-		return c, first == 0 || later > 0
-	})
-	if first == 0 || later > 0 {
+	isTimed := span.JudgesEach(t, "when the caller leaves", 200*time.Millisecond, 100*time.Millisecond)
+	if isTimed && (first == 0 || later > 0) {
 		t.Fatalf("%d calls were lost at first, and %d later", first, later)
 	}
 	c.cut.Store(false)

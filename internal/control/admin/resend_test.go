@@ -10,13 +10,14 @@ import (
 	"larkspur/lab/calm"
 )
 
-// sendUntilDecided sends a request again while the answer is that of an election, which a stall of the host can cause.
-func (c *cluster) sendUntilDecided(x exchange) error {
-	return calm.Try(func() (error, bool) {
-		err := c.client().send(c.t.Context(), c.admins[0], x)
-		e, _ := errors.AsType[*Error](err)
-		return err, e != nil && e.Code >= http.StatusServiceUnavailable
-	})
+// sendOnce ends the test if the answer is that of an election, and a stall of the host explains it.
+func (c *cluster) sendOnce(x exchange) error {
+	request := calm.Begin()
+	err := c.client().send(c.t.Context(), c.admins[0], x)
+	if e, _ := errors.AsType[*Error](err); e != nil && e.Code >= http.StatusServiceUnavailable && request.Excuses(c.t) {
+		calm.SkipRest(c.t)
+	}
+	return err
 }
 
 func TestAResentChangeIsConfirmedButUndoesNoLaterOne(t *testing.T) {
@@ -33,11 +34,11 @@ func TestAResentChangeIsConfirmedButUndoesNoLaterOne(t *testing.T) {
 		change.BaseVersion = new(must(client.Status(ctx)).Version)
 		must(client.Change(ctx, change))
 		again := exchange{path: changesPath, body: must(json.Marshal(change)), reply: new(Result), maybeSaved: errors.New("no answer")}
-		if err := c.sendUntilDecided(again); err != nil {
+		if err := c.sendOnce(again); err != nil {
 			t.Errorf("%s, sent again: %v", again.body, err)
 		}
 		must(client.Change(ctx, later))
-		if refusal, _ := errors.AsType[*Error](c.sendUntilDecided(again)); refusal == nil || refusal.Code != http.StatusConflict {
+		if refusal, _ := errors.AsType[*Error](c.sendOnce(again)); refusal == nil || refusal.Code != http.StatusConflict {
 			t.Errorf("%s, sent again after a later change: %v", again.body, refusal)
 		}
 	}

@@ -35,7 +35,7 @@ func TestLargeCallsThatAreShedAreNeverSentWhole(t *testing.T) {
 		const size, calls = 200 << 10, 20
 		c := start(t, tiny.Options{})
 		d, written := c.Dispatchers[0], new(atomic.Int64)
-		conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), againAfterAStall, grpc.WithContextDialer(
+		conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(
 			func(context.Context, string) (net.Conn, error) { return countedConn{dial(t, d.GRPC), written}, nil }))
 		if err != nil {
 			t.Fatal(err)

@@ -76,7 +76,7 @@ func expect(t *testing.T, d tiny.Dispatcher, path, body string, code int, text s
 }
 
 func dialGRPC(t testing.TB, d tiny.Dispatcher, creds credentials.TransportCredentials) pb.GRPCInferenceServiceClient {
-	conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(creds), againAfterAStall)
+	conn, err := bubble.NewChannel(t, d.GRPC, grpc.WithTransportCredentials(creds), skippingAfterAStall(t))
 	if err != nil {
 		t.Fatal(err)
 	}

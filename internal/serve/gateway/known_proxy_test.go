@@ -13,13 +13,15 @@ import (
 // firstAtARefusedProxy returns the status of the first request with a good token.
 func firstAtARefusedProxy(t *testing.T, path, body string) int {
 	c, creds, web, _ := withTokens(t)
-	return calm.Try(func() (int, bool) {
-		rest, _ := c.AddProxyAs(creds.WithToken(auth.NewTenantToken()))
-		proxy := "http://" + rest
-		tiny.Eventually(t, "the proxy's own token is refused", func() bool { return askAs(t, http.DefaultClient, proxy, "", "") == 401 })
-		code, _ := fetchOnce(t, http.DefaultClient, proxy+path, body, "Authorization", "Bearer "+web)
-		return code, code == http.StatusServiceUnavailable
-	})
+	rest, _ := c.AddProxyAs(creds.WithToken(auth.NewTenantToken()))
+	proxy := "http://" + rest
+	tiny.Eventually(t, "the proxy's own token is refused", func() bool { return askAs(t, http.DefaultClient, proxy, "", "") == 401 })
+	request := calm.Begin()
+	code, _ := fetchOnce(t, http.DefaultClient, proxy+path, body, "Authorization", "Bearer "+web)
+	if code == http.StatusServiceUnavailable && request.Excuses(t) {
+		calm.SkipRest(t)
+	}
+	return code
 }
 
 func TestAProxyWhoseOwnTokenIsRefusedServesTheFirstCallerWithAGoodOne(t *testing.T) {

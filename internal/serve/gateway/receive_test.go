@@ -75,22 +75,24 @@ func TestMessagesOfEverySizeAndEncoding(t *testing.T) {
 }
 
 func TestStreamGoesOnAfterAMessageThatIsNotDecoded(t *testing.T) {
-	d := start(t, tiny.Options{}).Dispatchers[0]
-	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
-	exchange := func(r *pb.ModelInferRequest, want string) {
-		t.Helper()
-		got, err := askOn(stream, r)
-		if cause, _, _ := strings.Cut(got.GetErrorMessage(), ":"); err != nil || cause != want || got.GetInferResponse().GetId() != r.GetId() {
-			t.Errorf("%s: got %v, %v", r.GetId(), got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		d := start(t, tiny.Options{}).Dispatchers[0]
+		stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
+		exchange := func(r *pb.ModelInferRequest, want string) {
+			t.Helper()
+			got, err := askOn(stream, r)
+			if cause, _, _ := strings.Cut(got.GetErrorMessage(), ":"); err != nil || cause != want || got.GetInferResponse().GetId() != r.GetId() {
+				t.Errorf("%s: got %v, %v", r.GetId(), got, err)
+			}
 		}
-	}
-	exchange(&pb.ModelInferRequest{Id: "a", RawInputContents: make([][]byte, 100_000)}, "invalid")
-	release := d.Gateway.Fill()
-	exchange(&pb.ModelInferRequest{Id: "b", RawInputContents: [][]byte{make([]byte, 1<<20)}}, "unavailable")
-	release()
-	exchange(message("b"), "")
-	_ = stream.CloseSend()
-	awaitIdle(t, d.Gateway)
+		exchange(&pb.ModelInferRequest{Id: "a", RawInputContents: make([][]byte, 100_000)}, "invalid")
+		release := d.Gateway.Fill()
+		exchange(&pb.ModelInferRequest{Id: "b", RawInputContents: [][]byte{make([]byte, 1<<20)}}, "unavailable")
+		release()
+		exchange(message("b"), "")
+		_ = stream.CloseSend()
+		awaitIdle(t, d.Gateway)
+	})
 }
 
 func TestIdleStreamsLeaveRoomForOtherCalls(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +20,7 @@ import (
 )
 
 // The tests that judge time run in virtual time: see bubble_test.go. The others run on hosts that stall for seconds. Long deadlines cover most of that. But a query with an ID is unavailable if a
-// stall holds up the registrars' verdict, whatever its deadline. So it is sent again, though only if package calm saw such a stall.
+// stall holds up the registrars' verdict, whatever its deadline. If package calm saw such a stall, the rest of the test is not judged.
 
 const (
 	longDeadline = 20 * time.Second
@@ -43,51 +42,52 @@ func start(t testing.TB, o tiny.Options) *tiny.Cluster {
 		defer func() { <-starting }()
 	}
 	o.Deadline = cmp.Or(o.Deadline, longDeadline)
-	c := tiny.Start(t, o)
-	calm.Await()
-	return c
+	calm.Begin() // so that the witness sees the cluster from its start
+	return tiny.Start(t, o)
 }
 
-// stallExplains reports whether an error's text is one that a stall can cause, with the ID unspent.
-func stallExplains(text string) bool {
-	return slices.ContainsFunc([]string{"ID is new", "no dispatcher can", "not ready"}, func(cause string) bool { return strings.Contains(text, cause) })
+// skipAfterAStall ends a test whose request was unavailable for a cause that the host's stalls explain.
+func skipAfterAStall(t testing.TB, request calm.Span, text string) {
+	t.Helper()
+	// A node must be silent for over a second to be given up.
+	isCutOff := func() bool { return !request.WithAftermath().Judges(t, "a refusal", 600*time.Millisecond) }
+	switch {
+	case t.Context().Err() != nil: // the test has ended, and left this call behind
+	case strings.Contains(text, "ID is new") && request.Excuses(t),
+		(strings.Contains(text, "no dispatcher can") || strings.Contains(text, "not ready")) && isCutOff():
+		calm.SkipRest(t)
+	}
 }
 
 // fetch makes a POST if there is a body. Headers come as name, value.
 func fetch(t *testing.T, c *http.Client, url, body string, headers ...string) (code int, text string) {
 	t.Helper()
-	text = calm.Try(func() (string, bool) {
-		code, text = fetchOnce(t, c, url, body, headers...)
-		return text, code == http.StatusServiceUnavailable && stallExplains(text)
-	})
+	request := calm.Begin()
+	if code, text = fetchOnce(t, c, url, body, headers...); code == http.StatusServiceUnavailable {
+		skipAfterAStall(t, request, text)
+	}
 	return code, text
 }
 
-var againAfterAStall = grpc.WithUnaryInterceptor(
-	func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		return calm.Try(func() (error, bool) { //nolint:revive // the error is the result
+// skippingAfterAStall calls skipAfterAStall for each unary call.
+func skippingAfterAStall(t testing.TB) grpc.DialOption {
+	return grpc.WithUnaryInterceptor(
+		func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			call := calm.Begin()
 			err := invoke(ctx, method, request, reply, conn, options...)
-			return err, stallExplains(fmt.Sprint(err))
+			skipAfterAStall(t, call, fmt.Sprint(err))
+			return err
 		})
-	})
+}
 
 // askOn sends a query on a stream that has none open.
-func askOn(stream pb.GRPCInferenceService_ModelStreamInferClient, query *pb.ModelInferRequest) (r *pb.ModelStreamInferResponse, err error) {
-	r = calm.Try(func() (*pb.ModelStreamInferResponse, bool) {
-		_ = stream.Send(query) // Recv has the cause
-		r, err = stream.Recv()
-		return r, stallExplains(r.GetErrorMessage())
-	})
-	return r, err
+func askOn(stream pb.GRPCInferenceService_ModelStreamInferClient, query *pb.ModelInferRequest) (*pb.ModelStreamInferResponse, error) {
+	_ = stream.Send(query) // Recv has the cause
+	return stream.Recv()
 }
 
-// served sends a query that should get a prediction. It is not for a copy that has been held up: sent again, that would be new.
-func served(ask asker, id string) reply {
-	return calm.Try(func() (reply, bool) {
-		got := ask(id)
-		return got, got == gotNoResponse
-	})
-}
+// served sends a query that should get a prediction, in virtual time.
+func served(ask asker, id string) reply { return ask(id) }
 
 // awaitDropped waits for what the gateway does once a transfer has stood still for too long.
 func awaitDropped(t *testing.T, what string, holds func() bool) {

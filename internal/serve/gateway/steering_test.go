@@ -36,7 +36,7 @@ func orPanic[T any](value T, err error) T {
 }
 
 func openChannel(t *testing.T, target string, options ...grpc.DialOption) *grpc.ClientConn {
-	conn := orPanic(bubble.NewChannel(t, target, append(options, againAfterAStall)...))
+	conn := orPanic(bubble.NewChannel(t, target, append(options, skippingAfterAStall(t))...))
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
 }

@@ -47,15 +47,13 @@ func realLoop(t *testing.T, role node.Role, setUp func(*netloop.Loop)) *netloop.
 // It is that query's, or that of another which the hang-up would end.
 func TestAReplyInTheSocketIsTheResponse(t *testing.T) {
 	for answered := range uint64(2) {
-		isRight := func(got [2]wire.Outcome) bool {
-			return got[answered] == wire.Predicted && got[1-answered] != wire.Predicted
-		}
+		span := calm.Begin()
+		got := replyAtTheLastMoment(t, answered)
 		// After a stall the client may give up before the reply is written.
-		got := calm.Try(func() ([2]wire.Outcome, bool) {
-			got := replyAtTheLastMoment(t, answered)
-			return got, !slices.Contains(got[:], wire.Predicted)
-		})
-		if !isRight(got) {
+		if !slices.Contains(got[:], wire.Predicted) && span.Excuses(t) {
+			continue
+		}
+		if got[answered] != wire.Predicted || got[1-answered] == wire.Predicted {
 			t.Errorf("with a prediction for query %d in the socket, they ended as %v", answered, got)
 		}
 	}
