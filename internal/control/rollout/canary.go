@@ -65,7 +65,8 @@ func (c *comparison) worse(judge func(*config.VersionUsage) (bad, of uint64)) (e
 }
 
 func failedQueries(u *config.VersionUsage) (bad, of uint64) {
-	return u.Queries - u.Refused - u.InTime - u.Short, u.Queries - u.Refused
+	of = u.Queries - u.Refused
+	return min(of, of-u.InTime-u.Short+u.Unusable), of
 }
 
 func divertedQueries(u *config.VersionUsage) (bad, of uint64) {

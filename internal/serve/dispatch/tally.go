@@ -52,7 +52,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		m.Model.Signature = tensor.Brief(&m.Model, m.CallForEach, m.Unshared) // the rest is long, and controllers have no use for it
 	}
 	d.listing.summarize(&s)
-	s.Pipelines = d.pipelines.Usage()
+	s.Pipelines, s.Versions = d.pipelines.Usage(), append(s.Versions, d.pipelines.Unusable()...)
 	return s
 }
 

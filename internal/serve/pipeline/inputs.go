@@ -103,7 +103,8 @@ func (q *run) markLeftOut(rows *wire.Rows, choice *route.Choice, given, sent []t
 	differs := func(m wire.Model) bool { return m.Signature != choice.Served[0].Signature }
 	hasOthers := len(choice.Listed.Versions) > 1 || slices.ContainsFunc(choice.Served, differs) // one that is listed may join at any moment
 	isLeftOut := func(t tensor.Tensor) bool { return tensor.Find(given, t.Name) == nil }
-	if len(carried) > 0 || (hasOthers && slices.ContainsFunc(sent, isLeftOut)) {
+	fed := tensor.Tensor{Name: q.step().ScoreInput}
+	if len(carried) > 0 || (hasOthers && (slices.ContainsFunc(sent, isLeftOut) || (fed.Name != "" && isLeftOut(fed)))) {
 		tensor.MarkLeftOut(rows, carried)
 	}
 }
@@ -112,7 +113,7 @@ func (q *run) markLeftOut(rows *wire.Rows, choice *route.Choice, given, sent []t
 func (q *run) inputsFor(s *tensor.Signature, sent []tensor.Tensor) (inputs []tensor.Tensor, err error) {
 	fed, anyCut := q.step().ScoreInput, false
 	for _, t := range sent {
-		if t.Name == fed || (len(s.Inputs) > 0 && tensor.Lookup(s.Inputs, t.Name) == nil) {
+		if t.Name == fed || !takes(s, t.Name) {
 			continue
 		}
 		if q.stage > 0 && s.MayHaveRows(s.Inputs, t.Name) {
@@ -127,12 +128,17 @@ func (q *run) inputsFor(s *tensor.Signature, sent []tensor.Tensor) (inputs []ten
 	}
 	if q.stage == 0 {
 		return inputs, nil
-	} else if fed != "" {
+	} else if fed != "" && takes(s, fed) {
 		return append(inputs, q.previousScores(fed, tensor.Lookup(s.Inputs, fed))), nil
 	} else if !anyCut && len(inputs) > 0 && q.listed > 1 {
 		return nil, fmt.Errorf("none of the inputs that it takes has a row for each of the %d products", q.listed)
 	}
 	return inputs, nil
+}
+
+// takes reports whether a model declares that input, or declares none.
+func takes(s *tensor.Signature, input string) bool {
+	return len(s.Inputs) == 0 || tensor.Lookup(s.Inputs, input) != nil
 }
 
 // hasRows reports whether a tensor has a row for each product. One with a single row belongs to the whole query. Any other is an error,

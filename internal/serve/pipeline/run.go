@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/prefetch"
@@ -70,6 +71,7 @@ type progress struct {
 	sent       time.Duration // when that was
 
 	refused bool // by the host, so nothing may be called for it
+	// outcome and model are the query's, or while the fallback is called, its stage's.
 	outcome wire.Outcome
 	model   wire.Model // as in wire.Reply
 	rows    int        // of a prediction
@@ -179,7 +181,15 @@ func (q *run) take(now time.Duration, reply *wire.Reply) {
 		q.slow = max(q.slow, float64(now-q.sent)/float64(q.stageTime()))
 	}
 	answers := q.isFallback || q.stage == len(q.Stages)-1
-	if err := q.keepBest(reply, answers); err != nil {
+	all, err := q.readScores(reply)
+	if err != nil && q.plan != plain { // the operator has chosen what ranks the products, so the query is not at fault
+		q.runner.unusable[catalog.ModelID{Model: reply.Model.Name, Version: reply.Model.Version}]++
+		q.recover(now, &wire.Reply{Outcome: wire.ModelError, Model: reply.Model, Body: []byte(err.Error())})
+		return
+	} else if err == nil {
+		err = q.keepBest(reply, &all, answers)
+	}
+	if err != nil {
 		q.fail(now, &wire.Reply{Outcome: wire.Invalid, Model: reply.Model, Body: []byte(err.Error())})
 	} else if answers {
 		q.answer(now, q.stage)
@@ -197,6 +207,8 @@ func (q *run) call(now time.Duration, products int) {
 	switch {
 	case errors.Is(err, route.ErrNotServing):
 		q.recover(now, &wire.Reply{Outcome: wire.Overloaded, Body: causeNoMachine})
+	case err != nil && q.isFallback: // nothing is wrong with a query that only the fallback can't take
+		q.fail(now, &wire.Reply{Outcome: q.outcome, Model: q.model, Body: []byte("it can't stand in for the stage: " + err.Error())})
 	case err != nil:
 		q.fail(now, &wire.Reply{Outcome: wire.Invalid, Body: []byte(err.Error())})
 	case call.Back.Margin >= call.Deadline:
@@ -240,7 +252,7 @@ func (q *run) recover(now time.Duration, reply *wire.Reply) {
 	case q.Fallback == "" || q.Fallback == q.calledModel():
 		q.fail(now, reply)
 	default:
-		q.ranked.FellBack, q.isFallback = true, true
+		q.ranked.FellBack, q.isFallback, q.outcome, q.model = true, true, reply.Outcome, reply.Model
 		q.call(now, q.due())
 	}
 }

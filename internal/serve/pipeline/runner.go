@@ -3,6 +3,7 @@ package pipeline
 import (
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/node"
@@ -25,6 +26,8 @@ type Host struct {
 	// Accept takes a connection that came through no socket.
 	Accept func(node.Conn) node.Handler
 	Stage  *ingress.Stage
+	// Models returns the versions that can score a first call, with their signatures.
+	Models func() []wire.Model
 }
 
 // Origin is where a query has come from.
@@ -60,6 +63,9 @@ type Runner struct {
 	ended   []*run
 	collect node.Timer
 
+	// unusable counts, since the last summary, each version's answers that no stage could rank by.
+	unusable map[catalog.ModelID]uint64
+
 	keptBytes int64
 	keptBy    map[*share.Party]int64
 
@@ -83,6 +89,7 @@ var plain = &plan{Pipeline: &config.Pipeline{Stages: []config.Stage{{Share: 1}}}
 // New returns a runner that knows no pipeline.
 func New(env node.Env, host Host) *Runner {
 	r := &Runner{env: env, host: host, sent: map[uint64]*run{}, keptBy: map[*share.Party]int64{}, windows: map[lane]*window{}}
+	r.unusable = map[catalog.ModelID]uint64{}
 	r.collect = env.NewTimer(r.collectEnded)
 	return r
 }

@@ -15,6 +15,8 @@ type result struct {
 	positions []uint16 // in the list; empty if nothing was selected
 	// scores has one for each row, and no name or shape. Hollow rows have none.
 	scores tensor.Tensor
+	// ranking is the output that those are from, if the model's own tensors were sent.
+	ranking string
 	// outputs are those that the caller gets under their own names.
 	outputs    []tensor.Tensor
 	parameters tensor.Parameters
@@ -30,15 +32,17 @@ func scoreOutput(outputs []string) (string, error) {
 	return "", fmt.Errorf("it has the outputs %q; name the one that ranks the products", outputs)
 }
 
-// keepBest keeps what the next stage needs of the open call's prediction, or if it answers the query, what the caller does.
-func (q *run) keepBest(reply *wire.Reply, answers bool) error {
+// readScores returns the open call's prediction, or why the products can't be ranked by it.
+func (q *run) readScores(reply *wire.Reply) (result, error) {
 	all, err := q.read(reply)
-	if err != nil {
-		return err
+	if want := reply.Rows(q.given); err == nil && q.stage > 0 && all.rows != want {
+		err = fmt.Errorf("it gave %d scores for %d products", all.rows, want)
 	}
-	if want := reply.Rows(q.given); q.stage > 0 && all.rows != want {
-		return fmt.Errorf("it gave %d scores for %d products", all.rows, want)
-	}
+	return all, err
+}
+
+// keepBest keeps what the next stage needs of the open call's prediction, or if it answers the query, what the caller does.
+func (q *run) keepBest(reply *wire.Reply, all *result, answers bool) error {
 	if q.stage == 0 {
 		q.listed = all.rows
 		if reply.Short() {
@@ -51,7 +55,25 @@ func (q *run) keepBest(reply *wire.Reply, answers bool) error {
 	if !answers {
 		keep = q.Stages[q.stage+1].Best
 	}
-	return q.results[q.stage].take(&all, q.best(&all, keep), q.givenPositions())
+	isWhole := func(output string) bool { return output != all.ranking && q.isOfWholeQuery(reply.Model, output) }
+	return q.results[q.stage].take(all, q.best(all, keep), q.givenPositions(), isWhole)
+}
+
+// isOfWholeQuery reports whether a version declares that an output has no row for each product, whatever its length.
+func (q *run) isOfWholeQuery(by wire.Model, output string) bool {
+	r, models := q.runner, []wire.Model(nil)
+	if q.plan == plain {
+		models = r.host.Models()
+	} else {
+		models = r.served.Choice(r.router, by.Name, "").Served
+	}
+	return slices.ContainsFunc(models, func(m wire.Model) bool {
+		if m.Name != by.Name || (m.Version != by.Version && by.Version != wire.UnknownVersion) {
+			return false
+		}
+		s := tensor.SignatureOf(&m)
+		return s != nil && !s.MayHaveRows(s.Outputs, output)
+	})
 }
 
 // answerRows returns the most products that the answer has, or 0 if it has the whole list in its own order.
@@ -110,7 +132,7 @@ func (q *run) read(reply *wire.Reply) (result, error) {
 	case t.Datatype == tensor.Bytes || t.Rows() != t.Len() || t.Len() < 1 || t.Len() > wire.MaxProducts:
 		return result{}, fmt.Errorf("output %.64q is %s %v, and to rank by it needs one number in each of 1 to %d rows", name, t.Datatype, t.Shape, wire.MaxProducts)
 	}
-	all := result{rows: t.Len(), scores: tensor.Tensor{Datatype: t.Datatype, Raw: t.Raw, Parameters: t.Parameters}, outputs: a.Outputs, parameters: a.Parameters}
+	all := result{rows: t.Len(), ranking: name, scores: tensor.Tensor{Datatype: t.Datatype, Raw: t.Raw, Parameters: t.Parameters}, outputs: a.Outputs, parameters: a.Parameters}
 	if q.plan != plain {
 		all.outputs = slices.DeleteFunc(a.Outputs, func(t tensor.Tensor) bool { return !slices.Contains(q.others, t.Name) })
 	}
@@ -119,7 +141,7 @@ func (q *run) read(reply *wire.Reply) (result, error) {
 
 // take keeps those rows of another result, or all if best is nil. given has that one's positions, or is nil if it has the whole list.
 // The outputs may still point where the other's do.
-func (r *result) take(all *result, best, given []uint16) error {
+func (r *result) take(all *result, best, given []uint16, isWhole func(output string) bool) error {
 	raw := r.scores.Raw[:0]
 	*r = result{rows: all.rows, positions: r.positions[:0], scores: all.scores, outputs: all.outputs, parameters: all.parameters}
 	if best == nil {
@@ -135,10 +157,11 @@ func (r *result) take(all *result, best, given []uint16) error {
 		t := &r.outputs[i]
 		cut, err := hasRows(t, all.rows)
 		switch {
-		case err != nil:
-			return fmt.Errorf("output %w; ask only for outputs with a row for each product", err)
 		case t.Name == tensor.Positions:
 			return fmt.Errorf("it has an output %q of its own; ask only for the others", t.Name)
+		case (cut || err != nil) && isWhole(t.Name):
+		case err != nil:
+			return fmt.Errorf("output %w; if it belongs to the whole query, declare it per_query", err)
 		case cut:
 			*t = t.Take(nil, best)
 		}

@@ -2,8 +2,11 @@ package pipeline
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/dispatch/tally"
@@ -40,6 +43,18 @@ func (q *run) count(now time.Duration) {
 		missed = false
 	}
 	q.plan.offered.Add(q.asked.Deadline, listed, missed)
+}
+
+// Unusable returns the counts of the versions whose answers couldn't be ranked by, since the last call.
+func (r *Runner) Unusable() (all []config.VersionUsage) {
+	byName := func(a, b catalog.ModelID) int {
+		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Version, b.Version))
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(r.unusable), byName) {
+		all = append(all, config.VersionUsage{ModelID: id, Unusable: r.unusable[id]})
+	}
+	clear(r.unusable)
+	return all
 }
 
 // Usage returns the counts of the pipelines that have had a query since the last call.

@@ -1,0 +1,105 @@
+package pipeline_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"larkspur/client"
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/serve/oip"
+	"larkspur/lab/mockmodel"
+	"larkspur/lab/tiny"
+)
+
+// startOne starts a cluster with one pipeline and some of its models.
+func startOne(t *testing.T, p config.Pipeline, models ...*model) map[string]caller {
+	c := tiny.Start(t, tiny.Options{RealModel: true, Features: 2, Deadline: longDeadline, Pipelines: []config.Pipeline{p}})
+	for _, m := range models {
+		c.AddServer(mockmodel.Serve(t, m).URL + "/v2/models/" + m.name + "?" + m.settings)
+	}
+	callers := callersOf(t, c)
+	time.Sleep(3 * time.Second) // until every node has heard of the others
+	return callers
+}
+
+func TestAnOutputOfTheWholeQueryIsNeverCutToTheBestRows(t *testing.T) {
+	for name, c := range map[string]struct {
+		settings string
+		rows     int64
+	}{"a fixed shape": {"", 8}, "per_query": {"per_query=vector", -1}} {
+		t.Run(name, func(t *testing.T) {
+			withModelServers(t, func(t *testing.T) {
+				m, vector := newModels(), rowsOf("vector", 8, func(i int) float32 { return float32(i) })
+				last, rank := m["listwise"], m["listwise"].infer
+				last.settings, last.outputs = c.settings, append(last.outputs, spec("vector", tensor.Float32, c.rows))
+				last.infer = func(in []oip.Tensor) []oip.Tensor { return append(rank(in), vector) }
+				p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 8, Score: "rank"}}}
+				for by, call := range startOne(t, p, m["light"], last) {
+					for _, products := range []int{8, 9} {
+						l := draw(rand.New(rand.NewPCG(1, 1)), products)
+						for _, request := range []oip.Request{
+							{Model: "p", Inputs: l.own(), Outputs: []string{"vector"}},
+							{Model: "listwise", Inputs: l.own()[1:2], Outputs: []string{"rank", "vector"}, Top: 3},
+						} {
+							r, err := call(request)
+							if err != nil {
+								t.Fatalf("%s by %s: %v", request.Model, by, err)
+							}
+							if got := values[float32](r.Outputs, "vector"); !slices.Equal(got, values[float32]([]oip.Tensor{vector}, "vector")) {
+								t.Errorf("%s by %s, for %d products: the vector is %v", request.Model, by, products, got)
+							}
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAVersionThatDeclaresNoScoreInputIsNotGivenOne(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
+		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9, ScoreInput: "prior"}}}
+		e := expected{oip.Request{Model: "p", Inputs: l.own()}, "scores", "light/1:30,listwise/1:9", l.byHand(m["listwise"], l.byHand(m["light"], l.all(), 9), 9), false}
+		for by, call := range startOne(t, p, m["light"], m["listwise"]) {
+			e.check(t, by, call)
+		}
+	})
+}
+
+func TestAFallbackThatCannotTakeAQueryLeavesItAsItsStageDid(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
+		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "absent"}, {Model: "heavy", Best: 9, Score: "click", ScoreInput: "prior"}}, Fallback: "heavy"}
+		for by, call := range startOne(t, p, m["heavy"]) {
+			if _, err := call(oip.Request{Model: "p", Inputs: l.own()}); !strings.Contains(fmt.Sprint(err), "overloaded") {
+				t.Errorf("by %s: got %v", by, err)
+			}
+		}
+	})
+}
+
+func TestScoresThatCannotRankAreTheModelsFailure(t *testing.T) {
+	for _, fallback := range []string{"light", ""} {
+		t.Run("fallback "+fallback, func(t *testing.T) {
+			withModelServers(t, func(t *testing.T) {
+				m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
+				m["listwise"].infer = func([]oip.Tensor) []oip.Tensor { return []oip.Tensor{client.NewTensor("rank", make([]int64, 8), 8)} }
+				p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9}}, Fallback: fallback}
+				e := expected{oip.Request{Model: "p", Inputs: l.own()}, "scores", "light/1:30", l.byHand(m["light"], l.all(), 9), true}
+				for by, call := range startOne(t, p, m["light"], m["listwise"]) {
+					if fallback != "" {
+						e.check(t, by, call)
+					} else if _, err := call(e.request); !strings.Contains(fmt.Sprint(err), "model error") || !strings.Contains(err.Error(), "8 scores for 9") {
+						t.Errorf("by %s: got %v", by, err)
+					}
+				}
+			})
+		})
+	}
+}

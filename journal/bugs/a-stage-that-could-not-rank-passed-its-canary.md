@@ -1,0 +1,11 @@
+# A stage's version that couldn't rank passed its canary
+
+**Found by** an independent tester.
+
+**How it showed.** A new version gave `scores` as [N, 2], or one score too few. Its rollout ended as `done`, and then every query of the pipeline was `invalid`, with no fallback.
+
+**Cause.** The pipeline called any answer that it couldn't use the query's fault. The cell had already counted the call as answered in time, so the canary heard only good news.
+
+**Fix.** The operator chooses what ranks a pipeline's products, so such an answer is a `model error`, and the fallback answers. The dispatcher reports it as the version's `unusable`, which a canary counts as failed. A plain model's top K is still `invalid`, since there the caller chose the output.
+
+**Tests.** `TestScoresThatCannotRankAreTheModelsFailure` in `pipeline`, and the case "can't rank" in the controller's `canary_test.go`.
