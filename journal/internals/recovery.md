@@ -81,7 +81,7 @@ The machines that already run keep serving, and a budget cut is carried out. If 
 - **A budget cut stays cut, and a revoked or replaced token stays void,** through any number of restores, while the backup, any controller's or registrar's folder, or any running dispatcher knows of it. So leave those as they are.
   The operator's latest word holds, but a restore never raises the backup's budget or lets anyone in. A tenant whose token was replaced needs a new one. `larkspur versions` names what was kept.
 - **So do the other facts,** whenever their witness turns up: that the model is real, the default model's name, the tags that machines may have, raised prices of on-demand instance types, and launches that may still land. Those keep their money.
-  No old settings file starts one of the latest 256 rolled-back versions again. One that the backup itself wants does return, and the restore says so.
+  No old settings file starts one of the latest 256 rolled-back versions again. If the backup itself wants one, the model takes the weights that the informant's aimed for. An informant of an earlier release doesn't know those, so the version then returns, and the restore says so.
   If nothing knows the default model's name, and workers run several real models, none serves until you stop the others' workers or give a catalog that names it.
 - Each version keeps its configuration, even if the backup is from before its first load.
 - Other changes made since the source are lost.

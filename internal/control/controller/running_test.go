@@ -151,7 +151,11 @@ func TestARestoreFromBeforeARolloutKeepsEveryModelRated(t *testing.T) {
 		r.RunFor(4 * time.Second)
 		r.await("the backup's versions", 2*time.Minute, func() bool {
 			for _, m := range r.saved().Models {
-				r.expect(r.modelRating(m.Name) > 0, "%s is rated at 0", m.Name)
+				if v := m.Version("v2"); who == noInformant { // for all that anybody knows, it is a shadow
+					r.expect(v == nil || m.IsApart(v), "%s/v2 may answer", m.Name)
+				} else {
+					r.expect(r.modelRating(m.Name) > 0, "%s is rated at 0", m.Name)
+				}
 			}
 			return runAll("v1")()
 		})

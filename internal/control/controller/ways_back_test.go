@@ -278,7 +278,8 @@ func TestMachinesThatABackupsRequestWasRefusedCountThoughALaterOneLaunchedThem(t
 
 func TestARestoreFromBeforeALaterRolloutRollsItBack(t *testing.T) {
 	t.Parallel()
-	for _, later := range []edits.Edit{canaryOf("ranker/3", 0, 0), {Rollback: &edits.RollbackEdit{}}} {
+	// The backup has version 2. A later rollout is lost, and a rollback stands.
+	for want, later := range map[string]edits.Edit{"2": canaryOf("ranker/3", 0, 0), "1": {Rollback: &edits.RollbackEdit{}}} {
 		r := newRigOn(t, 1, quick(40, 1500), &cloud.Habits{ListLag: 40 * time.Second})
 		r.await("the first pool", 10*time.Second, r.steady)
 		r.change(canaryOf("ranker/2", 0, 0))
@@ -288,7 +289,10 @@ func TestARestoreFromBeforeALaterRolloutRollsItBack(t *testing.T) {
 		r.RunFor(90 * time.Second)
 		r.restoreAll(backup)
 		began := r.Now()
-		r.await("the backup's version", 3*time.Minute, func() bool { return r.weight("2") == whole && r.runningAs("ranker/2") == len(r.live) })
+		r.RunFor(time.Minute)
+		r.await("version "+want, 2*time.Minute, func() bool {
+			return r.model("ranker").Aims()[want] == whole && r.weight(want) == whole && r.runningAs("ranker/"+want) == len(r.live)
+		})
 		r.expect(r.lowestRating(began) >= 1500, "the rating fell to %.0f", r.lowestRating(began))
 	}
 }

@@ -36,6 +36,20 @@ func Follow(d *store.Draft, serving *presence.Tracker, held *holdings.Tracker, n
 	}
 	f := follower{serving, held, now}
 	f.keepToRealModel(d)
+	f.noteVersions(d)
+}
+
+// noteVersions saves which versions an open model's machines run.
+func (f *follower) noteVersions(d *store.Draft) {
+	if !d.Settings().Models[0].Open() {
+		d.ForgetServed()
+		return
+	}
+	running := map[string]bool{}
+	for id := range f.presence.ServingVersions(d.Settings().RealModel) {
+		running[id.Version] = true
+	}
+	d.NoteOpenVersions(sets.Sorted(running))
 }
 
 // keepToRealModel ends the use of simulated machines once a machine with a real model has been reported, or the catalog is one's.

@@ -44,7 +44,7 @@ var facts = map[string]string{
 	"Predecessors.Later": "Later", "restoration.Inherits": "Inherits", "Settings.RealModel": "RealModel", "Model.Name": "DefaultModel",
 	"Settings.Registrars": "Registrars", "State.Handover": "Registrars", "State.PastRegistrars": "Registrars", "State.Dismissed": "Registrars",
 	"restoration.Lineup": "Registrars", "restoration.Voters": "Registrars", "State.Succession": "Generation", "Model.TakenBack": "TakenBack",
-	"Settings.DroppedPrices": "Prices", "Settings.UnlistedRollbacks": "TakenBack", "restoration.Unconfirmed": "Unconfirmed",
+	"Settings.Served": "Served", "Settings.DroppedPrices": "Prices", "Settings.UnlistedRollbacks": "TakenBack", "restoration.Unconfirmed": "Unconfirmed",
 }
 
 func TestEverySavedFieldHasAClass(t *testing.T) {

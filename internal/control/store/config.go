@@ -189,6 +189,9 @@ func (c *Config) ConfigSnapshot() *config.Snapshot {
 	v.Catalog.Types = c.Settings.CorrectedTypes(v.Catalog.Types)
 	v.Tenants, v.RatedPart = c.Settings.Tenants, c.ratedPart(c.Rating.Rating)
 	v.Models, v.Pipelines = c.listModels(), c.Settings.listPipelines()
+	if only := c.Settings.onlyServed(); only != nil {
+		v.Models[0].Only = only
+	}
 	v.Handover, v.Controllers = c.Settings.Members.Handover, c.Settings.Members.ControllerAddrs()
 	for name := range c.passing {
 		if m := c.machines[name]; m.Leaving() {

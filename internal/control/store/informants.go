@@ -38,8 +38,13 @@ type legacy struct {
 	Bill catalog.Money `json:"bill,omitempty"`
 	// TakenBack has the latest model versions that were rolled back.
 	TakenBack []catalog.ModelID `json:"taken_back,omitempty"`
+	// Aims has the weights that the models of those aim for, by model and version.
+	Aims map[string]map[string]int `json:"aims,omitempty"`
 	// Apart has the model versions that may have machines, and that answer only the queries which name them.
 	Apart []catalog.ModelID `json:"apart,omitempty"`
+	// Served has the versions of an open model that have answered callers. MayHaveShadows keeps a restored one from taking others.
+	Served         []catalog.ModelID `json:"served,omitempty"`
+	MayHaveShadows bool              `json:"may_have_shadows,omitempty"`
 	// UnlistedConfigs has the digests of the latest model versions to leave the list.
 	UnlistedConfigs config.ModelConfigs `json:"unlisted_configs,omitempty"`
 	// Prices are those that a cloud doesn't enforce, by offer, of its catalog and of the types that it has dropped.
@@ -59,8 +64,9 @@ func (s *State) legacy() legacy {
 		Registrars: s.Settings.MemberLists().Keepers(), Generation: s.Settings.Members.Generation(),
 		RealModel: s.Settings.RealModel, Tags: s.Tags(), Debts: s.owed(), Bill: s.Liability(),
 		TakenBack: s.Settings.takenBack(), Prices: uncappedPrices(s.Settings.Catalog.Types), Eras: s.Eras.latest(legacyEras),
-		UnlistedConfigs: s.Settings.latestUnlistedConfigs(), Apart: s.apart(),
+		UnlistedConfigs: s.Settings.latestUnlistedConfigs(), Apart: s.apart(), Served: s.Settings.openVersions(), MayHaveShadows: s.Settings.mayHaveShadows(),
 	}
+	l.Aims = s.Settings.aimsOf(l.TakenBack)
 	if r := &s.Restoration; r.Unheard { // its own epoch would pass for later than any that ran
 		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
 	}
@@ -207,19 +213,22 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	if heard.has(used.Epoch, used.Version) || len(s.Settings.Models) == 0 {
 		return
 	}
+	types := used.Limits.Types.Apply(nil)
 	if r := s.EditRestoration(d); !r.Billed.has(used.Epoch, used.Version) {
 		s.keepPrices(d, left.Prices)
 		r.Billed = r.Billed.with(left.Eras)
 		d.keepDebts(left)
-		d.keepTakenBack(left.TakenBack)
+		s.keepServed(d, used.Limits.Running, left)
+		rolledBack := d.keepTakenBack(left.TakenBack)
 		d.keepConfigs(left.UnlistedConfigs, used.Limits.Configs)
-		defer s.keepApart(d, left.Apart) // once the versions have the informant's types and weights, if it tells of those
+		if used.Version > s.Restoration.Source { // an earlier one is of another history, which the backup may have overruled
+			s.repeatRollbacks(d, rolledBack, left.Aims, sightings(used.Limits, types, left.Apart))
+		}
 	}
 	if used.Limits.Types.Profiles.IsZero() { // as in a keepsake, so another informant may yet tell more of this version
 		return
 	}
 	s.EditRestoration(d).Heard = heard.with(left.Eras)
-	types := used.Limits.Types.Apply(nil)
 	if s.Gathering || s.Rebuilding {
 		d.ListRunning(sightings(used.Limits, types, left.Apart))
 	}

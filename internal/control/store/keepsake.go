@@ -11,7 +11,7 @@ import (
 )
 
 // A keepsake is a version's number, hash and legacy, which the leader leaves with the registrars. They then witness it as a
-// dispatcher does. It lacks the types and the model versions, which grow with the models, but for their configurations' digests.
+// dispatcher does. It lacks the types, and of the model versions it has only the weights and the configurations' digests.
 type keepsake struct {
 	Used json.RawMessage `json:"used"`
 	Seal []byte          `json:"seal"` // so that a registrar can't make one up
@@ -26,7 +26,8 @@ func (s *State) seal(used []byte) []byte {
 // Keepsake returns the latest version's.
 func (s *State) Keepsake() []byte {
 	used := Encode(uplink.Used{
-		Version: s.Version.Number, Hash: s.Version.Hash, Cluster: s.Cluster, Epoch: s.Epoch, Limits: &uplink.Limits{Origins: Encode(s.legacy()), Configs: s.Settings.configs()},
+		Version: s.Version.Number, Hash: s.Version.Hash, Cluster: s.Cluster, Epoch: s.Epoch,
+		Limits: &uplink.Limits{Origins: Encode(s.legacy()), Running: s.Settings.weighted(), Configs: s.Settings.configs()},
 	})
 	return Encode(keepsake{used, s.seal(used)})
 }

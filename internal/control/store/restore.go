@@ -107,6 +107,7 @@ func Open(snapshot []byte) (*State, error) {
 func (s *State) Renumber(version, id uint64) error {
 	mended := NewDraft(&s.Config)
 	s.DoubtFirstVersion(mended)
+	mended.doubtUnweighted()
 	s.Settings, s.Membership = *mended.Settings(), *mended.Membership()
 	version = max(version, s.Version.Number+1)
 	ch := Change{

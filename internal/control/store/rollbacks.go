@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/sets"
 )
 
 // A model remembers which of its versions were taken back. The settings keep that for it while it isn't listed. An old file could
@@ -27,4 +28,44 @@ func (s *Settings) ReturnRollbacks(m *Model, first string) {
 		}
 	}
 	s.UnlistedRollbacks = others
+}
+
+// aimsOf returns the weights that the models of some versions aim for.
+func (s *Settings) aimsOf(ids []catalog.ModelID) map[string]map[string]int {
+	aims := map[string]map[string]int{}
+	for _, id := range ids {
+		if m := s.Model(id.Model); m != nil && !m.Open() && !m.Heaviest().Retired {
+			aims[id.Model] = m.Aims()
+		}
+	}
+	return aims
+}
+
+// repeatRollbacks has a restore aim for an informant's weights, in each model whose backup wants a version that was rolled back since.
+// A command that was given after the restore is the later word. seen has what the informant knows of its versions' machines.
+func (s *State) repeatRollbacks(d *Draft, ids []catalog.ModelID, aims map[string]map[string]int, seen []Sighting) {
+	for _, id := range ids {
+		m, to := d.Settings().Keeps(id.Model), aims[id.Model]
+		if m == nil || m.Aims()[id.Version] <= to[id.Version] || s.SetIn[ModelSetting+m.Name] > s.Restored {
+			continue
+		}
+		if to == nil { // an earlier release doesn't say
+			d.Note("the backup wants %v: roll it back again if it must not serve", id)
+			continue
+		}
+		for _, version := range sets.Sorted(to) {
+			x := Sighting{ModelID: catalog.ModelID{Model: id.Model, Version: version}}
+			if i := slices.IndexFunc(seen, func(y Sighting) bool { return y.ModelID == x.ModelID }); i >= 0 {
+				x = seen[i]
+			}
+			if v := m.Version(version); v != nil && d.Base.Dormant(m, v) {
+				d.GiveSlot(m, version)
+			}
+			d.ListRunning([]Sighting{x})
+		}
+		m = d.EditModel(m.Name)
+		m.Hold(max(1, d.Base.ModelRating(m)), d.Settings().TrafficOf(m).DemandQPS)
+		m.ReturnTo(to, id.Version, s.Restoration.Unheard || len(d.Base.VersionRating(m.Version(id.Version)).Healthy) == 0)
+		d.Note("%v stays rolled back, though the backup wants it", id)
+	}
 }

@@ -50,6 +50,8 @@ func (d *Draft) ListRunning(seen []Sighting) {
 			continue
 		case v == nil || (d.Settings().SharesMachines && v.MemoryGB == 0):
 			m, v = d.listSighted(m, x, types)
+		case x.Apart && m.IsApart(v) && v.Shadow == 0: // the cloud may have shown it first, and knows no profiles
+			d.takeProfiles(m, v.Version, d.Settings().Catalog.TypesOf(v.Tag), x.Types, types)
 		}
 		d.keepTypes(m, d.Settings().PoolTag(v.Tag), x.Types, types)
 	}
@@ -69,10 +71,12 @@ func (d *Draft) listSighted(m *Model, x Sighting, types map[string][]catalog.Typ
 	m = d.EditModel(m.Name)
 	s, like := d.Settings(), *m.Heaviest()
 	if m.Version(x.Version) == nil {
-		m.Versions = append(m.Versions, ModelVersion{Version: x.Version, Tag: m.Name + "/" + x.Version})
+		m.Versions = append(m.Versions, ModelVersion{Version: x.Version, Tag: m.Name + "/" + x.Version, WasShadow: !s.hasServed(m, x.Version)})
 	}
 	v := m.Version(x.Version)
-	if !x.Apart {
+	if v.WasShadow {
+		d.Note("%s isn't in the backup, and may have been a shadow, so it answers only the queries that name it unless you roll it out", m.ID(v))
+	} else {
 		d.Note("%s isn't in the backup, and serves until any machines of it have been replaced", m.ID(v))
 	}
 	if s.SharesMachines {
@@ -87,14 +91,21 @@ func (d *Draft) listSighted(m *Model, x Sighting, types map[string][]catalog.Typ
 	}
 	lasting := catalog.Retagged(new(s.PoolSettings(m, like.Tag)).Lasting().Types, v.Tag)
 	types[v.Tag], v.Profiled = lasting, like.Profiled
-	if own, differ := withOwnProfiles(lasting, catalog.Retagged(x.Types, v.Tag)); differ && s.canPlan(m, own) {
-		types[v.Tag], v.Profiled = own, true
-	}
+	d.takeProfiles(m, v.Version, lasting, x.Types, types)
 	d.GiveSlot(m, v.Version)
 	layout := LayoutOf(d.Membership(), m, v)
 	layout.Cells = LayoutOf(d.Membership(), m, &like).Cells // or all its machines would move to one dispatcher
 	d.SetLayout(m, v.Version, layout)
 	return m, v
+}
+
+// takeProfiles gives a version, which has the known types, the profiles of those that were seen, if they differ.
+func (d *Draft) takeProfiles(m *Model, version string, known, seen []catalog.Type, types map[string][]catalog.Type) {
+	tag := m.Version(version).Tag
+	if own, differ := withOwnProfiles(known, catalog.Retagged(seen, tag)); differ && d.Settings().canPlan(m, own) {
+		types[tag], d.EditModel(m.Name).Version(version).Profiled = own, true
+		d.Note("%s/%s keeps its own profiles", m.Name, version)
+	}
 }
 
 // withOwnProfiles returns some types with the profiles of their namesakes among others, and whether that changes any curve.
@@ -157,28 +168,6 @@ func (c *Config) apart() (ids []catalog.ModelID) {
 	return ids
 }
 
-// keepApart keeps an informant's shadows from callers, but for those to which the backup gives shoppers. It lists them at once, since
-// the cloud and the workers tell only that they run.
-func (s *State) keepApart(d *Draft, ids []catalog.ModelID) {
-	if s.Gathering || s.Rebuilding {
-		var seen []Sighting
-		for _, id := range ids {
-			seen = append(seen, Sighting{ModelID: id, Apart: true})
-		}
-		d.ListRunning(seen)
-	}
-	for _, id := range ids {
-		m := d.Settings().Keeps(id.Model)
-		if m == nil {
-			continue
-		}
-		if v := m.Version(id.Version); v != nil && v.Weight == 0 && m.Aims()[id.Version] == 0 && !m.IsApart(v) {
-			d.EditModel(m.Name).Version(id.Version).WasShadow = true
-			d.Note("%v was a shadow, and stands in for no other version", id)
-		}
-	}
-}
-
 // startFrom gives each model the weights that an informant knew, since those are what its machines were rented for.
 func (d *Draft) startFrom(running []uplink.Running) {
 	byModel := map[string]map[string]int{}
@@ -189,7 +178,10 @@ func (d *Draft) startFrom(running []uplink.Running) {
 		byModel[v.Model][v.Version] = v.Weight
 	}
 	for _, m := range d.Settings().Models {
-		d.StartFrom(&m, byModel[m.Name])
+		// A later informant may know that one of those versions has lost its shoppers, and is a shadow.
+		if !slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return v.WasShadow && byModel[m.Name][v.Version] > 0 }) {
+			d.StartFrom(&m, byModel[m.Name])
+		}
 	}
 }
 

@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/control/edits"
+)
+
+// takenBackSinceBackup returns a cluster that has gone from v2 to an earlier version, and a backup from while v2 had every shopper.
+func takenBackSinceBackup(t *testing.T, goBack func(*rig)) (r *rig, backup []byte) {
+	r = foundedFrom(t, modelsFile)
+	r.apply(modelsFile.with("v1", "v2"))
+	r.RunFor(30 * time.Second)
+	backup = r.leader().Snapshot()
+	goBack(r)
+	r.RunFor(30 * time.Second)
+	return r, backup
+}
+
+func rollBack(r *rig) { r.change(edits.Edit{Rollback: &edits.RollbackEdit{}}) }
+
+func (r *rig) expectOnly(version string) {
+	r.t.Helper()
+	m := r.model("search")
+	r.expect(maps.Equal(m.Aims(), map[string]int{version: config.WholeWeight}) && m.Heaviest().Version == version && !m.Rollout.Active() &&
+		r.leader().Config().ModelRating(m) > 0, "the model is %+v", m)
+}
+
+func TestARollbackOutlivesABackupThatWantsTheVersion(t *testing.T) {
+	for version, goBack := range map[string]func(*rig){
+		"v1": rollBack,
+		"v3": func(r *rig) { rollBack(r); r.RunFor(30 * time.Second); r.rollOut("search/v3") },
+	} {
+		t.Run(version, func(t *testing.T) {
+			withEach(t, informants, func(t *testing.T, who informant) {
+				r, backup := takenBackSinceBackup(t, goBack)
+				r.restoreWith(who, backup)
+				for range 300 {
+					r.RunFor(100 * time.Millisecond)
+					for _, d := range r.dispatchers {
+						for i := 0; d.snapshot != nil && i < len(d.snapshot.Models[0].Versions); i++ {
+							v := d.snapshot.Models[0].Versions[i]
+							r.expect(v.Version != "v2" || v.Weight == 0, "dispatchers are told %+v", v)
+						}
+					}
+				}
+				r.apply(modelsFile.with("v1", "v2")) // the backup's last file
+				r.RunFor(10 * time.Second)
+				r.expectOnly(version)
+				r.rollOut("search/v2")
+				r.RunFor(15 * time.Second)
+				r.expectOnly("v2")
+			})
+		})
+	}
+}
+
+func TestALateRegistrarRepeatsARollbackUnlessACommandHasComeSince(t *testing.T) {
+	t.Parallel()
+	for _, want := range []string{"v1", "v4"} {
+		r, backup := takenBackSinceBackup(t, rollBack)
+		keepsake := r.leader().state.Keepsake()
+		r.restoreWith(noInformant, backup)
+		r.RunFor(time.Minute)
+		r.expectOnly("v2")
+		if want == "v4" {
+			r.change(canaryOf("search/v4", 0, 0))
+		}
+		r.leader().leader.vetKeepsake("r0", keepsake)
+		r.RunFor(time.Minute)
+		r.expectOnly(want)
+	}
+}
+
+func TestARestoreKeepsItsBackupsOwnLatestRollback(t *testing.T) {
+	t.Parallel()
+	r, _ := takenBackSinceBackup(t, rollBack)
+	r.apply(modelsFile)
+	backup := r.leader().Snapshot()
+	r.rollOut("search/v3")
+	r.restoreWith(aDispatcher, backup)
+	r.RunFor(time.Minute)
+	r.refuses(modelsFile.with("v1", "v2"), edits.ErrConflict, "it has been rolled back")
+}
