@@ -24,13 +24,14 @@ func wantError(t *testing.T, err error, text string) {
 	}
 }
 
-// fetch is fetchOnce, but waits out an election that a stall has caused.
+// fetch is fetchOnce, but ends the test at an election that a stall has caused.
 func fetch(t *testing.T, caller *http.Client, url, authorization, body string) (code int, text string) {
 	t.Helper()
-	code = calm.Try(func() (int, bool) {
-		code, text = fetchOnce(t, caller, url, authorization, body)
-		return code, code >= http.StatusServiceUnavailable
-	})
+	request := calm.Begin()
+	code, text = fetchOnce(t, caller, url, authorization, body)
+	if code >= http.StatusServiceUnavailable && request.Excuses(t) {
+		calm.SkipRest(t)
+	}
 	return code, text
 }
 
@@ -51,17 +52,13 @@ func fetchOnce(t *testing.T, caller *http.Client, url, authorization, body strin
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }
 
-// fetchFromLeader asks again if a stall has ended the term meanwhile.
+// fetchFromLeader ends the test if a stall has ended the term meanwhile.
 func (c *cluster) fetchFromLeader(path, authorization, body string) (code int, text string) {
-	deposed := calm.Try(func() (bool, bool) {
-		leader := must(c.client().Status(c.t.Context())).Controller
-		c.awaitMachines(4)
-		code, text = fetch(c.t, http.DefaultClient, "http://"+c.admins[leader.Name[0]-'0']+path, authorization, body)
-		changed := must(c.client().Status(c.t.Context())).Controller != leader
-		return changed, changed
-	})
-	if deposed {
-		c.t.Logf("the leader changed during %s", path)
+	span, leader := calm.Begin(), must(c.client().Status(c.t.Context())).Controller
+	c.awaitMachines(4)
+	code, text = fetch(c.t, http.DefaultClient, "http://"+c.admins[leader.Name[0]-'0']+path, authorization, body)
+	if must(c.client().Status(c.t.Context())).Controller != leader && span.Excuses(c.t) {
+		calm.SkipRest(c.t)
 	}
 	return code, text
 }
