@@ -23,7 +23,8 @@ type Disk interface {
 	KeepIdentity(identity []byte)
 	// IsCopy reports whether that identity was copied from another disk, whose process may still have it.
 	IsCopy() bool
-	// FailedUntil returns the wall clock at which an earlier run last couldn't append, or 0. It tells a full disk from an old copy.
+	// FailedUntil returns the wall clock at which an earlier run last lost a block, or stopped with one unwritten, or else 0. It also tells a
+	// full or slow disk from an old copy.
 	FailedUntil() time.Duration
 	// Append adds a block, which outlasts the process from then on unless the disk is slow.
 	Append(block []byte)
@@ -74,6 +75,7 @@ type archive struct {
 	from, until time.Duration
 	hasAll      bool // as block.hasAll, with no gap since
 	isLacking   bool // a block is missing, from the last Keep before until
+	isCutShort  bool // the last run went on after its last block
 	overtaken   bool // this address has had keys that went to no run on this disk
 
 	// These are for gap.go.
@@ -109,6 +111,7 @@ func (s *Server) isLoading() bool {
 func (a *archive) follow(k *block, written time.Duration) {
 	if a.last == 0 {
 		a.last, a.from, a.until, a.hasAll = k.stamp, written-k.reaches, written, k.hasAll
+		a.isCutShort = a.server.opts.Disk.FailedUntil() > k.stamp
 	} else if k.stamp != a.loading.expected {
 		a.noteGap(max(a.loading.expected, k.stamp))
 	}
@@ -154,8 +157,8 @@ func (a *archive) write() {
 	t.changes = t.changes[:0]
 }
 
-// credible reports whether nothing that the registrar has heard shows its disk to be old.
-func (a *archive) credible() bool { return !a.overtaken && !a.isOld() }
+// credible reports whether nothing that the registrar has heard shows its disk to be old, or to lack its last blocks.
+func (a *archive) credible() bool { return !a.overtaken && !a.isCutShort && !a.isOld() }
 
 // isOld reports whether the disk's writer was heard well after its last block.
 func (a *archive) isOld() bool { return a.server.lastRunHeard-oldAfter > a.until }

@@ -8,7 +8,7 @@ import (
 
 // A registrar that loses power loses the grants of about its last second, which weren't yet synced. If most registrars do, an ID may be in
 // no folder while its answer waits in a paused outlet. Nobody can say which ID that is. But the folder does say which outlets there were.
-// The same goes for a folder that is damaged, that was full lately before its registrar stopped, or that ends before its registrar was last heard,
+// The same goes for a folder that is damaged, that was full or behind lately before its registrar stopped, or that ends before its registrar was last heard,
 // as a stalled disk does.
 //
 // So after a loss of power, each of those outlets is in doubt, and the registrar's votes don't count while any is. The doubt about one

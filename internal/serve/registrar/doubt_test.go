@@ -117,6 +117,16 @@ func TestAnIDIsNotWonAgainThoughTheBlocksLackItsGateway(t *testing.T) {
 				}
 			})
 		},
+		"they lose power as the registrars stop in good order, just after it has come": func(c *cluster) {
+			c.leadAll()
+			loseBlocks(c, 1, func(c *cluster) {
+				arrive(c)
+				for i, r := range c.registrars {
+					r.Kill()
+					c.servers[i].Ended()
+				}
+			})
+		},
 		"they stall": func(c *cluster) {
 			gateway := c.joinIn("gateway", firstBoot)
 			loseBlocks(c, 0, func(c *cluster) {
@@ -259,4 +269,27 @@ func TestAnOrderlyRebootLeavesNoDoubt(t *testing.T) {
 	}
 	c.RunFor(2 * LookBack)
 	c.answer(0, 7)
+}
+
+func TestAFolderThatLacksItsLastBlocksIsNotDeepThoughNobodyHeardThem(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		c := newDiskCluster(t, 1, 3, 1)
+		c.RunFor(10 * time.Second)
+		for _, d := range c.disks {
+			d.isFull = isFull
+		}
+		c.RunFor(time.Second)
+		c.nodes[0].Kill()
+		for i, r := range c.registrars {
+			r.Kill()
+			c.disks[i].isFull = false
+		}
+		c.joinAs("late")
+		c.restartAll()
+		for _, s := range c.servers {
+			if reaches := s.hasKeysFor(); (reaches == Keep) == isFull {
+				t.Errorf("full: %v; a registrar takes its keys to be complete for %v", isFull, reaches)
+			}
+		}
+	}
 }

@@ -38,8 +38,8 @@ func (a *archive) restoreList() {
 	for b := range slices.Chunk(list[listHeader:], listedBytes) {
 		o, listed := a.storedOutlet(le.Uint64(b)), readOutletState(b[8:])
 		if !o.ended {
-			// The list may be synced before the last blocks, so its orderly stop doesn't end a doubt that those leave.
-			listed.inDoubt = listed.inDoubt || o.inDoubt || (isNewBoot && !wasStopped)
+			// The list may be synced before the last blocks, so its orderly stop counts only if those show it too.
+			listed.inDoubt = listed.inDoubt || o.inDoubt || (isNewBoot && (!wasStopped || !o.hasState || o.absent))
 			o.outletState, o.hasState = listed, true
 		}
 	}

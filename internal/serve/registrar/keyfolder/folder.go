@@ -1,7 +1,7 @@
 // Package keyfolder is a registrar's disk. It never holds up its caller for long, and drops what the disk can't take.
 //
 // Each owner has a folder for each cluster that it has served, such as registrar@17.ids. That has numbered files of blocks, each of
-// which is only ever appended to, by the run that made it. It also has the files "identity" and "outlets", which belong to the one
+// which is only ever appended to, by the run that made it. It also has the files "identity", "outlets" and "failed", which belong to the one
 // process that has locked the folder. Beside those folders an owner has a keepsake for each cluster, which is replaced whole.
 package keyfolder
 
@@ -35,8 +35,6 @@ const (
 	maxJobs, maxQueued = 1 << 15, 16 << 20
 
 	shelfSuffix, identityFile = ".ids", "identity"
-	// failedFile is made with the identity and overwritten in place, which needs no free space.
-	failedFile = "failed"
 	// birthFile has the birth of the identity's file, which no copy of that shares.
 	birthFile = "birth"
 )
@@ -57,9 +55,11 @@ type Folder struct {
 	jobs   chan func()
 	chores chan func() error
 	closed chan struct{}
-	queued atomic.Int64 // bytes
-	isSlow atomic.Bool  // the last write wasn't prompt
 	warnAt atomic.Int64 // in seconds since 1970
+
+	// A third goroutine is told by marks that the mark of markDue has changed.
+	marks   chan struct{}
+	markDue atomic.Pointer[shelf]
 }
 
 // Open reads the identities that an owner has in a folder. Blocks are kept for at least keep. If dir is empty it uses the default folder, and if
@@ -84,6 +84,7 @@ func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, err
 		dir: dir, owner: owner, keep: keep, log: log, patience: promptWithin,
 		shelves: map[string]*shelf{}, keepsakes: map[string]*keepsake{},
 		jobs: make(chan func(), maxJobs), chores: make(chan func() error, maxJobs), closed: make(chan struct{}),
+		marks: make(chan struct{}, 1),
 	}
 	for _, name := range namesIn(dir, shelfSuffix) {
 		if strings.HasPrefix(name, f.owner+"@") {
@@ -91,6 +92,7 @@ func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, err
 		}
 	}
 	f.recallKeepsakes()
+	go f.keepMarks()
 	go func() {
 		for job := range f.jobs {
 			job()
@@ -166,6 +168,7 @@ func (f *Folder) Use(cluster uint64) (identity []byte, list func() []registrar.F
 	isQueued := f.do(func() {
 		if left != nil {
 			left.endFile()
+			f.warn(left.writeMark())
 		}
 		f.warn(s.take())
 		var files []registrar.File
@@ -216,32 +219,6 @@ func (f *Folder) IsCopy() bool { return f.shelf.isCopy }
 // FailedUntil implements registrar.Disk.
 func (f *Folder) FailedUntil() time.Duration { return f.shelf.failedUntil }
 
-// Append implements registrar.Disk.
-func (f *Folder) Append(block []byte) {
-	f.saveKeepsake(syncEvery)
-	s, size, done := f.shelf, int64(len(block)), make(chan struct{})
-	block = slices.Clone(block)
-	ahead := f.queued.Add(size) - size
-	isPrompt := ahead == 0 && !f.isSlow.Load()
-	write := func() {
-		began := time.Now()
-		f.warn(s.append(block))
-		f.isSlow.Store(time.Since(began) > f.patience)
-		f.queued.Add(-size)
-		close(done)
-	}
-	if ahead > maxQueued || !f.do(write) {
-		f.queued.Add(-size)
-		return
-	}
-	if isPrompt {
-		select {
-		case <-done:
-		case <-time.After(f.patience):
-		}
-	}
-}
-
 // do queues a job, and reports whether it could.
 func (f *Folder) do(job func()) bool {
 	if f.dir == "" {
@@ -265,7 +242,7 @@ func (f *Folder) later(chore func() error) bool {
 	}
 }
 
-// Close syncs what has been appended, unless the disk is too slow.
+// Close syncs what has been appended, unless the disk is too slow. The mark then stays set.
 func (f *Folder) Close() {
 	close(f.jobs)
 	select {

@@ -90,13 +90,13 @@ func TestOnlyOneProcessHasAnIdentity(t *testing.T) {
 func TestAStuckDiskCostsNoTimeAndBoundedMemory(t *testing.T) {
 	f, stuck := open(t, t.TempDir(), "a"), make(chan struct{})
 	expect(t, f, 1, "")
-	f.isSlow.Store(true)
+	f.shelf.backlog.isSlow = true
 	f.do(func() { <-stuck })
 	block := make([]byte, 1<<20)
 	for range 100 {
 		f.Append(block)
 	}
-	if queued := f.queued.Load(); queued > maxQueued+1<<20 {
+	if queued := len(f.shelf.backlog.waiting); queued > maxQueued+1<<20 {
 		t.Errorf("%d bytes wait", queued)
 	}
 	close(stuck)

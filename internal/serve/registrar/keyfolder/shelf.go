@@ -2,7 +2,6 @@ package keyfolder
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -36,6 +35,8 @@ type shelf struct {
 	recalled    []byte // the identity
 	isCopy      bool
 	failedUntil time.Duration
+	backlog     backlog
+	mark        mark
 	outlets     outletList
 
 	lock     *os.File // nil unless it has been taken
@@ -70,9 +71,9 @@ func (f *Folder) recall(name string) *shelf {
 		s.identity, s.isSaved = s.recalled, true
 		born, _ := os.ReadFile(filepath.Join(s.path, birthFile))
 		s.isCopy = s.recalled != nil && string(born) != birth(filepath.Join(s.path, identityFile))
-		if b, _ := os.ReadFile(filepath.Join(s.path, failedFile)); len(b) == 8 {
-			s.failedUntil = time.Duration(binary.LittleEndian.Uint64(b))
-		}
+		s.backlog.lost = readMark(s.path)
+		s.failedUntil = time.Duration(s.backlog.lost)
+		s.mark.wanted.Store(s.backlog.lost)
 		s.outlets.latest = readOutlets(s.path)
 		_ = held.Close()
 	}
@@ -132,6 +133,9 @@ func (s *shelf) take() (err error) {
 		s.isShared = true
 		s.folder.log.Warn("another registrar has this one's folder, so this one will lose its identity as it stops: give it --dir", "path", s.path)
 	}
+	if s.lock != nil {
+		s.folder.warn(s.ownMark())
+	}
 	s.files = nil
 	for _, name := range namesIn(s.path, fileSuffix) {
 		path := filepath.Join(s.path, name)
@@ -151,6 +155,7 @@ func (s *shelf) take() (err error) {
 func (s *shelf) release() {
 	s.endFile()
 	if s.lock != nil {
+		s.disownMark()
 		_ = s.lock.Close()
 		s.lock = nil
 	}
@@ -173,7 +178,7 @@ func (s *shelf) saveIdentity() error {
 	}
 	s.isSaved = true
 	s.sync(path, born, s.path, s.folder.dir)
-	return s.noteFailure(0)
+	return nil
 }
 
 // overwrite is like os.WriteFile, but the file is never empty meanwhile, as a loss of power could leave it.
@@ -189,41 +194,31 @@ func overwrite(path string, data []byte) error {
 	return errors.Join(err, f.Close())
 }
 
-func (s *shelf) noteFailure(wallClock int64) error {
-	if s.lock == nil {
-		return nil
-	}
-	f, err := os.OpenFile(filepath.Join(s.path, failedFile), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer s.sync(f.Name())
-	return errors.Join(binary.Write(f, binary.LittleEndian, wallClock), f.Close())
-}
-
-func (s *shelf) append(block []byte) (err error) {
+func (s *shelf) append(blocks []byte) (err error) {
 	now := time.Now()
 	if s.size >= fileBytes || now.Sub(s.opened) >= fileAge {
 		s.endFile()
 	}
 	if now.Sub(s.failedAt) < syncEvery {
+		s.noteLoss()
 		return nil
 	}
 	if s.open == nil {
 		err = s.beginFile(now)
 	}
 	if err == nil {
-		_, err = s.open.Write(block)
+		_, err = s.open.Write(blocks)
 	}
 	if err != nil {
 		s.endFile()
 		s.failedAt = now
-		return errors.Join(err, s.noteFailure(now.UnixNano()))
+		s.noteLoss()
+		return errors.Join(err, s.syncMark())
 	}
-	s.size, s.files[len(s.files)-1].written = s.size+len(block), now
+	s.size, s.files[len(s.files)-1].written = s.size+len(blocks), now
 	if now.Sub(s.synced) >= syncEvery {
 		s.synced = now
-		s.sync(s.open.Name())
+		s.syncBlocks(s.open.Name())
 	}
 	return nil
 }
@@ -262,7 +257,7 @@ func (s *shelf) beginFile(now time.Time) (err error) {
 
 func (s *shelf) endFile() {
 	if s.open != nil {
-		s.sync(s.open.Name())
+		s.syncBlocks(s.open.Name())
 		s.folder.warn(s.open.Close())
 		s.open = nil
 	}
@@ -283,7 +278,7 @@ func (f *Folder) tidy(ending string) (failure error) {
 			continue
 		}
 		if held, err := lock(path, unix.LOCK_EX); err == nil {
-			for _, own := range append(namesIn(path, fileSuffix), identityFile, failedFile, birthFile, outletsFile) {
+			for _, own := range append(namesIn(path, fileSuffix), identityFile, markFile, birthFile, outletsFile) {
 				_ = os.Remove(filepath.Join(path, own)) // if any is left, the next step fails
 			}
 			failure = cmp.Or(failure, os.Remove(path), held.Close())
