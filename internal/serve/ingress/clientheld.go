@@ -1,8 +1,10 @@
 package ingress
 
 import (
+	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
+	"larkspur/internal/serve/share"
 )
 
 // A Go client or a proxy can hold an ID itself. It does so to end a query whose dispatcher has gone silent, and a proxy also
@@ -29,6 +31,47 @@ func (c *Conn) reserveForClient(body []byte) error {
 		return nil
 	}
 	request := c.request(m.Key, m.Digest, m.Attempt, m.Sent, c.clock.local(m.By)-c.Hop())
-	c.stage.reserver.ReserveForClient(request, m.Renews, tell)
+	asks, sender := &c.stage.asks, request.Sender
+	if !asks.take(sender, c.share()) {
+		tell(registrar.Unknown)
+		return nil
+	}
+	c.stage.reserver.ReserveForClient(request, m.Renews, func(v registrar.Verdict) {
+		asks.giveBack(sender)
+		tell(v)
+	})
 	return nil
+}
+
+// share returns the sender's part of maxAsks.
+func (c *Conn) share() float64 {
+	if tenant, _ := c.cell.Tenant(); tenant != nil && len(c.stage.snapshot.Tenants) > 0 {
+		return c.stage.snapshot.Tenants.Share(tenant)
+	}
+	return connShare
+}
+
+// No more than maxAsks of clients' own reservations wait for their verdicts, in about 60 MB. Without tenants, a connection is sure of connShare.
+const maxAsks, connShare = 200_000, 1.0 / 256
+
+// asks counts those that wait.
+type asks struct {
+	all      int64
+	bySender map[uint32]int64
+}
+
+func (a *asks) take(sender uint32, part float64) bool {
+	if !share.Fits(a.bySender[sender], a.all, memory.Bound[int64](maxAsks), part) {
+		return false
+	}
+	a.all++
+	a.bySender[sender]++
+	return true
+}
+
+func (a *asks) giveBack(sender uint32) {
+	a.all--
+	if a.bySender[sender]--; a.bySender[sender] == 0 {
+		delete(a.bySender, sender)
+	}
 }

@@ -27,12 +27,13 @@ type Stage struct {
 	reserving []*Query
 	unused    []uint64
 
+	asks   asks
 	outbox outbox
 }
 
 // New returns a stage that admits no query until it is given a configuration.
 func New(env node.Env) *Stage {
-	return &Stage{env: env, outbox: outbox{next: node.Never, timer: env.NewTimer(func() {})}}
+	return &Stage{env: env, asks: asks{bySender: map[uint32]int64{}}, outbox: outbox{next: node.Never, timer: env.NewTimer(func() {})}}
 }
 
 // Use takes each version of the cluster's configuration. With the first, the stage connects to the registrars.

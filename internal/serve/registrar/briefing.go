@@ -62,6 +62,7 @@ func (n *session) hearWord() bool {
 	if role == node.Dispatcher {
 		s.briefing.hearDispatcher(h.Dispatcher, h.Membership)
 		s.quota.divide(h.Shares)
+		s.asks.divide(h.Shares)
 	}
 	return true
 }
@@ -79,7 +80,7 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 	}
 	if isOthers {
 		s.env.Log().Warn("this registrar now serves another cluster, since its own is silent")
-		b.briefed, b.heard, b.keepsake, s.quota.version = false, map[string]uint64{}, nil, 0
+		b.briefed, b.heard, b.keepsake, s.quota.version, s.asks.version = false, map[string]uint64{}, nil, 0, 0
 	}
 	if isFirst || isOthers {
 		addr = s.enter(lineup, addr)

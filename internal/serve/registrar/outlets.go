@@ -66,6 +66,10 @@ type outlet struct {
 	noteAt  time.Duration // when its state should next be given to the disk
 	// inherited has the keys of its trail while the registrar copies others. See unknownOf.
 	inherited map[Key]bool
+	// repeated has the stretch of each key that has been granted again while it lags. See renewals.go.
+	repeated map[Key]*stretch
+	// refused is when a renewal was last refused. The answer may wait on, so no earlier proof settles anything.
+	refused time.Duration
 }
 
 // outletState is the part of an outlet that goes to the disk and into copies.
@@ -103,14 +107,14 @@ type outlets struct {
 	anchoring
 	// These are as of the last review.
 	silent, inDoubt int
-	overdrawn       map[uint32]bool // the tenants whose proxies get no new keys
+	overdrawn       map[uint32]bool // the tenants whose proxies get no new keys; nil unless the room is crowded
 }
 
 // get returns the outlet with that ID, which may be new.
 func (ol *outlets) get(id uint64) *outlet {
 	o := ol.byID[id]
 	if o == nil {
-		o = &outlet{id: id, heard: ol.server.started, settled: longAgo}
+		o = &outlet{id: id, heard: ol.server.started, settled: longAgo, refused: longAgo}
 		ol.byID[id], ol.all = o, append(ol.all, o)
 		ol.listChanged = true
 	}
@@ -123,7 +127,9 @@ func (ol *outlets) hear(o *outlet, slot lifetime.Slot, isProxy bool, settled, no
 		o.absent, o.slot, o.isProxy, o.noteAt = false, slot, isProxy, now
 	}
 	o.heard = now
-	ol.settle(o, settled)
+	if settled >= o.refused {
+		ol.settle(o, settled)
+	}
 	ol.noteIfDue(o, now)
 }
 
@@ -155,7 +161,9 @@ func (ol *outlets) settle(o *outlet, until time.Duration) {
 	}
 	had := len(o.trail)
 	o.trail = slices.DeleteFunc(o.trail, func(st *stretch) bool {
-		st.isSettled = st.last <= until
+		if st.isSettled = st.last <= until; st.isSettled {
+			o.dropRepeats(st)
+		}
 		switch {
 		case !st.isSettled:
 		case st.anchored != 0:
@@ -209,7 +217,7 @@ func (ol *outlets) review(now time.Duration) {
 			o.inherited = nil
 		}
 		if len(o.trail) == 0 {
-			o.spare = nil
+			o.spare, o.repeated = nil, nil
 		}
 		ol.anchorOld(o, now)
 		if !o.absent && len(o.trail) == 0 && !o.inDoubt && now-o.heard > absentAfter {
@@ -281,7 +289,7 @@ type Kept struct {
 
 func (ol *outlets) kept() Kept {
 	s, t := ol.server, ol.server.keys
-	k := Kept{IDs: t.anchors, Part: float64(t.anchors) / float64(t.capacity()), Silent: ol.silent, Crowded: t.isCrowded()}
+	k := Kept{IDs: t.anchors, Part: float64(t.anchors) / float64(t.capacity()), Silent: ol.silent, Crowded: t.isCrowded() || ol.overdrawn != nil}
 	if s.env.Now()-s.started > 2*LookBack { // by when those that run have been heard
 		k.Awaited = ol.inDoubt
 	}
@@ -290,12 +298,20 @@ func (ol *outlets) kept() Kept {
 
 // reviewShares finds the tenants whose silent proxies take too much. Any client can say that it is a proxy, and vanish. Its keys are kept
 // all the same, so that tenant's proxies are refused new ones before it can fill the table for the others. A tenant is overdrawn if
-// the table is crowded, and its proxies have more than its share of the room for anchors.
+// the table or the trails are crowded, and its proxies have more than its share of the room for anchors.
 func (ol *outlets) reviewShares(now time.Duration) {
 	const keysPerOutlet = 16 // the memory of an outlet, in keys
-	s := ol.server
+	const copiesPerKey = 8   // a key may be in several trails, and in one for each renewal until its outlet lags
+	s, inTrails := ol.server, 0
 	ol.overdrawn = nil
-	if !s.keys.isCrowded() {
+	for _, o := range ol.all {
+		for _, st := range o.trail {
+			if o.isProxy && st.anchored != 0 {
+				inTrails += len(st.keys)
+			}
+		}
+	}
+	if !s.keys.isCrowded() && inTrails <= copiesPerKey*s.keys.capacity()/anchorDivisor {
 		return
 	}
 	s.warn(now, "the IDs of silent gateways and proxies take over a 32nd of this registrar's memory until 'larkspur members release-ids'")

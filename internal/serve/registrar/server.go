@@ -63,7 +63,8 @@ type Server struct {
 	// started is when it had its address. Its uptime and its ticks count from then.
 	started   time.Duration
 	keys      *table
-	quota     *quota
+	quota     *quota // of new keys
+	asks      *quota // of clients' own reservations and renewals
 	peers     peers
 	card      *card
 	retired   bool // it has been replaced, as of retiredAt
@@ -110,6 +111,7 @@ func New(env node.Env, o Options) (*Server, error) {
 	s.keys = newTable(maxKeys, env.Rand())
 	s.keys.births.suspect(s.started)
 	s.quota = newQuota(roomWhile(maxKeys, cmp.Or(o.LoadLasts, Keep)), maxKeys)
+	s.asks = newQuota(s.quota.rate, maxKeys)
 	s.recovery = recovery{server: s, env: env, started: s.started, horizon: s.started}
 	s.briefing, s.run = briefing{briefed: o.Fresh, heard: map[string]uint64{}}, env.Rand().Uint64()
 	s.peers, s.card = peers{server: s}, &card{Run: s.run}
@@ -213,6 +215,7 @@ func (s *Server) advance() time.Duration {
 	s.keys.births.guess = latestTaken(s.env.WallClock(), now-s.keys.births.unknown.until)
 	if now-s.refilled >= refillEvery {
 		s.quota.refill(now - s.refilled)
+		s.asks.refill(now - s.refilled)
 		s.refilled = now
 	}
 	return now

@@ -154,18 +154,22 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 	latest := birthAt(s.env.WallClock() + maxLead)
 	s.keys.each(reservations, reservationBytes, func(i int, key Key, rest []byte) {
 		span.advance()
-		v, rival, sender := passed, holder(0), le.Uint32(rest)
+		v, rival, sender, h := passed, holder(0), le.Uint32(rest), holder(le.Uint32(rest[numberBytes:]))
 		switch born := birth(le.Uint32(rest[2*numberBytes:])); {
 		case waited > Patience:
 			// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
 		case born > latest:
 			v = untimely
 		default:
-			v, rival = s.vote(key, holder(le.Uint32(rest[numberBytes:])), born, sender, span.outlet, now)
+			v, rival = s.vote(key, h, born, sender, span.outlet, now)
 		}
-		if v != granted {
+		switch {
+		case v != granted:
 			refusals = le.AppendUint32(append(le.AppendUint32(refusals, uint32(i)), byte(v)), uint32(rival))
-		} else if span.outlet != nil {
+		case span.outlet == nil:
+		case h&(renewed|byClient) != 0:
+			s.outlets.addAgain(span.outlet, key, sender, now)
+		default:
 			s.outlets.add(span.outlet, key, sender, now)
 		}
 	})
@@ -188,6 +192,10 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 // vote grants one key, or else returns the attempt that has it. A renewal's key was admitted when it was won, though
 // a client's word for that isn't taken.
 func (s *Server) vote(key Key, h holder, born birth, sender uint32, to *outlet, now time.Duration) (v vote, rival holder) {
+	if h&byClient != 0 && !s.admitsClients(h, sender, to, now) {
+		s.warn(now, "some clients renew more IDs than this registrar has memory for")
+		return full, 0
+	}
 	v, rival = s.keys.grant(key, h, born, func() bool {
 		return h&(renewed|byClient) == renewed || (s.outlets.admits(to, sender) && s.quota.take(sender))
 	})

@@ -93,6 +93,7 @@ type storedOutlet struct {
 	hasState bool
 	settled  time.Duration // on the wall clock
 	keys     []Key
+	distinct int // as of the last compact
 }
 
 func (a *archive) storedOutlet(id uint64) *storedOutlet {
@@ -116,7 +117,7 @@ func (a *archive) restoreMark(mark Key, kind holder, before []byte, stamp time.D
 	case kind == markGrants && !o.ended && stamp > o.settled:
 		for b := range slices.Chunk(last(int(mark.Rest)), changeBytes) {
 			if le.Uint16(b[keyBytes+numberBytes:]) != markLabel {
-				o.keys = append(o.keys, readKey(b))
+				o.add(readKey(b))
 			}
 		}
 	case kind == markState && !o.hasState && len(before) >= stateMarks*changeBytes:
@@ -139,8 +140,8 @@ func (a *archive) resumeTrails() {
 		stored := a.outlets[id]
 		o := s.outlets.merge(id, stored.outletState)
 		if o.settled < s.started {
-			slices.SortFunc(stored.keys, func(x, y Key) int { return cmp.Or(cmp.Compare(x.Hash, y.Hash), cmp.Compare(x.Rest, y.Rest)) })
-			s.outlets.inherit(o, slices.Clone(slices.Compact(stored.keys)), s.started)
+			stored.compact()
+			s.outlets.inherit(o, slices.Clone(stored.keys), s.started)
 		}
 		if stored.hasState && !stored.absent {
 			a.trusted = append(a.trusted, o)
