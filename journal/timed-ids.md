@@ -8,7 +8,7 @@ A copy of a plain ID that outlasts the registrars' memory is [byte for byte a ne
 ## The choice
 
 An ID of the form `larkspur-at:` and a UUIDv7 or ULID carries its birth. [The design](smaller-registrars-design.md#timed-ids) rejects the simple way, a table
-for each second with no copy or log. A timed key obeys every rule of a plain one, is dropped after 65 s, and a *floor* refuses whatever was born no later than a key that is gone.
+for each second with no copy or log. A timed key obeys every rule of a plain one, is dropped after 65 s under load, and a *floor* refuses whatever was born no later than a key that is gone.
 `internal/serve/registrar/floor.go` has it.
 
 | the design | built | why |
@@ -30,6 +30,7 @@ The folder then had 85 s of IDs. After 30 minutes it has 10 GB to read through, 
 The aim was no second response but after an untrue `forget`. One more case can't be shut by any design. A majority loses the ID, everyone who had heard from it since is
 gone or out of reach, and the clocks of that majority and of a dispatcher are set back to the ID's birth. Every node then sees just what it saw the first time.
 One witness is enough to prevent it: `TestOneWitnessKeepsATimedIDFromWinningAgain`. `TestKnownIssueATimedIDOutlastsALossOfEveryTraceWithTheClocksSetBack` has none.
+A plain ID is answered again there with no wrong clock, and [a timed one is never the weaker](bugs/timed-id-weaker-than-plain.md).
 The controllers could be one, by saving ahead the latest birth that may be granted. IDs would then stop soon after the last leader, and after a loss until that birth. That trades a common fault for a very rare one.
 
 The price of "for ever" is that a birth far in the future is never forgotten either. It takes a caller, a dispatcher and a registrar whose clocks are all ahead, and

@@ -1,9 +1,12 @@
 package registrar
 
 import (
+	"encoding/json"
 	"hash/crc32"
 	"testing"
 	"time"
+
+	"larkspur/lab/long"
 )
 
 // agesForTheLastRelease reads undamaged files as release 0.6.0 does, and returns how much older than its block each key is that it keeps.
@@ -56,5 +59,53 @@ func TestNoPlainKeyIsTakenForATimedOne(t *testing.T) {
 				t.Errorf("one of age %d has the label %#x", age, l)
 			}
 		}
+	}
+}
+
+// identityForEarlierReleases returns the one that they find in a folder, or 0.
+func identityForEarlierReleases(d *fakeDisk) uint64 {
+	var r struct{ ID uint64 }
+	must(0, json.Unmarshal(d.identity, &r))
+	return r.ID
+}
+
+func TestAnEarlierReleaseFindsEveryIDInAReplacedFolderOrTakesItForALostOne(t *testing.T) {
+	long.Unraced(t)
+	for _, isBusy := range []bool{false, true} {
+		c := newClusterToday(t, 1, 3, 1)
+		ids := []Request{{Key: Key{Hash: 7}}, c.timed(8)}
+		c.expectFor(0, ids[0], Won)
+		c.expectFor(0, ids[1], Won)
+		expect := func(when string, sealed bool, keys int) {
+			t.Helper()
+			for i, d := range c.disks {
+				id, found := identityForEarlierReleases(d), agesForTheLastRelease(t, d.files)
+				if (id == 0) != sealed || len(found) != keys {
+					t.Fatalf("busy: %v; %s, folder %d has the identity %d and the keys %v", isBusy, when, i, id, found)
+				}
+			}
+		}
+		for range 2 {
+			c.RunFor(exactFor + time.Minute)
+			if isBusy {
+				c.busy()
+			}
+			c.restartAll()
+		}
+		if isBusy {
+			c.busy()
+		}
+		expect("after restarts", false, 2)
+		for i := range c.disks {
+			c.disks[i] = new(fakeDisk)
+		}
+		c.roll()
+		left := 2 * int(flag(!isBusy))
+		expect("after replacements", isBusy, left)
+		c.restartAll()
+		c.expect(0, 9, Won, ms) // this release has kept its identities
+		expect("after one more restart", isBusy, left+1)
+		c.RunFor(Keep)
+		expect("once the IDs have expired", false, left+1)
 	}
 }

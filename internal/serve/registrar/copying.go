@@ -256,6 +256,9 @@ func (s *source) Frame(c node.Conn, kind byte, b []byte) {
 	}
 	isFirst, wasPastRecent, asked := s.next == 0, s.next != 0 && s.pastRecent, s.asked
 	s.pieceHeader, s.asked, s.down = readPieceHeader(b), node.Never, false
+	if s.copying && s.thin && s.gap == noGap {
+		r.server.hearThinCopy()
+	}
 	if isFirst {
 		s.horizon, s.partial = now-min(s.remembers, Keep), s.remembers < Recent
 		if !s.gap.isWithin(&s.pieceHeader) {

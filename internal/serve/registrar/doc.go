@@ -11,7 +11,7 @@
 //     link.record. A registrar that has restarted gets its memory back from the others. See recovery, and
 //     Reserver.counting.
 //
-// Under load an old key is kept only as a fingerprint (sweep.go), and a timed one not at all, since a floor refuses it (floor.go).
+// Under load an old key is kept only as a fingerprint (sweep.go), and an old timed one not at all, since a floor refuses it (floor.go).
 //
 // Without the third rule, an attempt could win at registrars A and B, B could restart empty, and a retry could then win
 // at B and C. Two majorities share a memory only if an address stands for one process, in one cluster. See peers.go and

@@ -2,8 +2,8 @@ package registrar
 
 import "time"
 
-// A timed ID carries its birth, so every copy of it has the same. Its key obeys every rule of a plain one, but is dropped exactFor after its
-// last grant. In its place a registrar has a floor, and grants no new key that was born at or before that.
+// A timed ID carries its birth, so every copy of it has the same. Its key obeys every rule of a plain one, but under load it is dropped exactFor
+// after its last grant. In its place a registrar has a floor, and grants no new key that was born at or before that.
 //
 // The invariant is that each timed key which has won, and which this address has granted or taken over, is in the table, or was born no later
 // than the floor. No key keeps its own birth: it is enough to know the latest among those of each tick. See journal/timed-ids.md.
@@ -128,10 +128,11 @@ func (h *highs) hear(high birth, run uint64) {
 	}
 }
 
-// lowerFloor replaces the guess at what earlier runs granted, once the copies have brought all of that. So IDs from before a restart can win
-// again.
+// lowerFloor replaces the guess at what earlier runs granted, once the copies have brought all of that. So IDs from before a restart or a move
+// can win again.
 func (c *copying) lowerFloor() {
-	if r := c.recovery; c == r.restart && r.handover == nil && c.isBeyondDoubt() {
+	r := c.recovery
+	if bringsAll := (c == r.restart && r.handover == nil) || (c.isHandover() && c.isNewcomers()); bringsAll && c.isBeyondDoubt() {
 		b := &r.server.keys.births
 		b.unknown, b.isProved = noUnknown, true
 		for _, s := range c.sources {

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -290,4 +291,82 @@ func TestARegistrarWarnsOfAFloorThatIsAheadOfItsClock(t *testing.T) {
 			t.Errorf("with its clock %v ahead, it warns: %v", ahead, warns)
 		}
 	}
+}
+
+// The registrars lose its birth, as they do if only a renewal brings the key back after a loss of power. Then the clocks are set back.
+func TestATimedIDIsKeptForASilentGatewayAsAPlainOneIs(t *testing.T) {
+	long.Unraced(t)
+	c := newClusterToday(t, 1, 3, 2)
+	r := c.timed(7)
+	r.Stock = true
+	a := c.request(0, r, 0, 100*ms)
+	a.keeps = true
+	c.RunFor(150 * ms)
+	a.hold.Answered()
+	for _, s := range c.servers {
+		s.keys.births = births{unknown: noUnknown}
+	}
+	c.RunFor(Window)
+	c.nodes[0].Pause()
+	c.outwait()
+	c.setAllClocks(time.Duration(r.Born)*time.Second - today - c.Now())
+	c.expectFor(1, r, Duplicate)
+}
+
+// Each run plays one schedule for two IDs that are sent together: one timed, and one plain. Whatever loses the one may lose the other.
+func TestATimedIDWinsAgainOnlyWhereAPlainOneDoes(t *testing.T) {
+	long.Test(t)
+	long.Unraced(t)
+	t.Parallel()
+	spans := rapid.SampledFrom([]time.Duration{0, time.Second, 8 * time.Second, exactFor + 5*time.Second})
+	rapid.Check(t, func(t *rapid.T) {
+		c := newClusterToday(t, rapid.Uint64().Draw(t, "seed"), 3, 1)
+		c.RunFor(time.Second)
+		synced := []*fakeDisk{c.disks[0].copy(), c.disks[1].copy(), c.disks[2].copy()}
+		timed, plain := c.timed(7), Request{Key: Key{Hash: 8}}
+		timed.Stock = rapid.Bool().Draw(t, "stock")
+		plain.Stock = timed.Stock
+		sendBoth := func(who int) (timedWon, plainWon bool) {
+			a, b := c.request(who, timed, 0, 100*ms), c.request(who, plain, 0, 100*ms)
+			c.RunFor(150 * ms)
+			return a.verdicts[0] == Won, b.verdicts[0] == Won
+		}
+		toItsBirth := func(early time.Duration) {
+			c.setAllClocks(time.Duration(timed.Born)*time.Second - early - today - c.Now())
+		}
+		if rapid.Bool().Draw(t, "the third misses them") {
+			c.cut(1, c.nodes[0], c.registrars[2])
+		}
+		sendBoth(0)
+		c.nodes[0].Kill() // so it is no witness
+		for range rapid.IntRange(1, 2).Draw(t, "rounds") {
+			c.RunFor(spans.Draw(t, "wait"))
+			c.busy()
+			late := c.joinAs(fmt.Sprint("late", len(c.nodes)))
+			toItsBirth(spans.Draw(t, "early") + LookBack)
+			for i := range c.registrars {
+				switch fault := rapid.SampledFrom([]string{"", "sound", "empty", "empty", "bare", "damaged", "unsynced"}).Draw(t, "disk"); {
+				case fault == "" || len(c.disks[i].files) == 0:
+					continue
+				case fault == "unsynced":
+					c.disks[i] = synced[i].copy()
+				default:
+					c.disks[i] = diskFaults[fault](c, c.disks[i])
+				}
+				c.restart(i)
+			}
+			c.RunFor(time.Second)
+			c.giveIdentities(false)
+			c.RunFor(2*LookBack + spans.Draw(t, "wait"))
+			c.busy()
+			toItsBirth(0)
+			timedWon, plainWon := sendBoth(late)
+			if timedWon && !plainWon {
+				t.Fatal("only the timed ID has won again")
+			} else if plainWon {
+				return
+			}
+			c.nodes[late].Kill()
+		}
+	})
 }

@@ -53,6 +53,9 @@ type record struct {
 	// Peers and Generations have the parts of the other addresses' identities.
 	Peers       map[string]uint64            `json:"peers,omitempty"`
 	Generations map[string]config.Generation `json:"generations,omitempty"`
+	// A sealed folder has SealedID in place of the identity's own. See thin.go.
+	IsSealed bool   `json:"sealed,omitempty"`
+	SealedID uint64 `json:"sealed_id,omitempty"`
 }
 
 // tenure is how far a registrar has come with its identity.
@@ -71,6 +74,8 @@ type tenure struct {
 	replaces bool // as Server.isReplacement
 	// insists says that it answers to no address but the kept one. A stale name may lead here, and must cost no one else their place.
 	insists bool
+	// sealedUntil is a tick. See thin.go.
+	sealedUntil uint32
 }
 
 // enter takes the first lineup of a cluster, and the address by which the registrar was dialled. It returns its own address.
@@ -80,7 +85,11 @@ func (s *Server) enter(lineup config.Lineup, dialled string) string {
 	if json.NewDecoder(bytes.NewReader(s.useDisk(lineup.Founded))).Decode(&r) != nil {
 		r = record{}
 	}
+	r = r.opened()
 	s.tenure = tenure{saved: r, kept: r.Identity, unrecorded: r.Unrecorded, known: map[string]config.Identity{}}
+	if r.IsSealed {
+		s.seal()
+	}
 	s.tenure.insists = slices.Contains(lineup.Addrs, r.Addr) && slices.Contains(lineup.Addrs, dialled)
 	for addr, id := range r.Peers {
 		s.tenure.known[addr] = config.Identity{ID: id, Addr: addr, Generation: r.Generations[addr]}
@@ -311,7 +320,10 @@ func (s *Server) isReplacement() bool {
 // saveRecord writes the record, if it has changed.
 func (s *Server) saveRecord(ended bool) {
 	t, b := &s.tenure, &s.briefing
-	r := record{cmp.Or(t.held, t.kept), b.lineup.Restored, t.saved.Host, ended, t.isResuming(), map[string]uint64{}, map[string]config.Generation{}}
+	r := record{
+		Identity: cmp.Or(t.held, t.kept), Restored: b.lineup.Restored, Host: t.saved.Host, Ended: ended, Unrecorded: t.isResuming(),
+		Peers: map[string]uint64{}, Generations: map[string]config.Generation{}, IsSealed: s.keys.now < t.sealedUntil,
+	}
 	if t.held.ID != 0 || t.isResuming() {
 		r.Host = s.opts.Host
 	}
@@ -322,8 +334,9 @@ func (s *Server) saveRecord(ended bool) {
 	}
 	was := &t.saved
 	samePeers := maps.Equal(r.Peers, was.Peers) && maps.Equal(r.Generations, was.Generations)
-	if r.Identity != was.Identity || r.Restored != was.Restored || r.Host != was.Host || r.Ended != was.Ended || r.Unrecorded != was.Unrecorded || !samePeers {
-		text, _ := json.Marshal(r) // it has only numbers and strings
+	sameFlags := r.Ended == was.Ended && r.Unrecorded == was.Unrecorded && r.IsSealed == was.IsSealed
+	if r.Identity != was.Identity || r.Restored != was.Restored || r.Host != was.Host || !sameFlags || !samePeers {
+		text, _ := json.Marshal(r.stored()) // it has only numbers and strings
 		s.opts.Disk.KeepIdentity(text)
 		t.saved = r
 	}

@@ -69,7 +69,8 @@ func TestKnownIssueARegistrarWithALargeFolderServesWithin10sWhileAnotherIsDead(t
 	c.expect(0, 7, Won, ms)
 }
 
-// TestOneWitnessKeepsATimedIDFromWinningAgain has the same faults, but spares a node that has heard of the ID.
+// TestOneWitnessKeepsATimedIDFromWinningAgain has the same faults, but spares a node that has heard of the ID. A plain ID wins again here
+// with no wrong clock: see TestATimedIDWinsAgainOnlyWhereAPlainOneDoes.
 func TestKnownIssueATimedIDOutlastsALossOfEveryTraceWithTheClocksSetBack(t *testing.T) {
 	known.Issue(t, "every node then sees just what it saw before the first attempt")
 	c := newClusterToday(t, 1, 3, 1)

@@ -30,7 +30,7 @@ type loading struct {
 	// unloaded has the readers whose blocks the loop has yet to take.
 	unloaded []*reader
 	old      *oldkeys.Loader
-	// exactLeft is how many more changes are read before plain keys go to the old set.
+	// exactLeft is how many more changes are read before plain keys go to the old set, and timed ones are left out.
 	exactLeft int
 	// offset is the wall clock less the node's, as it began. So a step of the former can't age some blocks and not others.
 	offset   time.Duration
@@ -89,7 +89,8 @@ func (r *reader) sift(k *block, ticks int, keepsExact bool, tick uint32) {
 			r.givenBack[key] = true
 		case len(r.givenBack) > 0 && kind != oldKey && r.givenBack[key]:
 			delete(r.givenBack, key)
-		case kind == timedKey && age <= exactTicks, kind == plainKey && (age <= openTicks || (keepsExact && age <= memoryTicks)):
+		case kind == timedKey && (age <= exactTicks || (keepsExact && age <= keepTicks)),
+			kind == plainKey && (age <= openTicks || (keepsExact && age <= memoryTicks)):
 			r.offsets = append(r.offsets, int32(at))
 		case kind != timedKey && age <= oldTicks:
 			r.old.Add(key.print(), age, tick)
@@ -141,6 +142,9 @@ func (a *archive) load() {
 		a.noteGap(l.expected)
 		if l.size > 0 {
 			s.env.Log().Info("read its folder", "bytes", l.size, "after", (now - s.started).Round(time.Millisecond))
+		}
+		if l.exactLeft <= 0 {
+			s.keys.noteThinned(0)
 		}
 		a.loading = nil
 		a.resumeTrails()

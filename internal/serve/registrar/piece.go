@@ -30,6 +30,7 @@ type pieceHeader struct {
 	settled    bool // it has known its lineup for settledTicks, and expects no more keys from its own copies
 	noRival    bool // as peers.haveNoRivalOf the one that copies, and it has what its address has
 	short      bool // as quota.isShort
+	thin       bool // as table.isThin
 	run        uint64
 	uptime     time.Duration
 	edition    edition // of its lineup
@@ -40,12 +41,15 @@ const birthsAt, keysHeader, questionBytes = 32 + editionBytes, birthsAt + births
 
 func (h pieceHeader) put(b []byte) {
 	b = le.AppendUint32(le.AppendUint64(b[:0], uint64(h.remembers)), h.next)
-	b = append(b, flag(h.pastRecent), flag(h.settled), flag(h.noRival), flag(h.short))
+	b = append(b, flag(h.pastRecent), flag(h.settled), flag(h.noRival), flag(h.short)|flag(h.thin)<<1)
 	h.edition.append(le.AppendUint64(le.AppendUint64(b, h.run), uint64(h.uptime)))
 }
 
 func readPieceHeader(b []byte) pieceHeader {
-	return pieceHeader{readTime(b), le.Uint32(b[8:]), b[12] != 0, b[13] != 0, b[14] != 0, b[15] != 0, le.Uint64(b[16:]), readTime(b[24:]), readEdition(b[32:])}
+	return pieceHeader{
+		remembers: readTime(b), next: le.Uint32(b[8:]), pastRecent: b[12] != 0, settled: b[13] != 0, noRival: b[14] != 0,
+		short: b[15]&1 != 0, thin: b[15]&2 != 0, run: le.Uint64(b[16:]), uptime: readTime(b[24:]), edition: readEdition(b[32:]),
+	}
 }
 
 // piece returns the source's answer to a kindCopy, in that buffer.
@@ -97,7 +101,7 @@ func (n *session) piece(b, question []byte) []byte {
 		remembers: s.recovery.remembers(), next: next % end, pastRecent: next >= parts,
 		settled: t.now-s.briefing.since >= settledTicks && (s.recovery.caughtUp() || s.peers.needMe()),
 		noRival: s.peers.haveNoRivalOf(n.from, n.run) && !s.isLoading() && !s.disowns(n.you), short: s.quota.isShort(),
-		run: s.run, uptime: uptime, edition: editionOf(&s.briefing.lineup),
+		thin: t.isThin(), run: s.run, uptime: uptime, edition: editionOf(&s.briefing.lineup),
 	}.put(b)
 	t.births.put(b[birthsAt:], s.env.Now(), t.now)
 	return b
@@ -110,13 +114,12 @@ func appendCopied(b []byte, key Key, k kind, age int) []byte {
 
 // appendKeys adds a shard's exact keys of those ages to a piece. A key that has been renewed goes whatever its age, since it may have been
 // older when the recent keys went. One that has had a single grant goes only once it is settled ticks old.
-// The floor stands for the timed keys that are due to be dropped.
 func (t *table) appendKeys(b []byte, s *shard, from, to, settled int) []byte {
 	entries := t.within(s, to)
 	for i := range entries {
 		e := &entries[i]
 		age, h := t.age(e), e.holder()
-		if (h&renewed != 0 || (age >= from && (h&shared != 0 || age >= settled))) && (e.kind() == plainKey || age <= exactTicks) {
+		if h&renewed != 0 || (age >= from && (h&shared != 0 || age >= settled)) {
 			b = appendCopied(b, readKey(e.key[:]), e.kind(), age)
 		}
 	}

@@ -78,13 +78,10 @@ type Request struct {
 }
 
 func (c *Reserver) reservationOf(r *Request) reservation {
-	cl := reservation{
+	return reservation{
 		key: r.Key, born: birth(r.Born), holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter, sender: r.Sender, stock: r.Stock,
+		outlet: c.outletOf(r),
 	}
-	if cl.born == 0 { // the floor covers a timed ID's answer, however long that waits
-		cl.outlet = c.outletOf(r)
-	}
-	return cl
 }
 
 // reservation is a Request or a renewal, from when it is asked for until its verdict.

@@ -8,8 +8,8 @@ import (
 	"larkspur/internal/serve/registrar/oldkeys"
 )
 
-// A table has two tiers. A key that this run has granted is exact for exactFor at least, and for as long as it is anchored. Then a timed key is
-// dropped (floor.go). A plain one stays exact while there is little load, and otherwise moves to the old set, which has only its fingerprint.
+// A table has two tiers. A key that this run has granted is exact for exactFor at least, and for as long as it is anchored. It stays so while there
+// is little load. Otherwise a timed key is dropped (floor.go), and a plain one moves to the old set, which has only its fingerprint.
 // So a plain key is in one tier or both at every moment until Keep after its last grant.
 //
 // Each shard has its own range of the old set's parts, and a sweep does all the moving and dropping in one step.
@@ -41,6 +41,7 @@ func (t *table) isOld(s *shard, key Key) bool {
 func (t *table) addOld(s *shard, key Key, age int) {
 	t.old.Add(key.print(), age, t.now)
 	s.old++
+	t.noteThinned(age)
 }
 
 // adoptOld takes a fingerprint of that age from another registrar, and reports whether there was room. The two have rounded the age
@@ -61,7 +62,7 @@ func (t *table) adoptOld(key Key, age int) bool {
 	return true
 }
 
-// exactUpTo returns the age up to which a shard's plain keys stay exact.
+// exactUpTo returns the age up to which a shard's keys stay exact.
 func (t *table) exactUpTo(entries []entry) int {
 	if len(entries) <= t.idleLimit {
 		return memoryTicks
@@ -87,10 +88,11 @@ func (t *table) shed(s *shard) []entry {
 	for i := range entries {
 		e := &entries[i]
 		switch age := t.age(e); {
-		case age <= exactTicks, e.kind() == plainKey && (age <= exactUpTo || e.holder().isAnchored()):
+		case age <= min(exactUpTo, keepTicks), e.kind() == plainKey && (age <= exactUpTo || e.holder().isAnchored()):
 			entries[n] = *e
 			n++
 		case e.kind() == timedKey:
+			t.noteThinned(age)
 		case age <= keepTicks:
 			t.addOld(s, readKey(e.key[:]), age)
 		default:
@@ -173,7 +175,7 @@ func (t *table) sweepDue() {
 	}
 	running.Wait()
 	for _, w := range t.sweepers {
-		t.completeFrom = max(t.completeFrom, w.completeFrom)
+		t.completeFrom, t.thinUntil = max(t.completeFrom, w.completeFrom), max(t.thinUntil, w.thinUntil)
 	}
 	t.due = slices.Delete(t.due, 0, sweptTogether)
 }

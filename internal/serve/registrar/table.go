@@ -57,6 +57,7 @@ type table struct {
 	guesses [warmKeys]int
 	// No key whose last grant was in the tick completeFrom, or later, has been dropped for want of room.
 	completeFrom int64
+	thinUntil    uint32 // a tick; see thin.go
 	// changes has what the disk has yet to be given, in order, if the table notesChanges.
 	changes      []byte
 	notesChanges bool
