@@ -13,7 +13,7 @@ trail before it dropped the repeats. A client could do the same by reserving its
 | a grant on a client's word, with its disk and its entry in a trail | the tenant, or without tenants the connection's group | a second quota, as large as that of new IDs |
 | entries for a dispatcher's renewals, while the proxy settles nothing | the proxy | one more for each key, once it has lagged for 12 s |
 | the trails of silent proxies | the tenant | 8 entries for each ID that there is room to keep, and then 30 s of its quotas |
-| a place at the dispatcher, until the verdict | the tenant or the connection | its share of 200,000 |
+| a place at the dispatcher, until the verdict | the tenant or the connection | 200,000 in all, of which a quarter is for those with few |
 | memory while a folder is read | | twice the distinct keys |
 
 A refused renewal must not let its key expire while the answer may still wait. So the proxy's grants aren't settled until it has run on for 6 s after its last refusal.

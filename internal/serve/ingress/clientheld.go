@@ -4,7 +4,6 @@ import (
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
-	"larkspur/internal/serve/share"
 )
 
 // A Go client or a proxy can hold an ID itself. It does so to end a query whose dispatcher has gone silent, and a proxy also
@@ -32,7 +31,7 @@ func (c *Conn) reserveForClient(body []byte) error {
 	}
 	request := c.request(m.Key, m.Digest, m.Attempt, m.Sent, c.clock.local(m.By)-c.Hop())
 	asks, sender := &c.stage.asks, request.Sender
-	if !asks.take(sender, c.share()) {
+	if !asks.take(sender) {
 		tell(registrar.Unknown)
 		return nil
 	}
@@ -43,16 +42,9 @@ func (c *Conn) reserveForClient(body []byte) error {
 	return nil
 }
 
-// share returns the sender's part of maxAsks.
-func (c *Conn) share() float64 {
-	if tenant, _ := c.cell.Tenant(); tenant != nil && len(c.stage.snapshot.Tenants) > 0 {
-		return c.stage.snapshot.Tenants.Share(tenant)
-	}
-	return connShare
-}
-
-// No more than maxAsks of clients' own reservations wait for their verdicts, in about 60 MB. Without tenants, a connection is sure of connShare.
-const maxAsks, connShare = 200_000, 1.0 / 256
+// No more than maxAsks of clients' own reservations wait for their verdicts, in about 60 MB. The last quarter is for the senders that have
+// fewer than fewAsks.
+const maxAsks, fewAsks = 200_000, 1000
 
 // asks counts those that wait.
 type asks struct {
@@ -60,8 +52,8 @@ type asks struct {
 	bySender map[uint32]int64
 }
 
-func (a *asks) take(sender uint32, part float64) bool {
-	if !share.Fits(a.bySender[sender], a.all, memory.Bound[int64](maxAsks), part) {
+func (a *asks) take(sender uint32) bool {
+	if most := memory.Bound[int64](maxAsks); a.all >= most || (a.all >= most/4*3 && a.bySender[sender] >= fewAsks) {
 		return false
 	}
 	a.all++
