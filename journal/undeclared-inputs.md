@@ -18,7 +18,7 @@ No number of calls can show how a program reads its arguments, so a fourth fix w
 ## The decision
 
 - A stock request travels as the model's own tensors, under the model's name or under `ranker`.
-- The Go client's ranking query has no tensors to keep. It sends `shopper`, `products`, `features`, or what `--ranking-inputs` lists. A failure's text names the flag.
+- The Go client's ranking query has no tensors to keep. It sends what `--ranking-inputs` lists. At first it had a default order, which [gave wrong scores](bugs/a-default-order-of-inputs.md).
 - Beside a version whose inputs are declared, a stock ranking query names the version that it was read for, so that [the other can't stand in](bugs/a-stand-in-got-the-other-versions-tensors.md).
 
 ## Options
@@ -26,8 +26,8 @@ No number of calls can show how a program reads its arguments, so a fourth fix w
 | option | outcome |
 | --- | --- |
 | `features` first by default, as the manual had it | A model that reads its last input then scores the product IDs. There is one for each row, so nothing looks wrong |
-| `shopper` first | Chosen. It is the order of every example in the API's page. A model that reads its first input gets one value for N products, so its answer has the wrong length, and the worker refuses ranking queries with the flag's name |
-| no default: refuse ranking queries without the flag | Safest, but it stops every model that reads by name, which is most of them |
+| `shopper` first | Chosen at first. It is the order of every example in the API's page. A model that reads its first input gets one value for N products, so its answer has the wrong length, and the worker refuses ranking queries with the flag's name |
+| no default: refuse ranking queries without the flag | Chosen in the end, though it stops every model that reads by name, which is most of them |
 | carry the request's order and datatypes inside the ranking query | Each version could then rebuild its own form. It needs a second description of tensors on the wire, and still can't hold IDs of the shape `[1, N]` |
 | give callers of `ranker` the model's own outputs | Callers who follow the manual read `scores`, and MLServer's output is `predict`. This was tried in an earlier fix, and undone. The worker renames the output where `ranker` is only an alias. At first the gateway did, and [chose wrongly during a canary](bugs/stock-ranking-queries-read-as-plain-tensors.md) |
 | keep a worker out if its model refuses the default trial | A model with one input, whose callers send just that, would never serve without a flag that no caller needs. So its trials fall back to the features alone. No caller's query changes, and `profile` refuses to time that guess |
@@ -41,4 +41,3 @@ For a model that declares `shopper` with the shape `[-1]`, it sees whether the m
 ## Cost
 
 A model that took only `features`, only INT64 IDs, or read its first input needs the flag for the Go client's queries, and for stock callers who send it all three tensors. A model that is itself named `ranker` answers with its own outputs, unless `--scores-output` is given.
-A model that reads by place, in another order than the default, and still gives one score for each product, gives the Go client wrong scores until the flag is set. Nothing outside the model can see that.

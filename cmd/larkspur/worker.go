@@ -36,7 +36,7 @@ type tensorFlags struct {
 	ShopperInput  string `placeholder:"NAME" help:"The model's input for shopper IDs, if it has one. Default: shopper."`
 	ProductsInput string `placeholder:"NAME" help:"The model's input for product IDs, if it has one. Default: products."`
 	FeaturesInput string `placeholder:"NAME" help:"The model's input for features. Default: its only floating-point input."`
-	RankingInputs string `placeholder:"LIST" help:"For a model that declares no inputs: which it takes, in order, each with an optional datatype, as in features,products:INT64. Default: shopper,products,features."`
+	RankingInputs string `placeholder:"LIST" help:"For a model that declares no inputs: which it takes, in order, each with an optional datatype, as in features,products:INT64. Without it, such a model gets only queries that bring their own tensors."`
 	ScoresOutput  string `placeholder:"NAME" help:"The model's output. Default: its only one."`
 }
 

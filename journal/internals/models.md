@@ -41,7 +41,7 @@ Where queries go whole, it times one query of each size, writes no `query_time`,
 | is any other | for the whole query. A query that asks for such an output goes whole |
 
 A tensor for the whole query is sent with each part of that query. Two queries share a call only if such tensors and their parameters are equal, and their other tensors have the same order, types and widths. One that names no output shares none with one that names an output which the model gives only on request.
-Where the server declares no outputs, a query that names none needs `per_row=*`.
+Where the server declares no outputs, a query that names none needs `*` in `per_row`. That covers [only some inputs](../what-a-wildcard-covers.md).
 
 Machines are rated for the share of their queries that have lately shared no call, and past a half, as if each went whole. That holds from the start for a model that takes one shopper in a call, or rows of any length. Shared machines are rated only by those two signs.
 A query with over 256 KiB for the whole query is split only if one machine would take over half of its deadline, and never if its parts would repeat over 64 MiB.
@@ -82,9 +82,9 @@ MLServer and KServe declare no inputs unless the model's author did. Such a mode
 | the caller | the model gets |
 | --- | --- |
 | a stock client, or the Go client with `Inputs` | the request unchanged: the same tensors, in the same order |
-| the Go client, with a ranking query | `shopper` (UINT64, `[1]`), `products` (UINT64, `[N]`) and `features` (as sent, `[N, F]`), in that order, and then `request_bytes` if the query has any |
+| the Go client, with a ranking query | those that `--ranking-inputs` lists of `shopper` (UINT64, `[1]`), `products` (UINT64, `[N]`) and `features` (as sent, `[N, F]`), and then `request_bytes` if the query has any |
 
-If the model takes something else, list that in `--ranking-inputs`, for its workers and for `profile`. The model's errors name that flag.
+Give `--ranking-inputs` to its workers and to `profile`. Without it, a ranking query gets a `model error` that names the flag.
 Where you can't give a worker flags, as on the simulated cloud and in `bench`, put the same list in the URL: `?ranking_inputs=features`. A shared or rented machine ignores the flag for a model that declares its inputs.
 
 | flags | the model gets |
@@ -92,7 +92,7 @@ Where you can't give a worker flags, as on the simulated cloud and in `bench`, p
 | `--ranking-inputs features` | only `features`. Different shoppers can then share a call |
 | `--ranking-inputs features,products:INT64,shopper:INT64` | those, in that order and with those datatypes |
 | `--ranking-inputs shopper,products --shopper-input user` | `user` and `products` |
-| `--features-input x` | only `x`, and the IDs that have a flag of their own |
+| `--features-input x` | only `x`. Beside a flag for an ID, the order must be listed too |
 
 With any flag for the inputs, a stock request for `ranker` that has a ranking query's tensors is converted in the same way.
 

@@ -58,6 +58,9 @@ type Signature struct {
 	// Ranker says that the workers can also make the model's inputs from a shopper, products and features.
 	Ranker  bool    `json:"ranker,omitempty"`
 	Ranking Ranking `json:"ranking,omitzero"`
+	// Unordered says that the model declares no inputs, and nobody has said in which order it takes a ranking query's. It gets only
+	// queries that bring their own tensors.
+	Unordered bool `json:"unordered,omitempty"`
 	// Whole says that the model's usual query is neither merged nor split, which its machines are then rated for.
 	Whole bool `json:"whole,omitempty"`
 	// Unshared, only in a Brief, is the share of its queries that take a call each, though the others are merged.
@@ -111,22 +114,6 @@ func Scoring(m *wire.Model, f wire.Format) *wire.Model {
 		}
 	}
 	return m
-}
-
-// Every, in a list of names, stands for each tensor that may have rows.
-const Every = "*"
-
-// Rowwise names the tensors that are declared to have independent rows. Neither a shape nor a probe can prove that, so a
-// query with any other that may have rows is neither merged nor split.
-type Rowwise struct {
-	// RowInputs have a row for each product. Each row of RowOutputs depends on that row of them, and on no other.
-	RowInputs  []string `json:"row_inputs,omitempty"`
-	RowOutputs []string `json:"row_outputs,omitempty"`
-}
-
-// Listed reports whether a list holds that name, or Every.
-func Listed(names []string, name string) bool {
-	return slices.ContainsFunc(names, func(n string) bool { return n == name || n == Every })
 }
 
 // Encode returns the signature as a wire.Model holds it.
@@ -191,44 +178,6 @@ func Names(specs []Spec) []string {
 	return list
 }
 
-// MayHaveRows reports whether the tensor of that name, among the signature's inputs or outputs, may have a row for each product.
-func (s *Signature) MayHaveRows(specs []Spec, name string) bool {
-	spec := Lookup(specs, name)
-	if slices.Contains(s.PerQuery, name) {
-		return false
-	}
-	return spec == nil || (len(spec.Shape) > 0 && spec.Shape[0] < 0)
-}
-
-// HasRows reports whether an input is declared to have a row for each product.
-func (s *Signature) HasRows(input string) bool {
-	return s.MayHaveRows(s.Inputs, input) && Listed(s.RowInputs, input)
-}
-
-// Divides reports whether any query with the model's own tensors may be merged and split.
-func (s *Signature) Divides() bool {
-	return len(s.RowInputs) > 0 || (s.ranksAsSent() && !s.Ranking.Whole)
-}
-
-// Divisible reports whether a query with these inputs, which asks for these outputs, may be merged and split. The use of
-// each tensor must be declared. An output for the whole query may depend on all of its rows, as a mean does, so it forbids both.
-func (s *Signature) Divisible(inputs []Tensor, outputs []string) bool {
-	unknown := func(t Tensor) bool {
-		return t.Rows() >= 0 && s.MayHaveRows(s.Inputs, t.Name) && !Listed(s.RowInputs, t.Name)
-	}
-	whole := func(output string) bool { return !s.MayHaveRows(s.Outputs, output) || !Listed(s.RowOutputs, output) }
-	switch {
-	case slices.ContainsFunc(inputs, unknown):
-		return false
-	case len(outputs) > 0:
-		return !slices.ContainsFunc(outputs, whole)
-	case len(s.Outputs) > 0:
-		return !slices.ContainsFunc(s.Outputs, func(o Spec) bool { return whole(o.Name) })
-	}
-	// Nothing is declared, so any name that isn't an input's may be an output's.
-	return slices.Contains(s.RowOutputs, Every) && !slices.ContainsFunc(s.PerQuery, func(name string) bool { return Find(inputs, name) == nil })
-}
-
 // Check says why the model doesn't take inputs with these names, datatypes and shapes, or doesn't give these outputs.
 func (s *Signature) Check(inputs []Tensor, outputs []string) error {
 	if n := max(len(inputs), len(outputs)); n > MaxTensors {
@@ -268,7 +217,7 @@ func (s *Signature) Check(inputs []Tensor, outputs []string) error {
 
 // Ranks reports whether the model takes ranking queries with that many features.
 func (s *Signature) Ranks(features int) bool {
-	return s.Ranker && (s.Ranking.Width == 0 || s.Ranking.Width == features)
+	return s.Ranker && !s.Unordered && (s.Ranking.Width == 0 || s.Ranking.Width == features)
 }
 
 // TakesAnyInputs reports whether neither the model nor its operator has declared its inputs. A stock caller's request must then
@@ -296,52 +245,4 @@ func (s *Signature) isOwnSingleRow(inputs []Tensor) bool {
 		return false
 	}
 	return len(products.Shape) > 1 || (len(s.Outputs) > 1 && Lookup(s.Outputs, Scores) != nil)
-}
-
-// Query checks a query's tensors, each of which has passed its own Check, and finds those that have a row for each
-// product. These have equally many, except that one with a single row is for the whole query. Any other query must reach
-// the model as it was sent. There none is marked, and Rows is only a measure of its work.
-func (s *Signature) Query(inputs []Tensor, outputs []string) (Part, error) {
-	p := Part{Rows: 1, Inputs: inputs, ByRow: make([]bool, len(inputs)), Outputs: outputs}
-	s, outputs, err := s.Resolve(inputs, outputs)
-	if err == nil {
-		err = s.Check(inputs, outputs)
-	}
-	if err != nil {
-		return p, err
-	}
-	var free, declared []int // the inputs' first dimensions, but for the single rows that are declared
-	for i := range inputs {
-		t := &inputs[i]
-		if t.Rows() < 0 || !s.MayHaveRows(s.Inputs, t.Name) {
-			continue
-		}
-		free = append(free, t.Rows())
-		p.ByRow[i] = Listed(s.RowInputs, t.Name)
-		if p.ByRow[i] && t.Rows() != 1 {
-			declared = append(declared, t.Rows())
-		}
-	}
-	divisible := s.Divisible(inputs, outputs) && (declared == nil || slices.Min(declared) == slices.Max(declared))
-	switch {
-	case divisible && declared != nil:
-		p.Rows = declared[0]
-	case free == nil:
-	case slices.Min(free) > wire.MaxProducts && s.mayScoreRows():
-		p.Rows = slices.Min(free) // whichever holds the products, they are too many
-	case declared != nil:
-		p.Rows = min(max(1, slices.Max(declared)), wire.MaxProducts)
-	default:
-		p.Rows = min(max(1, slices.Max(free)), wire.MaxProducts)
-	}
-	for i := range inputs {
-		p.ByRow[i] = p.ByRow[i] && divisible && inputs[i].Rows() == p.Rows
-	}
-	s.keepRankingInputs(&p)
-	return p, nil
-}
-
-// mayScoreRows reports whether any output may have a row for each product.
-func (s *Signature) mayScoreRows() bool {
-	return len(s.Outputs) == 0 || slices.ContainsFunc(s.Outputs, func(o Spec) bool { return s.MayHaveRows(s.Outputs, o.Name) })
 }

@@ -1,8 +1,8 @@
 package tensor
 
 import (
+	"cmp"
 	"errors"
-	"slices"
 )
 
 // A stock caller's ranking query reaches a model that declares no inputs as the model's own tensors, so that nothing in it changes.
@@ -15,6 +15,9 @@ const WorkersScores = "\xffscores"
 
 // These are the inputs of a ranking query.
 const shopperInput, productsInput, featuresInput, requestBytesInput = "shopper", "products", "features", "request_bytes"
+
+// These are their places in Ranking.Roles.
+const shopperRole, productsRole, featuresRole = 0, 1, 2
 
 var errNotAsSent = errors.New("the version doesn't take a ranking query's tensors as they were sent")
 
@@ -36,7 +39,7 @@ func (s *Signature) Resolve(inputs []Tensor, outputs []string) (*Signature, []st
 	if Find(inputs, requestBytesInput) != nil {
 		ranking.PerQuery = append(ranking.PerQuery, requestBytesInput)
 	}
-	if !s.Ranking.Whole && hasRowForEachProduct(inputs) {
+	if !s.Ranking.Whole {
 		ranking.Rowwise = Rowwise{RowInputs: []string{productsInput, featuresInput}, RowOutputs: []string{Every}}
 	}
 	if output := s.Ranking.Roles[len(s.Ranking.Roles)-1]; output != "" {
@@ -45,25 +48,12 @@ func (s *Signature) Resolve(inputs []Tensor, outputs []string) (*Signature, []st
 	return &ranking, nil, nil
 }
 
-// hasRowForEachProduct reports whether the products and any features of a ranking query have that. Products of shape [1, N] don't.
-func hasRowForEachProduct(inputs []Tensor) bool {
-	products, features := Find(inputs, productsInput), Find(inputs, featuresInput)
-	return products.Rows() == products.Len() && (features == nil || features.Rows() == products.Len())
+// listsProductsAcross reports whether a query has products, and they or its features lack a row for each, as with the shape [1, N].
+func (s *Signature) listsProductsAcross(inputs []Tensor) bool {
+	roles := &s.Ranking.Roles
+	products, features := Find(inputs, cmp.Or(roles[productsRole], productsInput)), Find(inputs, cmp.Or(roles[featuresRole], featuresInput))
+	return products != nil && (products.Rows() != products.Len() || (features != nil && features.Rows() != products.Len()))
 }
 
 // Products returns how many products the inputs of a query that asks for WorkersScores have.
 func Products(inputs []Tensor) int { return Find(inputs, productsInput).Len() }
-
-// keepRankingInputs unmarks the inputs that per_row=* would take for rows only by chance, in a request of the model's own that has a
-// ranking query's tensors. Beside one product the shopper has a row for each, and so have N request bytes beside N products.
-func (s *Signature) keepRankingInputs(p *Part) {
-	shopper := slices.IndexFunc(p.Inputs, func(t Tensor) bool { return t.Name == shopperInput && t.Len() == 1 })
-	if !s.ranksAsSent() || shopper < 0 || Find(p.Inputs, productsInput) == nil {
-		return
-	}
-	p.ByRow[shopper] = false
-	entry := slices.IndexFunc(p.Inputs, func(t Tensor) bool { return t.Name == requestBytesInput })
-	if !hasRowForEachProduct(p.Inputs) || (entry >= 0 && p.ByRow[entry]) {
-		clear(p.ByRow)
-	}
-}

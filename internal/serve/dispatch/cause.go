@@ -30,6 +30,7 @@ const (
 	unread
 	noRoom
 	laterStage
+	unordered
 	firstCancelled // and those after it: see cancelled
 )
 
@@ -69,6 +70,7 @@ var causes = [firstCancelled + cause(ingress.Failures)]ending{
 	lateElsewhere:    {wire.DeadlineExceeded, wire.MissOtherCell, []byte("the cell that it was passed to did not score it in time")},
 	unread:           {wire.Overloaded, wire.MissDispatcherFull, []byte("too many answers wait to be read")},
 	laterStage:       {wire.Overloaded, wire.MissBacklog, []byte("the machines of a later stage are busy")},
+	unordered:        {wire.ModelError, wire.MissModelFailed, []byte("the model declares no inputs: give its workers their order with --ranking-inputs, or send its own tensors")},
 	noRoom:           {wire.Overloaded, wire.MissDispatcherFull, []byte("this dispatcher holds as many queries as it can")},
 }
 

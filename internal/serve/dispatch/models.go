@@ -334,7 +334,7 @@ func (q *query) count(missed bool, took time.Duration) {
 		u.Latency.Observe(took)
 	}
 	switch {
-	case q.cause == rejected:
+	case q.cause == rejected || q.cause == unordered:
 		u.Rejected++
 	case causes[q.cause].outcome == wire.Overloaded:
 		u.Refused++

@@ -17,6 +17,9 @@ const maxPlacingWait = time.Second
 func (q *query) place(now time.Duration, rows *wire.Rows, passedHere bool) bool {
 	d := q.d
 	switch {
+	case d.policy.lacksOrder(q):
+		q.end(now, unordered)
+		return false
 	case q.isCopy:
 		return q.placeCopy(now)
 	case q.elsewhere(now):

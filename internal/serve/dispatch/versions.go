@@ -169,9 +169,11 @@ func (vs *versions) relabel() {
 	}
 }
 
-// mayScore reports whether the version may score a query. If the query is assigned to a version that has machines here,
-// only that one may.
-func (vs *versions) mayScore(v *version, q *query) bool {
+// mayScore reports whether the version may score a query.
+func (vs *versions) mayScore(v *version, q *query) bool { return vs.isFor(v, q) && !v.lacksOrderFor(q) }
+
+// isFor reports whether the routes allow that. If the query is assigned to a version that has machines here, they allow only that one.
+func (vs *versions) isFor(v *version, q *query) bool {
 	switch {
 	case q.track == nil || q.track.open(): // its model may have got named versions since it came
 		return slices.Contains(v.targets, q.wanted)

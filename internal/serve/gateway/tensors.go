@@ -102,7 +102,9 @@ var causeUnknownModel = []byte("no machine had said what the model takes when th
 // misread reports whether a real model's result may be for other tensors than the caller meant. A request that is read before
 // any signature is known goes as a ranking query, so that it counts as demand, and a machine may have joined by then.
 func (j *Job) misread(r *route.Result) bool {
-	if !r.Model.Real || (r.Outcome != wire.Predicted && r.Outcome != wire.Invalid) {
+	if r.Outcome == wire.ModelError {
+		return j.request.guessed
+	} else if !r.Model.Real || (r.Outcome != wire.Predicted && r.Outcome != wire.Invalid) {
 		return false
 	}
 	return j.request.guessed || j.readForOthers(&r.Model, func() *State { return j.conn.front.g.state.Load() })

@@ -44,7 +44,7 @@ func TestAQueryGoesWholeIfItsVersionsWouldDivideItDifferently(t *testing.T) {
 	}
 	query := &Tensors{Deadline: time.Second, Inputs: []tensor.Tensor{{Name: "x", Datatype: tensor.Int8, Shape: []int64{3}, Raw: make([]byte, 3)}}}
 	for _, second := range [][]string{{"x"}, {"other"}, nil} {
-		q, named, err := PackTensors(query, []wire.Model{version("1", tensor.Every), version("2", second...)})
+		q, named, err := PackTensors(query, []wire.Model{version("1", "x"), version("2", second...)})
 		if p, _ := tensor.ReadPart(&q.Rows); err != nil || named != "" || p.ByRow[0] == slices.Contains(second, "other") {
 			t.Errorf("with the rows %q: got %+v for version %q, %v", second, p, named, err)
 		}

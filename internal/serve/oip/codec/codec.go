@@ -56,6 +56,8 @@ type Codec struct {
 	whyWhole error       // why queries must go whole
 	unsure   bool        // a call of the probe failed
 
+	followsShoppers bool // see shoppers.go
+
 	rankingAdvice string // empty unless the model declares no inputs. See undeclared.go.
 	untried       error
 }
@@ -73,10 +75,10 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 		m.Inputs[i].Optional = m.Inputs[i].Optional || slices.Contains(o.Optional, m.Inputs[i].Name)
 	}
 	c = &Codec{signature: tensor.Signature{Platform: m.Platform, Inputs: m.Inputs, Outputs: m.Outputs, PerQuery: o.PerQuery}, options: o}
-	c.signature.Habits = o.Habits
+	c.signature.Habits, c.signature.Unordered = o.Habits, len(m.Inputs) == 0 && !o.givesOrder()
 	c.ranker, err = bind(m, o.Names, o.PerQuery)
-	if err == nil && o.Sample != nil && len(m.Outputs) == 0 {
-		c.ranker, err = nil, errors.New("a model that declares no outputs can't both have a sample_file and take ranking queries")
+	if o.Sample != nil && len(m.Outputs) == 0 && o.Names == (Names{}) { // nothing says that it gives scores
+		c.ranker = nil
 	}
 	if err != nil && o.Names != (Names{}) { // a model needn't take ranking queries, unless the operator has said how it does
 		return nil, err
@@ -97,6 +99,7 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 	}
 	if c.ranker != nil {
 		c.signature.Ranker, c.signature.Ranking, c.scores = true, c.ranker.describe(&o), c.declaredScores()
+		c.signature.Ranking.Whole = !c.ranker.divisible(&c.signature)
 	}
 	c.declared = c.signature
 	return c, c.settle()
@@ -108,11 +111,13 @@ func (c *Codec) settle() (err error) {
 		c.sample, err = c.newSample()
 	}
 	c.signature.Whole, c.signature.Repeated = c.Whole(), c.options.Repeat
-	if name := c.signature.Ranking.Roles[shopper]; name != "" && c.ranker.uses(name) && !c.signature.Ranking.Whole {
-		c.signature.Repeated = append(slices.Clip(c.options.Repeat), name) // a ranking query's shopper always is
-	}
-	if r := c.ranker; r != nil {
-		c.signature.Ranking.OneShopper, c.signature.Ranking.OneEntry = r.oneShopper, r.entries == oneEntry || r.entries == entryIfSent
+	if r, ranking := c.ranker, &c.signature.Ranking; r != nil {
+		ranking.OneShopper = r.oneShopper || c.mayReadOneShopper()
+		if name := ranking.Roles[shopper]; name != "" && !ranking.OneShopper && !ranking.Whole {
+			c.signature.Repeated = append(slices.Clip(c.options.Repeat), name)
+		}
+		undeclaredEntries := r.entries == entryForEachRow && !ranking.Whole && !c.signature.Declares(requestBytesName)
+		ranking.OneEntry = r.entries == oneEntry || r.entries == entryIfSent || undeclaredEntries
 	}
 	c.encoded = c.signature.Encode()
 	return err

@@ -42,7 +42,7 @@ func (b *batch) group(parts []wire.Rows) (groups [][]member, err error) {
 		} else if err := b.codec.prepare(&m); err != nil {
 			return nil, err
 		}
-		m.alone = !m.divisible || (parts[i].Shopper == sampleShopper && slices.Contains(m.ByRow, false))
+		m.alone = m.alone || !m.divisible || (parts[i].Shopper == sampleShopper && slices.Contains(m.ByRow, false))
 		m.unusual = slices.ContainsFunc(m.Outputs, func(name string) bool { return !slices.Contains(b.codec.defaults, name) })
 		if k := slices.IndexFunc(groups, m.mayJoin); k >= 0 {
 			groups[k] = append(groups[k], m)
@@ -83,6 +83,8 @@ func (c *Codec) prepare(m *member) error {
 		switch hasRows := s.HasRows(t.Name); {
 		case m.ByRow[i] && (!hasRows || !divisible):
 			return fmt.Errorf("input %.64q was sent by row, and this version of the model needs it whole", t.Name)
+		case m.ByRow[i] && s.UseOf(t) != tensor.PerRow: // one row of several shoppers, which looks like a single one
+			m.alone = true
 		case hasRows && c.mayRepeat(t, m.Rows):
 			*t, m.ByRow[i] = t.Pad(m.Rows), true
 		}

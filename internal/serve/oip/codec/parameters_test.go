@@ -146,7 +146,7 @@ func TestRequestBytesThatTheModelCannotTakeNameTheCause(t *testing.T) {
 }
 
 func TestAModelThatDeclaresNoInputsGetsRequestBytesOnlyIfThereAreAny(t *testing.T) {
-	c, err := New(oip.Metadata{}, Options{PerRow: []string{tensor.Every}})
+	c, err := New(oip.Metadata{}, Options{PerRow: []string{tensor.Every}, Names: Names{Order: "shopper,products,features"}})
 	if err != nil {
 		t.Fatal(err)
 	}

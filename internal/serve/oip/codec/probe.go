@@ -11,7 +11,11 @@ import (
 	"larkspur/internal/serve/oip"
 )
 
-var errUndeclared = errors.New("per_row in the model's URL doesn't declare that all of its tensors have independent rows")
+var (
+	errUndeclared = errors.New("per_row in the model's URL doesn't declare that all of its tensors have independent rows")
+	errUnlisted   = fmt.Errorf("%w: the model declares no inputs, so name them there, as in per_row=features,*, or list them with --ranking-inputs. "+
+		"Other inputs than a ranking query's need a sample_file too", errUndeclared)
+)
 
 // Probe returns a codec that has checked its metadata and its options by a few calls to the model. None has over largest
 // rows. trial is a ranking query of one product that the model accepts, if it takes any.
@@ -26,7 +30,8 @@ func (c *Codec) Probe(largest int, trial wire.Rows, infer Infer) (*Codec, error)
 		return nil, err
 	}
 	var own, ranked error
-	if accepted, ok := c.declaredRequest(ranking); ok {
+	accepted, tried := c.declaredRequest(ranking)
+	if tried {
 		own = c.vetoOwn(accepted, largest, infer)
 	}
 	if c.ranker != nil && !c.signature.Ranking.Whole {
@@ -40,20 +45,28 @@ func (c *Codec) Probe(largest int, trial wire.Rows, infer Infer) (*Codec, error)
 			}
 		}
 		ranked = e.run(ranking, largest)
+		if ranked == nil && c.mayReadOneShopper() {
+			c.followsShoppers = e.followsLaterShoppers(ranking, largest)
+		}
 	}
-	if own != nil {
+	// A ranking query needs only a score for each product, in any shape. Any other disproof holds for every query.
+	_, misshapen := errors.AsType[shapeError](own)
+	disproved := ranked != nil || (own != nil && (c.ranker == nil || !misshapen || len(c.defaults) > 1))
+	if disproved || own != nil || !tried {
 		c.signature.Rowwise = tensor.Rowwise{}
 	}
-	c.signature.Ranking.Whole = c.signature.Ranking.Whole || ranked != nil
+	c.signature.Ranking.Whole = c.signature.Ranking.Whole || (disproved && c.ranker != nil)
 	c.declared = c.signature
 	if err := c.settle(); err != nil {
 		return nil, err
 	}
 	switch {
-	case ranked != nil || (own != nil && c.ranker == nil):
+	case disproved:
 		c.whyWhole = fmt.Errorf("a probe disproves per_row: %w", cmp.Or(ranked, own))
 	case own != nil:
 		c.whyWhole = fmt.Errorf("a probe disproves per_row for the model's own tensors: %w", own)
+	case c.Whole() && c.signature.Unordered && len(c.options.PerRow) > 0:
+		c.whyWhole = errUnlisted
 	case c.Whole():
 		c.whyWhole = errUndeclared
 	}
@@ -184,7 +197,14 @@ func (c *Codec) declaredRequest(ranking tensor.Part) (tensor.Part, bool) {
 	if len(s.Outputs) == 0 && len(asked) == 0 {
 		asked = []string{tensor.Every}
 	}
-	return p, slices.Contains(p.ByRow, true) && s.Divisible(p.Inputs, asked)
+	hasRows, inputs := slices.Contains(p.ByRow, true), p.Inputs
+	if len(s.Inputs) == 0 && !c.OwnSample() { // callers may send only those of the trial's inputs that are declared
+		inputs = slices.DeleteFunc(slices.Clone(inputs), func(t oip.Tensor) bool { return s.UseOf(&t) == tensor.Unknown })
+		for i := range p.ByRow {
+			p.ByRow[i] = p.ByRow[i] || ranking.ByRow[i]
+		}
+	}
+	return p, hasRows && s.Divisible(inputs, asked)
 }
 
 func (c *Codec) vetoOwn(accepted tensor.Part, largest int, infer Infer) error {

@@ -175,23 +175,37 @@ func (r *ranker) uses(name string) bool {
 	return name == r.output || slices.ContainsFunc(r.inputs, func(in input) bool { return in.Name == name && r.byRow(&in) })
 }
 
-// describe returns the ranker's part of a signature. Its queries go whole unless all of their tensors are declared.
+// describe returns the ranker's part of a signature, but for how its queries are divided.
 func (r *ranker) describe(o *Options) (d tensor.Ranking) {
-	undeclared := func(name string) bool { return !tensor.Listed(o.PerRow, name) || slices.Contains(o.PerQuery, name) }
-	d.Roles[len(d.Roles)-1], d.Whole = r.output, undeclared(r.output)
+	d.Roles[len(d.Roles)-1] = r.output
 	d.Width, d.AsSent = max(0, r.input(features).width), r.entries == entryIfSent && !o.declaresInputs()
 	for _, in := range r.inputs {
 		if in.role <= features {
 			d.Roles[in.role] = in.Name
 		}
-		implied := in.role == products && r.entries == entryIfSent // the model declares no inputs, so per_row needn't know of this one
-		d.Whole = d.Whole || (r.byRow(&in) && !implied && undeclared(in.Name))
-	}
-	for _, name := range o.PerQuery { // where the model declares no outputs, any may be the scores
-		mayBeScores := r.output == "" && !slices.Contains(d.Roles[:], name) && name != requestBytesName
-		d.Whole = d.Whole || mayBeScores
 	}
 	return d
+}
+
+// divisible reports whether a signature declares every tensor that has a row for each product of a ranking query.
+func (r *ranker) divisible(s *tensor.Signature) bool {
+	undeclared := func(in input) bool {
+		switch {
+		case !r.byRow(&in):
+			return false
+		case slices.Contains(s.PerQuery, in.Name):
+			return true
+		case in.role == requestBytes: // each part has copies of its query's
+			return !tensor.Listed(s.RowInputs, in.Name)
+		case in.role == products && r.entries == entryIfSent: // the model declares no inputs, so per_row needn't know of this one
+			return false
+		}
+		return !s.Declares(in.Name)
+	}
+	mayBeScores := func(name string) bool { // where the model declares no outputs, any may be
+		return name == r.output || (r.output == "" && !slices.Contains(s.Ranking.Roles[:], name) && name != requestBytesName)
+	}
+	return tensor.Listed(s.RowOutputs, r.output) && !slices.ContainsFunc(s.PerQuery, mayBeScores) && !slices.ContainsFunc(r.inputs, undeclared)
 }
 
 // Fit returns how many products a trial's ranking query should have, in place of that many.
@@ -260,13 +274,13 @@ func (b *batch) rank(parts []wire.Rows) error {
 
 // ranksTogether reports whether a part can share a request with a ranking query's, and reach the model as it would alone.
 func (c *Codec) ranksTogether(a, b *wire.Rows) bool {
-	in := c.featuresInput()
-	if b.Format.IsColumnar() || (c.ranker.oneShopper && a.Shopper != b.Shopper) {
+	in, ranking := c.featuresInput(), &c.signature.Ranking
+	if b.Format.IsColumnar() || (ranking.OneShopper && a.Shopper != b.Shopper) {
 		return false
 	}
 	sameWidth := in.width != AnyWidth || a.Format.Features == b.Format.Features
 	samePrecision := in.Datatype != asSent || a.Format.Precision == b.Format.Precision
-	return sameWidth && samePrecision && c.ranker.entriesFit(a, b)
+	return sameWidth && samePrecision && c.ranker.entriesFit(a, b, ranking.OneEntry)
 }
 
 // rankingInputs returns the model's request for the parts of ranking queries, which all have those parameters.

@@ -66,13 +66,13 @@ func hasListOfEntries(in *tensor.Spec) bool {
 	return len(in.Shape) == 2 || (len(in.Shape) == 1 && in.Datatype == tensor.Bytes)
 }
 
-// entriesFit reports whether two queries' request bytes can be in one call.
-func (r *ranker) entriesFit(a, b *wire.Rows) bool {
+// entriesFit reports whether two queries' request bytes can be in one call. onlyEqual says that it holds one query's.
+func (r *ranker) entriesFit(a, b *wire.Rows, onlyEqual bool) bool {
 	if r.entries == noEntry {
 		return true
 	}
 	first, second := tensor.RequestBytes(a), tensor.RequestBytes(b)
-	if r.entries == oneEntry || r.entries == entryIfSent {
+	if onlyEqual {
 		return bytes.Equal(first, second)
 	}
 	return r.input(requestBytes).Datatype == tensor.Bytes || len(first) == len(second)

@@ -15,7 +15,8 @@ import (
 // tell which, so nothing that the model answers changes what a query sends it:
 //
 //   - A stock caller's request goes as it was sent, unless the operator has declared the inputs.
-//   - A ranking query goes as Names declares. By default that is shopper, products and features, in this order.
+//   - A ranking query goes as Names declares, and dispatchers refuse it if that gives no order. Only the worker's own trials then go as
+//     shopper, products and features.
 //
 // See journal/undeclared-inputs.md.
 
@@ -24,6 +25,11 @@ var roleWords = []string{shopper: "shopper", products: "products", features: "fe
 
 // declaresInputs reports whether the operator has said anything of the model's inputs.
 func (n Names) declaresInputs() bool { return cmp.Or(n.Order, n.Shopper, n.Products, n.Features) != "" }
+
+// givesOrder reports whether the operator has said in which order the model takes its inputs, or that it takes only the features.
+func (n Names) givesOrder() bool {
+	return n.Order != "" || (n.Features != "" && n.Shopper == "" && n.Products == "")
+}
 
 // inputs returns what a ranking query sends a model that declares no inputs, in order, but for its request bytes.
 func (n Names) inputs() (inputs []tensor.Spec, err error) {

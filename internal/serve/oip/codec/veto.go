@@ -31,6 +31,9 @@ type experiment struct {
 	failure  error // of a call
 }
 
+// shapeError is a disproof by the outputs' shapes, and not by their values.
+type shapeError struct{ error }
+
 // run returns why the declaration is false, or nil if nothing shows that. The model is known to accept the request.
 func (e *experiment) run(accepted tensor.Part, largest int) error {
 	largest = cmp.Or(e.fixed, min(largest, cmp.Or(e.options.MaxRows, largest)))
@@ -85,8 +88,8 @@ func (e *experiment) ask(p tensor.Part) []oip.Tensor {
 		return nil
 	}
 	outputs, err := e.take(response, max(p.Rows, e.fixed))
-	e.disproof = err
 	if err != nil {
+		e.disproof = shapeError{err}
 		return nil
 	}
 	for i := range outputs {

@@ -50,7 +50,7 @@ func TestPerRowCutsAndMergesOnlyTheProductsOfAStockRankingQuery(t *testing.T) {
 	for _, name := range []string{"ranker", "shop"} {
 		runInVirtualTime(t, name, func(t *testing.T) {
 			s := personal(name, embedded)
-			f := newFront(t, serve(t, s).url+"?per_row=*&max_batch_size=8")
+			f := newFront(t, serve(t, s).url+"?per_row=products,features,*&max_batch_size=8")
 			f.awaitGateway()
 			check := func(what string, request []oip.Tensor) {
 				got, err := f.post("ranker", request...)
@@ -66,7 +66,7 @@ func TestPerRowCutsAndMergesOnlyTheProductsOfAStockRankingQuery(t *testing.T) {
 func TestAStockRankingQueryIsDividedWhereverTheGoClientsIs(t *testing.T) {
 	t.Parallel()
 	const most = 8
-	for _, settings := range []string{"per_row=*", "per_row=features,scores"} {
+	for _, settings := range []string{"per_row=features,*", "per_row=features,scores"} {
 		runInVirtualTime(t, settings, func(t *testing.T) {
 			s := personal("shop", 0).refusing(func(in []oip.Tensor) bool { return len(firsts(in)) > most })
 			f, request := newFront(t), stockRanking(42, 3*most)

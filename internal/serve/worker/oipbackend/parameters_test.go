@@ -122,18 +122,20 @@ func TestRequestBytesReachTheModelInEachFormThatItMayDeclare(t *testing.T) {
 	index := spec("request_index", tensor.Int32, -1)
 	for name, c := range map[string]struct {
 		inputs []tensor.Spec
+		perRow string
 		merges bool // queries whose bytes differ
 	}{
-		"a string for each query": {[]tensor.Spec{spec("request_bytes", tensor.Bytes, -1), index}, true},
-		"a row for each query":    {[]tensor.Spec{index, spec("request_bytes", tensor.Uint8, -1, -1)}, true},
-		"a string for each row":   {[]tensor.Spec{spec("request_bytes", tensor.Bytes, -1, 1)}, true},
-		"a row for each row":      {[]tensor.Spec{spec("request_bytes", tensor.Uint8, -1, -1)}, true},
-		"one string":              {[]tensor.Spec{spec("request_bytes", tensor.Bytes, 1)}, false},
-		"one run":                 {[]tensor.Spec{spec("request_bytes", tensor.Uint8, -1)}, false},
+		"a string for each query": {[]tensor.Spec{spec("request_bytes", tensor.Bytes, -1), index}, "", true},
+		"a row for each query":    {[]tensor.Spec{index, spec("request_bytes", tensor.Uint8, -1, -1)}, "", true},
+		"a string for each row":   {[]tensor.Spec{spec("request_bytes", tensor.Bytes, -1, 1)}, "request_bytes,", true},
+		"a row for each row":      {[]tensor.Spec{spec("request_bytes", tensor.Uint8, -1, -1)}, "request_bytes,", true},
+		"rows that aren't named":  {[]tensor.Spec{spec("request_bytes", tensor.Uint8, -1, -1)}, "", false},
+		"one string":              {[]tensor.Spec{spec("request_bytes", tensor.Bytes, 1)}, "", false},
+		"one run":                 {[]tensor.Spec{spec("request_bytes", tensor.Uint8, -1)}, "", false},
 	} {
 		runInVirtualTime(t, name, func(t *testing.T) {
 			h := newHasher(c.inputs...)
-			ways := everyWay(t, h.serve(t, len(name)%2 == 0)+declared, hasherQuery(rand.New(rand.NewPCG(1, 1)), 1, true, false))
+			ways := everyWay(t, h.serve(t, len(name)%2 == 0)+strings.Replace(declared, "*", c.perRow+"*", 1), hasherQuery(rand.New(rand.NewPCG(1, 1)), 1, true, false))
 			askAtOnce(t, ways, true, func(random *rand.Rand, way string, rows int) *oip.Request {
 				r, history := hasherQuery(random, rows, true, false), make([]byte, []int{8, 8, 4096}[random.IntN(3)])
 				for i := range history {

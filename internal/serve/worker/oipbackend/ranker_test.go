@@ -66,7 +66,7 @@ func TestAModelNamedRankerAnswersAsItsMetadataSaysAtEverySize(t *testing.T) {
 func TestDifferentShoppersShareCallsToAModelNamedRanker(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		server := serve(t, named(true))
-		f := newFront(t, server.url+"?per_row=*").await(rankingForm(1, 1)...)
+		f := newFront(t, server.url+"?per_row=shopper,*").await(rankingForm(1, 1)...)
 		const queries = 100
 		before := server.calls.Load()
 		together(queries, func(i int) {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -12,10 +14,14 @@ import (
 
 	"larkspur/client"
 	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
 	"larkspur/lab/tiny"
 )
+
+// usualOrder is the setting that lets a model which declares no inputs take ranking queries.
+const usualOrder = "ranking_inputs=shopper,products,features"
 
 // predicting is a model that declares nothing, calls its output "predict", and adds 10 for the one product that it knows.
 func predicting(name string) script {
@@ -79,8 +85,8 @@ func TestAStockRequestReachesAModelThatDeclaresNoInputsUnchanged(t *testing.T) {
 
 func TestTheGoClientsIDsReachAModelThatDeclaresNothing(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		for _, settings := range []string{"", "?per_row=*"} {
-			f := newFront(t, serve(t, predicting("shop")).url+settings).await(features(1, 1))
+		for _, settings := range []string{"?", "?per_row=*&"} {
+			f := newFront(t, serve(t, predicting("shop")).url+settings+usualOrder).await(features(1, 1))
 			r, err := f.client.Score(t.Context(), client.Query{Shopper: 1, Products: []uint64{1001, 1002}, Features: []float32{1, 0, 2, 0}})
 			if err != nil || !slices.Equal(r.Scores, []float32{11, 2}) {
 				t.Errorf("%q: got %v, %v", settings, r.Scores, err)
@@ -91,10 +97,50 @@ func TestTheGoClientsIDsReachAModelThatDeclaresNothing(t *testing.T) {
 
 func TestShoppersShareNoCallToAModelThatDeclaresNothing(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		if s := signatureOf(t, predicting("shop")); s.Ranking.Whole || !s.Ranking.OneShopper {
+		m, err := oipbackend.Connect(t.Context(), serve(t, predicting("shop")).url+"?per_row=*&"+usualOrder, oipbackend.Names{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer m.Close()
+		if m, err = m.Probe(t.Context(), 100, &oipbackend.Trial{Product: 1, Features: []float64{0, 0}}); err != nil {
+			t.Fatal(err)
+		}
+		if s := tensor.SignatureOf(&wire.Model{Signature: m.Signature()}); s.Ranking.Whole || !s.Ranking.OneShopper {
 			t.Errorf("it has the signature %s", s.Encode())
 		}
 	})
+}
+
+func TestARankingQueryIsRefusedUntilTheOrderOfTheInputsIsGiven(t *testing.T) {
+	t.Parallel()
+	sample := filepath.Join(t.TempDir(), "sample.json")
+	if err := os.WriteFile(sample, []byte(`{"inputs":[{"name":"features","datatype":"FP32","shape":[1,2],"data":[1,2]}]}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		settings string
+		names    oipbackend.Names
+		scored   bool
+	}{
+		"nothing":               {"", oipbackend.Names{}, false},
+		"per_row":               {"?per_row=*&max_batch_size=1", oipbackend.Names{}, false},
+		"the output":            {"", oipbackend.Names{Scores: "predict"}, false},
+		"an input's name":       {"", oipbackend.Names{Shopper: "user"}, false},
+		"a sample":              {"?sample_file=" + sample, oipbackend.Names{}, false},
+		"the only input":        {"", oipbackend.Names{Features: "features"}, true},
+		"a sample and an order": {"?sample_file=" + sample, oipbackend.Names{Order: "features,products"}, true},
+	} {
+		runInVirtualTime(t, name, func(t *testing.T) {
+			f := newFront(t)
+			f.cluster.AddServerWith(serve(t, predicting("shop")).url+c.settings, c.names)
+			got, err := f.await(features(1, 1)).rank(features(1, 1))
+			if c.scored {
+				f.expect("a ranking query", scoresOf([]float32{1}), got, err)
+			} else if !errors.Is(err, client.ErrModel) || !strings.Contains(err.Error(), "--ranking-inputs") {
+				t.Errorf("a ranking query got %v, %v", got, err)
+			}
+		})
+	}
 }
 
 // takesOnlyFeatures is a model that declares nothing, and refuses a second input.

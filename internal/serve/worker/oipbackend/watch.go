@@ -13,7 +13,9 @@ import (
 func (b *backend) begin(env node.Env, known *lineage) {
 	log := env.Log().With("model", b.Model().Name, "version", b.Model().Version)
 	log.Info("the model is ready")
-	if whyWhole := b.model.WhyWhole(); whyWhole != nil {
+	if whyWhole := b.model.WhyWhole(); whyWhole != nil && b.model.Divides() {
+		log.Warn("some queries go whole: only those whose tensors are all declared are merged and split", "cause", whyWhole)
+	} else if whyWhole != nil {
 		log.Warn("queries go whole: they are neither merged nor split", "cause", whyWhole)
 	}
 	b.env, b.log, b.known, b.scoredAt = env, log, known, env.Now()

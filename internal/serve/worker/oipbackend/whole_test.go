@@ -41,10 +41,10 @@ func TestAModelWhoseRowsDependOnEachOtherGetsEachQueryWholeAndAlone(t *testing.T
 		bare     bool // it declares no tensors
 	}{
 		"no declaration":      {hidden, "", false},
-		"no tensors":          {centred, "", true},
+		"no tensors":          {centred, "?" + usualOrder, true},
 		"a limit on batches":  {hidden, "?max_batch_size=1000", false},
 		"a false declaration": {centred, "?per_row=*", false},
-		"false, no tensors":   {centred, "?per_row=*", true},
+		"false, no tensors":   {centred, "?per_row=*&" + usualOrder, true},
 	} {
 		runInVirtualTime(t, name, func(t *testing.T) {
 			s := scaled(1)
@@ -229,7 +229,7 @@ func TestEachRankingQueryKeepsItsOwnPrecision(t *testing.T) {
 			}
 			return []oip.Tensor{client.NewTensor("predict", slices.Repeat([]float32{4}, in[0].Rows()), in[0].Rows(), 1)}
 		}}
-		f := newFront(t, serve(t, s).url+"?per_row=*").await(features(1, 1))
+		f := newFront(t, serve(t, s).url+"?per_row=*&"+usualOrder).await(features(1, 1))
 		together(60, func(i int) {
 			q := ranking(features(1, 2))
 			if i%3 == 0 {

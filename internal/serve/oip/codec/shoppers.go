@@ -1,0 +1,37 @@
+package codec
+
+import (
+	"cmp"
+	"slices"
+
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/serve/oip"
+)
+
+// A model that declares a shopper of any length may read only the first. No experiment disproves that model's per_row if it knows none
+// of the probe's shoppers. So under a wildcard, different shoppers share a call only if the model has shown that it takes one for each row.
+
+// mayReadOneShopper reports whether neither the operator nor the model has said that each row has a shopper of its own. The model has
+// if it refuses a single one beside several products, or if its scores have followed the shoppers of later rows.
+func (c *Codec) mayReadOneShopper() bool {
+	ranking := &c.signature.Ranking
+	name := ranking.Roles[shopper]
+	named := slices.Contains(c.options.PerRow, name) || slices.Contains(c.options.Repeat, name)
+	return name != "" && !ranking.Whole && !named && ranking.AsSent && !c.followsShoppers
+}
+
+// followsLaterShoppers reports whether the scores of a ranking query change when every row is given the first one's shopper.
+func (e *experiment) followsLaterShoppers(ranking tensor.Part, largest int) bool {
+	rows := min(probeRows, cmp.Or(e.fixed, min(largest, cmp.Or(e.options.MaxRows, largest)))) &^ 1
+	i := slices.IndexFunc(ranking.Inputs, func(t oip.Tensor) bool { return t.Name == e.signature.Ranking.Roles[shopper] })
+	if rows == 0 || i < 0 || !ranking.ByRow[i] {
+		return false
+	}
+	several := e.varied(ranking, rows)
+	one := several
+	one.Inputs = slices.Clone(several.Inputs)
+	one.Inputs[i] = pick(&several.Inputs[i], make([]int, rows))
+	first, other, again := e.ask(several), e.ask(one), e.ask(several)
+	e.unsure = e.unsure || again == nil
+	return again != nil && alike(first, again) && !alike(first, other)
+}
