@@ -61,8 +61,8 @@ func (q *run) keepBest(reply *wire.Reply, all *result, answers bool) error {
 
 // isOfWholeQuery reports whether a version declares that an output has no row for each product, whatever its length.
 func (q *run) isOfWholeQuery(by wire.Model, output string) bool {
-	r, models := q.runner, []wire.Model(nil)
-	if q.plan == plain {
+	var models []wire.Model
+	if r := q.runner; q.plan == plain {
 		models = r.host.Models()
 	} else {
 		models = r.served.Choice(r.router, by.Name, "").Served
