@@ -14,6 +14,17 @@ type ModelSettings struct {
 	SampleFile string `json:"sample_file,omitempty"`
 }
 
+// These values of PerRow name no tensor, so each query goes whole, whatever a machine's URL declares.
+const (
+	// NoRows is the operator's word.
+	NoRows = ","
+	// UnknownRows stands in for settings that the controllers were never told, or have lost in a restore. A file may replace it.
+	UnknownRows = ",,"
+)
+
+// Known reports whether these are the version's own settings, and no stand-in for them.
+func (s ModelSettings) Known() bool { return s.PerRow != UnknownRows }
+
 // Tensors returns the settings that say how queries are merged and split. They can change scores, so a version never changes them.
 func (s ModelSettings) Tensors() ModelSettings {
 	s.SampleFile = ""

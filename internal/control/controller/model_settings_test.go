@@ -1,12 +1,17 @@
 package controller
 
 import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/store"
 )
 
 // awaitSettings waits until some order lists a version, and all that do give it those settings.
@@ -51,10 +56,97 @@ func TestAVersionKeepsItsOwnSettingsOnEveryMachine(t *testing.T) {
 	r.awaitSettings("search/v1", settings)
 	r.RunFor(time.Minute)
 
-	r.change(rolloutOf("search/v3"))
-	r.awaitSettings("search/v3", settings)
+	_, err := r.try(rolloutOf("search/v3"), false)
+	r.expect(errors.Is(err, edits.ErrInvalid) && strings.Contains(err.Error(), "roll it out by a file"), "a command that gives no settings got %v", err)
+	r.change(rolloutOf("ads/2"))
+	r.awaitSettings("ads/2", wire.ModelSettings{})
+	r.awaitRollout("ads")
+	r.expectFaithfulExport()
+}
+
+func TestTheVersionAfterARollbackHasItsFilesSettingsAndSize(t *testing.T) {
+	t.Parallel()
+	for _, overwrites := range []bool{false, true} {
+		r := foundedFrom(t, sharedFile.with("share: 3,", "share: 3, per_row: '*',"))
+		r.apply(sharedFile.with("v1, memory_gb: 2", "v2, memory_gb: 3"))
+		r.awaitRollout("search")
+		r.change(edits.Edit{Rollback: &edits.RollbackEdit{Model: "search"}})
+		r.RunFor(time.Minute)
+		third := r.applying(sharedFile.with("v1, memory_gb: 2", "v3, memory_gb: 3"))
+		if overwrites {
+			third.Apply.Overwrite = []string{"models.search.version"}
+		} else {
+			r.refuses(sharedFile, edits.ErrInvalid, "search/v1 has {per_row: *}")
+			r.apply(sharedFile.with("share: 3,", "share: 3, per_row: '*',"))
+		}
+		r.expect(len(r.change(third).Report.Kept) == 0, "it kept something")
+		r.awaitSettings("search/v3", wire.ModelSettings{})
+		r.expect(r.model("search").Version("v3").MemoryGB == 3, "it is %+v", r.model("search").Version("v3"))
+	}
+}
+
+func TestAVersionReturnsWithItsOwnSettings(t *testing.T) {
+	t.Parallel()
+	first, whole := sharedFile.with("share: 3,", "share: 3, per_row: [],"), wire.ModelSettings{PerRow: wire.NoRows}
+	r, perRow := foundedFrom(t, first), first.with("[],", "'*',")
+	for _, version := range []string{"v2", "v3"} {
+		r.apply(perRow.with("v1, memory_gb: 2", version+", memory_gb: 3"))
+		r.awaitRollout("search")
+		r.RunFor(time.Minute)
+		r.refuses(perRow, edits.ErrInvalid, "search/v1 has {per_row: []}")
+	}
+	r.expect(r.model("search").Version("v1") == nil, "it is still listed")
+	r.change(rolloutOf("search/v1"))
+	r.awaitSettings("search/v1", whole)
+	r.expect(r.model("search").Version("v1").MemoryGB == 2, "it is %+v", r.model("search").Version("v1"))
 	r.awaitRollout("search")
 	r.expectFaithfulExport()
+}
+
+func TestNoMixOfFilesAndCommandsGivesAVersionAnothersSettings(t *testing.T) {
+	t.Parallel()
+	keys := []string{"", ", per_row: '*'", ", per_row: []", ", per_row: x, per_query: y"}
+	r, listings := foundedFrom(t, sharedFile), 0
+	for seed := range uint64(150) {
+		draw, story := rand.New(rand.NewPCG(seed, 0)), ""
+		s, err := store.Open(r.leader().Snapshot())
+		r.must(err)
+		ed, fixed := edits.NewEditor(s, host{r.leader().leader.copy(false)}), map[string]wire.ModelSettings{"search/v1": {}, "ads/1": {}}
+		for step := range 25 {
+			n := draw.IntN(5)
+			version := fmt.Sprint("v", 1+n)
+			if draw.IntN(4) == 0 { // the other files give a version the same keys each time
+				n++
+			}
+			f := sharedFile.with("v1", version+keys[n%len(keys)], "name: ads", "name: ads, version: "+version+keys[(n+1)%len(keys)]) +
+				settingsFile(fmt.Sprint("revision: ", step))
+			d, e := store.NewDraft(&s.Config), r.applying(f, []string{"models.search.version", "models.ads.version"}[:draw.IntN(3)]...)
+			given := map[string]wire.ModelSettings{}
+			switch draw.IntN(3) {
+			case 0:
+				e = randomCommand(draw, &e.Apply.File.Catalog)
+			case 1:
+				endRollouts(draw, d)
+			}
+			if e.Apply != nil {
+				for _, m := range e.Apply.File.Models {
+					given[m.Name+"/"+version] = m.ModelSettings
+				}
+			}
+			if d.Empty() && ed.Write(d, e) != nil {
+				continue
+			}
+			r.must(s.SaveDraft(d))
+			story += s.Version.Reason + "\n"
+			s.Settings.EachVersion(func(m *store.Model, v *store.ModelVersion) {
+				if _, known := fixed[m.ID(v)]; !known {
+					fixed[m.ID(v)], listings = given[m.ID(v)], listings+1
+				}
+				r.expect(v.Settings == fixed[m.ID(v)], "seed %d: %s has %+v for %+v, after\n%s", seed, m.ID(v), v.Settings, fixed[m.ID(v)], story)
+			})
+		}
+	}
+	r.expect(listings > 450, "only %d versions were listed", listings)
 }
 
 func TestVersionsThatShareTheShoppersMayDifferInTheirSettings(t *testing.T) {

@@ -150,7 +150,7 @@ func (a *applier) listModels() {
 func (a *applier) rollout(want *manifest.Model, v manifest.Version) Edit {
 	e := &RolloutEdit{
 		ModelID: catalog.ModelID{Model: want.Name, Version: v.Name}, Weight: want.Weights[v.Name], Footprint: store.Footprint{MemoryGB: v.MemoryGB},
-		Canary: rollout.WeightOf(*cmp.Or(want.Canary, new(rollout.DefaultCanary))), Bake: *cmp.Or(want.Bake, new(rollout.DefaultBake)),
+		Canary: rollout.WeightOf(*cmp.Or(want.Canary, new(rollout.DefaultCanary))), Bake: *cmp.Or(want.Bake, new(rollout.DefaultBake)), settings: &v.ModelSettings,
 	}
 	if isOwn := v.Catalog != &a.target.Catalog; isOwn && a.d.Settings().Model(want.Name) == nil {
 		e.Catalog = v.Catalog

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/sets"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/control/configs"
 	"larkspur/internal/control/rollout"
 	"larkspur/internal/control/store"
@@ -33,6 +34,8 @@ type RolloutEdit struct {
 	EvenIfProven bool `json:"even_if_proven,omitempty"`
 	// What the Footprint leaves at 0 stays as the model has it.
 	store.Footprint
+	// settings are the version's in the file that is being applied. A command gives none.
+	settings *wire.ModelSettings
 }
 
 // RollbackEdit returns a model's weights to what they were before its latest rollout.
@@ -198,7 +201,10 @@ func (ed Editor) AddVersion(d *store.Draft, model string, e *RolloutEdit) error 
 	m := d.EditModel(model)
 	s, v := d.EditSettings(), m.Version(e.Version)
 	if s.SharesMachines {
-		v = sizedVersion(m, e)
+		if err := listShared(s, m, e); err != nil {
+			return err
+		}
+		v = m.Version(e.Version)
 	} else if v == nil || e.Catalog != nil {
 		like := s.Model("").Heaviest()
 		if len(m.Versions) > 0 {
@@ -239,17 +245,6 @@ func (ed Editor) AddVersion(d *store.Draft, model string, e *RolloutEdit) error 
 		return fmt.Errorf("a model may have %d versions: retire one first", store.MaxModelVersions)
 	}
 	return nil
-}
-
-// sizedVersion lists a version on shared machines, unless it is listed. Without a size it has that of the version with most weight.
-func sizedVersion(m *store.Model, e *RolloutEdit) *store.ModelVersion {
-	if m.Version(e.Version) == nil {
-		m.Versions = append(m.Versions, store.ModelVersion{Version: e.Version, Tag: m.Name + "/" + e.Version})
-		m.Version(e.Version).Settings = m.Heaviest().Settings
-	}
-	v := m.Version(e.Version)
-	v.MemoryGB = cmp.Or(e.MemoryGB, v.MemoryGB, m.Heaviest().MemoryGB)
-	return v
 }
 
 // withProfiles returns the types that a version's catalog names. Those that the cluster knows take only their profile from

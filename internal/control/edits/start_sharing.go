@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"larkspur/internal/base/sets"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
@@ -87,10 +88,11 @@ func (a *applier) sizeModel(want *manifest.Model, m *store.Model) {
 	for i := range m.Versions {
 		v := &m.Versions[i]
 		v.Tag, v.MemoryGB, v.Profiled = m.ID(v), want.MemoryGB, false
+		v.Settings = wire.ModelSettings{PerRow: wire.UnknownRows} // they were in its own machines' URL
 	}
 	for _, asked := range a.target.VersionsOf(want) {
 		if v := m.Version(asked.Name); v != nil {
-			v.MemoryGB = asked.MemoryGB
+			v.MemoryGB, v.Settings = asked.MemoryGB, asked.ModelSettings
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/wire"
 )
 
 // This file puts a Go value in a file's terms. The result is a float64, a string, a bool, a []any, or one of these.
@@ -143,6 +144,8 @@ func encodeStruct(v reflect.Value) (o object) {
 			o = append(o, encodeStruct(field)...)
 		case key.name == "zones":
 			add([]any{field.String()})
+		case key.name == "per_row" && (field.String() == wire.NoRows || field.String() == wire.UnknownRows):
+			add([]any{})
 		case key.name == "least_scored":
 			add(1 - field.Float())
 		default:

@@ -39,12 +39,18 @@ type Report struct {
 func Merge(last Fields, live, file *Cluster, overwrite []string) (*Cluster, Report) {
 	last, live, file = spellOut(last, *live, *file)
 	m := merger{overwrite: overwrite}
+	last, owners := setOwnAside(last, live, file)
 	liveFields, fileFields := live.Fields(), file.Fields()
 	if live.Catalog.Real {
 		last, liveFields, fileFields = markedReal(last), markedReal(liveFields), markedReal(fileFields)
 	}
 	taken := m.merge(nil, last, liveFields, fileFields)
 	take(reflect.ValueOf(live).Elem(), reflect.ValueOf(file).Elem(), taken)
+	for i := range live.Models {
+		if o, inBoth := owners[live.Models[i].Name]; inBoth {
+			m.mergeOwn(&live.Models[i], o)
+		}
+	}
 	return live, m.Report
 }
 

@@ -132,7 +132,7 @@ func (m *Model) Retire(v *Version) error {
 	for i := range m.Versions {
 		if old := &m.Versions[i]; v == nil || old.Version == v.Version {
 			waived -= old.Ahead
-			*old = Version{Version: old.Version, Tag: old.Tag, Profiled: old.Profiled, Features: old.Features, WasShadow: old.WasShadow, Configs: old.Configs, Retired: true}
+			*old = Version{Version: old.Version, Tag: old.Tag, Profiled: old.Profiled, Features: old.Features, WasShadow: old.WasShadow, Configs: old.Configs, Settings: old.Settings, Retired: true}
 		}
 	}
 	for i := range m.Versions { // what the retired one might have got back is now the others' for good

@@ -17,8 +17,11 @@ var modelSettingKeys = []string{"per_row", "per_query", "repeat", "sample_file"}
 
 // readModelSettings reads what workers would otherwise take from the model's URL. shared says that the model shares its machines.
 func readModelSettings(v input.Value, shared bool) (s wire.ModelSettings) {
-	perRow, perQuery, repeat := readTensorNames(v.Get("per_row")), readTensorNames(v.Get("per_query")), readTensorNames(v.Get("repeat"))
+	perRow, perQuery, repeat := readTensorNames(v.Get("per_row"), 0), readTensorNames(v.Get("per_query"), 1), readTensorNames(v.Get("repeat"), 1)
 	s.PerRow, s.PerQuery, s.Repeat = strings.Join(perRow, ","), strings.Join(perQuery, ","), strings.Join(repeat, ",")
+	if v.Get("per_row").Given() && len(perRow) == 0 && len(perQuery) == 0 { // per_query would say as much
+		s.PerRow = wire.NoRows
+	}
 	if file := v.Get("sample_file"); file.Given() {
 		s.SampleFile = file.Text()
 	}
@@ -43,13 +46,13 @@ func readModelSettings(v input.Value, shared bool) (s wire.ModelSettings) {
 }
 
 // readTensorNames reads a list of names, or one text with commas between them. Their order means nothing, so it sorts them.
-func readTensorNames(v input.Value) (names []string) {
+func readTensorNames(v input.Value, fewest int) (names []string) {
 	if !v.Given() {
 		return nil
 	}
 	items := []input.Value{v}
 	if v.IsList() {
-		items = v.List(1, tensor.MaxTensors, "names of tensors")
+		items = v.List(fewest, tensor.MaxTensors, "names of tensors")
 	}
 	for _, item := range items {
 		for name := range strings.SplitSeq(item.Text(), ",") {

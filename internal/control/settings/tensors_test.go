@@ -31,12 +31,23 @@ func TestAModelHasSettingsAndADeadlineOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestAModelCanSayThatItHasNoPerRow(t *testing.T) {
+	c, err := manifestOf(strings.Replace(twoSharers, "KEYS", "per_row: []", 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := expectRoundTrip(t, c).Models[1].Apply("http://h/v2/models/m?per_row=*&repeat=user"); got != "http://h/v2/models/m?per_query=&per_row=%2C&repeat=" {
+		t.Errorf("its URL is %s", got)
+	}
+}
+
 func TestMistakesInAModelsSettingsAreNamed(t *testing.T) {
 	for keys, want := range map[string]string{
 		`per_query: "*"`:                        "only per_row may",
 		"per_query: h, per_row: [h, x]":         `per_query names "h"`,
 		`per_row: "a,,b"`:                       "empty name",
-		"per_row: []":                           "names of tensors",
+		"per_query: []":                         "names of tensors",
+		"per_row: [], repeat: user":             "needs per_row",
 		"repeat: user":                          "needs per_row",
 		"deadline: 1ms":                         "deadline",
 		"per_row: " + strings.Repeat("x", 5000): "4096 bytes",

@@ -84,9 +84,10 @@ func (d *Draft) hearConfigs(heard config.ModelConfigs) {
 			s := d.EditSettings()
 			earlier := s.takeUnlisted(id)
 			if saved, listed := s.ConfigsOf(id); listed {
-				d.SetConfigs(id, saved.YieldTo(version, earlier).YieldTo(version, told))
+				d.SetConfigs(id, saved.YieldTo(version, earlier.Configs).YieldTo(version, told))
 			} else {
-				s.addUnlisted(id, earlier.YieldTo(version, told))
+				earlier.Configs = earlier.Configs.YieldTo(version, told)
+				s.addUnlisted(earlier)
 			}
 		}
 	}

@@ -280,6 +280,7 @@ func (d *Draft) Unlist(model, version string) {
 	s := d.EditSettings()
 	s.SetTypes(m.Version(version).Tag, nil)
 	s.RememberConfigs(m.Name, m.Version(version).Configs, nil)
+	s.rememberOwn(m.Name, m.Version(version))
 	for _, name := range append([]string{m.Name}, m.Aliases...) {
 		delete(d.EditMembership().Layouts, name+"/"+version)
 	}

@@ -19,10 +19,12 @@ const (
 	maxToldConfigs = 32
 )
 
-// unlistedConfigs has the digests of one version.
+// unlistedConfigs has what is kept of one version.
 type unlistedConfigs struct {
 	catalog.ModelID
 	Configs configs.Saved `json:"configs"`
+	// Own is nil unless the version was on shared machines. An earlier release kept none, and no informant tells of it. See own.go.
+	Own *own `json:"own,omitempty"`
 }
 
 func (u *unlistedConfigs) name() string { return u.String() }
@@ -31,18 +33,19 @@ func (s *Settings) indexOfUnlisted(id catalog.ModelID) int {
 	return slices.IndexFunc(s.UnlistedConfigs, func(u unlistedConfigs) bool { return u.ModelID == id })
 }
 
-// takeUnlisted removes a version's entry, and returns its digests. They are nil if it has none.
-func (s *Settings) takeUnlisted(id catalog.ModelID) (kept configs.Saved) {
+// takeUnlisted removes a version's entry, and returns it. It has only the ID if there was none.
+func (s *Settings) takeUnlisted(id catalog.ModelID) unlistedConfigs {
+	kept := unlistedConfigs{ModelID: id}
 	if i := s.indexOfUnlisted(id); i >= 0 {
-		kept = s.UnlistedConfigs[i].Configs
+		kept = s.UnlistedConfigs[i]
 		s.UnlistedConfigs = slices.Delete(slices.Clone(s.UnlistedConfigs), i, i+1)
 	}
 	return kept
 }
 
 // addUnlisted gives a version an entry, and forgets the oldest if there are too many.
-func (s *Settings) addUnlisted(id catalog.ModelID, digests configs.Saved) {
-	all := append(slices.Clip(s.UnlistedConfigs), unlistedConfigs{id, digests})
+func (s *Settings) addUnlisted(u unlistedConfigs) {
+	all := append(slices.Clip(s.UnlistedConfigs), u)
 	s.UnlistedConfigs = all[max(0, len(all)-maxUnlistedConfigs):]
 }
 
@@ -51,7 +54,9 @@ func (s *Settings) RememberConfigs(model string, was, is configs.Saved) {
 	stay := is.Versions()
 	for _, version := range was.Versions() {
 		if id := (catalog.ModelID{Model: model, Version: version}); !slices.Contains(stay, version) {
-			s.addUnlisted(id, was.Only(version).YieldTo(version, s.takeUnlisted(id)))
+			u := s.takeUnlisted(id)
+			u.Configs = was.Only(version).YieldTo(version, u.Configs)
+			s.addUnlisted(u)
 		}
 	}
 }
@@ -63,8 +68,9 @@ func (d *Draft) RecallConfigs(id catalog.ModelID) {
 		return
 	}
 	for _, name := range append([]string{m.Name}, m.Aliases...) {
-		if kept := (catalog.ModelID{Model: name, Version: id.Version}); d.Settings().indexOfUnlisted(kept) >= 0 {
-			d.SetConfigs(id, configs.Saved(v.Configs).YieldTo(id.Version, d.EditSettings().takeUnlisted(kept)))
+		kept := catalog.ModelID{Model: name, Version: id.Version}
+		if i := d.Settings().indexOfUnlisted(kept); i >= 0 && len(d.Settings().UnlistedConfigs[i].Configs) > 0 {
+			d.SetConfigs(id, configs.Saved(v.Configs).YieldTo(id.Version, d.EditSettings().takeUnlisted(kept).Configs))
 			d.Note("%s keeps the configuration that it had before", id)
 			return
 		}
@@ -73,8 +79,10 @@ func (d *Draft) RecallConfigs(id catalog.ModelID) {
 
 // latestUnlistedConfigs returns those that a legacy tells of.
 func (s *Settings) latestUnlistedConfigs() (latest config.ModelConfigs) {
-	for _, u := range s.UnlistedConfigs[max(0, len(s.UnlistedConfigs)-maxToldConfigs):] {
-		latest = latest.Add(u.Model, u.Configs)
+	for i, told := len(s.UnlistedConfigs)-1, 0; i >= 0 && told < maxToldConfigs; i-- {
+		if u := &s.UnlistedConfigs[i]; len(u.Configs) > 0 {
+			latest, told = latest.Add(u.Model, u.Configs), told+1
+		}
 	}
 	return latest
 }
