@@ -30,7 +30,9 @@ func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body
 				piece.Table = piece.Table.Add(c.Slice(p.Count, from-p.From, count))
 			}
 		}
-		q.addPiece(now, model, piece, buffer)
+		if q.addPiece(now, model, piece, buffer); q.Ended {
+			break
+		}
 	}
 	return rest
 }
@@ -107,6 +109,6 @@ func (q *query) addPiece(now time.Duration, model *wire.Model, piece wire.Piece,
 		q.reject(now, model, fmt.Appendf(nil, "a query's outputs may take %d bytes, and these take more", wire.MaxAnswerBytes))
 	default:
 		var refs [2]payload.Ref
-		q.answer.Extend(&q.d.queries.buffers, model, piece.Keep(refs[:0], buffer)...)
+		q.extendAnswer(now, model, piece.Keep(refs[:0], buffer)...)
 	}
 }

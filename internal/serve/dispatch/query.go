@@ -39,6 +39,8 @@ type query struct {
 	version *version      // the model version that it is admitted to
 	ownRows buffer.Rows
 	answer  buffer.Answer // if the model rejects the query, it has the reason in place of scores
+	// answerBytes is the memory of the answer's pieces, which counts against its party.
+	answerBytes int64
 	// expiry ends the query if nothing else has. See setExpiry.
 	expiry alarm.Alarm
 	record explain.Record
@@ -102,7 +104,7 @@ func (p *queryPool) put(q *query) {
 	p.open--
 	q.party.Open--
 	q.party.Bytes -= int64(q.ownRows.Drop(&p.buffers))
-	q.answer.Drop(&p.buffers)
+	q.dropAnswer()
 	q.leaveVersion()
 	q.client, q.lent, q.hasScore, q.hedged = nil, nil, nil, false
 	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
@@ -162,7 +164,7 @@ func (q *query) rows() *wire.Rows {
 
 // forgetScores makes way for those of another version.
 func (q *query) forgetScores() {
-	q.answer.Drop(&q.d.queries.buffers)
+	q.dropAnswer()
 	q.unscored, q.hasScore = q.Size, nil
 }
 

@@ -56,7 +56,7 @@ func (q *query) adopt(now time.Duration, r *wire.Reply) {
 		why = scored
 		q.forgetScores()
 		q.cutTo(r.Rows(q.Listed()))
-		q.answer.Extend(&q.d.queries.buffers, new(r.Model), wire.KeepBytes(r.Buffer, r.Body))
+		q.extendAnswer(now, new(r.Model), wire.KeepBytes(r.Buffer, r.Body))
 	case r.Outcome == wire.Invalid:
 		q.reject(now, new(r.Model), r.Body)
 	case r.Outcome == wire.ModelError && !q.Ended:
