@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
@@ -42,7 +43,11 @@ func TestAnswersThatWaitForStalledRegistrarsAreBounded(t *testing.T) {
 	}
 	for _, stalls := range []bool{false, true} {
 		r := newRig(t, nil)
-		r.addBackends(map[string]int{"mid": 4}, 0, func(_ node.Env, b *machine.Backend) worker.Backend { return verbose{b, output} })
+		kind := &r.snapshot.Catalog.Types[0] // so slow that every query is admitted before the first answer comes
+		kind.Slots, kind.Curve = 64, catalog.Curve{{Products: 1, Time: 400 * time.Millisecond}}
+		r.snapshot.Workload.Classes[0].Deadline = time.Minute
+		r.publish()
+		r.addBackends(map[string]int{kind.Name: 4}, 0, func(_ node.Env, b *machine.Backend) worker.Backend { return verbose{b, output} })
 		outcomes := map[wire.Outcome]int{}
 		r.router = route.New(r.client, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Done: func(res *route.Result) { outcomes[res.Outcome]++ }})
 		r.world.RunFor(2 * time.Second)
@@ -51,13 +56,14 @@ func TestAnswersThatWaitForStalledRegistrarsAreBounded(t *testing.T) {
 				p := tensor.Part{Rows: 1, ByRow: []bool{true}, Inputs: []tensor.Tensor{one}}
 				r.router.Send(&route.Query{Handle: i, Key: i + 1, Due: r.client.Now(), Deadline: 30 * time.Second, Rows: p.Pack()})
 			})
-			if stalls && i == 0 {
-				r.nodes["r0"].Pause()
-				r.nodes["r1"].Pause()
-			}
 			r.world.RunFor(2 * time.Millisecond)
 		}
-		r.world.RunFor(40 * time.Millisecond)
+		r.world.RunFor(50 * time.Millisecond)
+		if stalls {
+			r.nodes["r0"].Pause()
+			r.nodes["r1"].Pause()
+		}
+		r.world.RunFor(time.Second)
 		for name, d := range r.dispatchers {
 			if all, byParties := d.HeldBytes(); all > bound+answerBytes || byParties != all {
 				t.Errorf("stalls: %v; %s holds %d bytes, of which %d are somebody's", stalls, name, all, byParties)
