@@ -72,7 +72,7 @@ func (q *query) countOutcome(now time.Duration) {
 	d, why := q.d, &causes[q.cause]
 	took := now + q.client.link.Hop() + q.back.Usual - q.Arrived
 	q.inTime = q.cause == scored && took <= q.limit
-	owedAnswer := why.outcome != wire.Duplicate && q.cause != rejected
+	owedAnswer := why.outcome != wire.Duplicate && q.cause != rejected && q.cause != unordered
 	missed := owedAnswer && (!q.inTime || q.isShort())
 	if !q.passedOn {
 		if q.cause == laterStage { // its model had room, and would be rated lower for the miss
