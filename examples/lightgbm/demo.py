@@ -17,8 +17,8 @@ from pathlib import Path
 import lightgbm
 import numpy as np
 import numpy.typing as npt
-
 from runner import SLOW_HOST, read_settings
+
 from train import train
 
 HERE = Path(__file__).parent
