@@ -19,8 +19,10 @@ const (
 	pieceHeader  = 8 // From and Count
 	// MaxColumns bounds the columns of a query. It has room for the most inputs and outputs, each with parameters.
 	MaxColumns = 1024
-	// MaxAnswerBytes bounds the columns of a query's answer, and those of a batch's result. It leaves either within a frame.
+	// MaxAnswerBytes bounds the outputs in a query's answer, and those in a batch's result. It leaves either within a frame.
 	MaxAnswerBytes = 32 << 20
+	// MaxFramingBytes is what names, shapes and headers may add to that, and to MaxRowBytes.
+	MaxFramingBytes = 1 << 20
 )
 
 // IsColumnar reports whether f is Columnar.

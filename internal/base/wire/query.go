@@ -179,12 +179,25 @@ func (q *Query) Check() error {
 		return fmt.Errorf("a query of %d products can't ask for the scores of at least %d", r.Count, q.Least)
 	case r.Format.Features > MaxFeatures:
 		return fmt.Errorf("a product may have %d features, and these have %d", MaxFeatures, r.Format.Features)
-	case r.PayloadBytes() > MaxRowBytes:
+	case r.isTooLarge():
 		return fmt.Errorf("a query's inputs may take %d bytes, and these take %d", MaxRowBytes, r.PayloadBytes())
 	case q.Deadline < MinDeadline || q.Deadline > MaxDeadline:
 		return fmt.Errorf("the deadline must be from %v to %v, and this one is %v", MinDeadline, MaxDeadline, q.Deadline)
 	}
 	return CheckTop(q.Top)
+}
+
+// isTooLarge reports whether the rows' values are over MaxRowBytes, or their framing is over its allowance too.
+func (r *Rows) isTooLarge() bool {
+	all := r.PayloadBytes()
+	if all <= MaxRowBytes {
+		return false
+	}
+	values := len(r.IDs) + len(r.Features)
+	for i := range r.Columns {
+		values += len(r.Columns[i].Data)
+	}
+	return values > MaxRowBytes || all > MaxRowBytes+MaxFramingBytes
 }
 
 // GiveUpAfter is how long after Due a client ends a query itself: 1.8 deadlines, which leaves room for a late timer within

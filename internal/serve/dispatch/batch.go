@@ -268,6 +268,11 @@ func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 	}
 	for _, p := range b.parts {
 		q := owner(p)
+		if q.cannotJoin(p, scores) {
+			_, scores, _ = wire.CutTable(scores, p.Count)
+			q.release(p.Count)
+			continue
+		}
 		q.noteFlaws(b.holding.version, model, p.Count, scores)
 		if q.ownRows.Format().IsColumnar() {
 			scores = q.collect(now, model, p, scores, r.Buffer)

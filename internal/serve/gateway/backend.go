@@ -38,7 +38,7 @@ type State struct {
 	// Refused says that the dispatchers refuse a proxy's own token, and Uninformed that it has no other with which to hear them.
 	Refused, Uninformed bool
 
-	known []wire.Model // see remember
+	known, away []wire.Model // see remember
 	// byName has each model's part of the state. Such a part has listed set, and key too unless it is the default model.
 	byName map[string]*State
 	listed *config.Model

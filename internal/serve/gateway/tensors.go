@@ -15,16 +15,22 @@ import (
 // A request holds either the model's own tensors, as its server would take them, or a ranking query, from which a worker
 // makes those. This file tells the two apart, and has what only the first needs.
 
-// remember sets what the state knows of the models. While no machine is serving it keeps what the old state knew, so that
-// a request is still read, and is refused for the true cause.
+// remember sets what the state knows of the models. While no machine serves callers it keeps what the old state knew, so that
+// a request is still read, and is refused for the true cause. An open model also keeps the versions that are away.
 func (s *State) remember(old *State) {
 	s.known = s.served()
 	slices.SortFunc(s.known, func(a, b wire.Model) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(a.Signature, b.Signature))
 	})
 	s.known = slices.Compact(s.known)
-	if len(s.known) == 0 && old != nil {
-		s.known = old.known
+	if old == nil {
+		return
+	}
+	if len(s.candidates("")) == 0 {
+		s.known = append(s.known, route.ForCallers(old.known, s.listed, "")...)
+	}
+	if s.listed != nil && s.listed.Open() {
+		s.away = route.Away(s.known, old.known, old.away)
 	}
 }
 
@@ -61,7 +67,7 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	served := s.candidates(version)
 	ranks := len(served) == 0 || slices.ContainsFunc(served, takesRanking)
 	simulated := len(served) > 0 && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
-	choice := route.Choice{Model: s.model(), Version: version, Listed: s.listed, Served: served}
+	choice := route.Choice{Model: s.model(), Version: version, Listed: s.listed, Served: served, Away: s.away}
 	var err error
 	if !simulated && (!ranks || s.meantAsOwn(r, served)) {
 		askForScores(r, served)

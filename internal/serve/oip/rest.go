@@ -186,6 +186,8 @@ func readJSON(length string, body []byte, v usual, isRequest bool) (tail []byte,
 		n, err = strconv.Atoi(length)
 		if err != nil || n < 0 || n > len(body) {
 			return nil, fmt.Errorf("%s is %.32q, and the body has %d bytes", LengthHeader, length, len(body))
+		} else if n == 0 && isRequest {
+			return nil, fmt.Errorf("raw binary requests, whose %s is 0, aren't supported: describe the tensor in JSON before its bytes", LengthHeader)
 		}
 	}
 	// Decoded, each "{}" takes 100 bytes, so a body full of them would take a gigabyte.

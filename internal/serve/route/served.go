@@ -12,6 +12,7 @@ import (
 // Served is the model versions that the dispatchers have announced to a router. It keeps the last while there are none.
 type Served struct {
 	models []wire.Model
+	away   []wire.Model // kept only for an open model
 	until  time.Duration
 	// byModel has each model's part of them under the routes, so that no query reads every model.
 	byModel map[string]Choice
@@ -23,7 +24,11 @@ func (s *Served) Choice(r *Router, model, version string) Choice {
 	if now := r.env.Now(); now >= s.until {
 		if models := slices.Concat(slices.Collect(maps.Values(r.Models()))...); len(models) > 0 {
 			slices.SortStableFunc(models, compareModels)
-			*s = Served{models: slices.Compact(models), until: now + wire.PingEvery}
+			next := Served{models: slices.Compact(models), until: now + wire.PingEvery}
+			if routes := r.Routes(); routes != nil && routes.Model("") != nil && routes.Model("").Open() {
+				next.away = Away(next.models, s.models, s.away)
+			}
+			*s = next
 		}
 	}
 	return s.choice(r.Routes(), model, version)
@@ -36,7 +41,7 @@ func (s *Served) choice(routes *config.Routes, model, version string) Choice {
 		s.routes, s.byModel, known = routes, nil, false
 	}
 	if !known {
-		c = Choice{Model: model}
+		c = Choice{Model: model, Away: s.away}
 		if routes != nil {
 			c.Listed, c.Pipeline = routes.Model(model), routes.Pipeline(model) != nil
 		}

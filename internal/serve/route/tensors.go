@@ -57,6 +57,7 @@ type Choice struct {
 	Model, Version string        // that it names, as in wire.Target
 	Listed         *config.Model // that model, if it is known
 	Served         []wire.Model  // its Candidates
+	Away           []wire.Model  // as Away returns them
 	Pipeline       bool          // it names a pipeline, and no model
 	AllInputs      bool          // a version must take every input of the query
 }
@@ -74,6 +75,9 @@ func (c *Choice) Pack(t *Tensors) (Query, error) {
 	if noChoice || (err == nil && fitting == "") {
 		if err != nil && c.Version != "" {
 			q, err = c.packDeclared(t, c.Served)
+		}
+		if err != nil && c.Listed != nil && c.Listed.Open() && len(c.Served) > 0 {
+			err = c.unlessAway(t, err)
 		}
 		q.ModelVersion = wire.Target(c.Model, c.Version)
 		if c.Version == "" && fitting != "" {

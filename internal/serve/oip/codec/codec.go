@@ -214,7 +214,7 @@ func (c *Codec) run(parts []wire.Rows, unsplit bool, infer Infer) (body []byte, 
 		return nil, err
 	}
 	body = b.appendRankingParameters(slices.Concat(b.results...), parts)
-	if len(body) > wire.MaxAnswerBytes {
+	if len(body) > wire.MaxAnswerBytes+wire.MaxFramingBytes {
 		return nil, InputError{fmt.Errorf("its outputs take %d bytes, and may take %d", len(body), wire.MaxAnswerBytes)}
 	}
 	return body, nil

@@ -30,6 +30,8 @@ func (OtherConfigError) Unwrap() error { return ErrOtherConfig }
 type Setup struct {
 	// Digest is a wire.ConfigDigest with no Start. It is equal for two configurations that differ only in how calls are scheduled.
 	Digest string
+	// MaxBatch is the most rows that the server takes in a call, or 0 if it states no limit.
+	MaxBatch int
 
 	steps    []step // the models that it calls, if it is an ensemble
 	keepsAll bool   // its version_policy is "all"
@@ -156,7 +158,8 @@ func setupFromJSON(body []byte) (s Setup) {
 			}
 		} `json:"ensemble_scheduling"`
 	}
-	_ = json.Unmarshal(body, &said) // a field of another shape says nothing
+	_ = json.Unmarshal(body, &said)                            // a field of another shape says nothing
+	_ = json.Unmarshal(s.whole["max_batch_size"], &s.MaxBatch) // without it there is no limit
 	s.keepsAll, s.pinned = said.Policy.All != nil, said.Policy.Specific != nil
 	for _, called := range said.Ensemble.Step {
 		version, _ := called.Version.Int64() // without one, it calls the newest
@@ -229,6 +232,7 @@ func setupFromProto(config encoded) (s Setup) {
 	if len(config) == 0 {
 		return s
 	}
+	s.MaxBatch = int(config.number(schedulingFields["max_batch_size"]))
 	s.keepsAll = len(config.get(versionPolicyField).all(policyAllField)) > 0
 	for _, called := range config.get(ensembleField).all(stepField) {
 		s.steps = append(s.steps, step{string(called.get(stepModelField)), called.number(stepVersionField)})

@@ -140,8 +140,20 @@ func (m *Model) checkConfig(ctx context.Context) error {
 	if err == nil && now.Digest != m.setup.Digest {
 		return fmt.Errorf("%w: %w", errChanged, modelclient.ErrOtherConfig)
 	}
+	isLower := now.MaxBatch > 0 && (m.maxRows == 0 || now.MaxBatch < m.maxRows)
+	if err == nil && (isLower || (now.MaxBatch == 0 && m.setup.MaxBatch > 0)) { // without a limit, Triton's tensors have other shapes
+		return errOtherLimit
+	}
 	return err
 }
+
+// errOtherLimit is an errChanged, so the worker describes the model again.
+var errOtherLimit error = limitError{}
+
+type limitError struct{}
+
+func (limitError) Error() string { return "the model's max_batch_size has changed" }
+func (limitError) Unwrap() error { return errChanged }
 
 // checkGreeting returns nil unless a server that listed no extensions when it was described now offers its configuration, or
 // has begun to show it.

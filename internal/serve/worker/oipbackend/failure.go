@@ -106,6 +106,8 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 func (b *backend) lossOf(call, trial error) wire.BatchEnd {
 	how, status := classify(call)
 	switch {
+	case how == blamed && errors.Is(trial, errOtherLimit): // the call was cut to the old limit
+		return wire.Unsent
 	case status == http.StatusServiceUnavailable || (how == declined && b.saysReady()): // it may be draining, or the query has broken it
 		return wire.TurnedAway
 	case errors.Is(call, context.DeadlineExceeded) && errors.Is(trial, context.DeadlineExceeded):

@@ -45,6 +45,7 @@ type Model struct {
 	metadata oip.Metadata
 	config   oip.Config
 	setup    modelclient.Setup // see checkConfig
+	maxRows  int               // in a call, or 0 for any number
 	// offersConfig and ungreeted are the Offered and Ungreeted of a modelclient.Config.
 	offersConfig, ungreeted bool
 	// weights is nil unless the server names no version, its rows are declared, and its answers show its weights.
@@ -109,7 +110,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 	}
 	m.offersConfig, m.ungreeted = config.Offered, config.Ungreeted
 	m.config, options.Habits = config.Stated, tensor.HabitsOf(config.Server)
-	options.MaxRows, options.Optional = config.MaxBatch, config.Optional
+	m.maxRows, options.MaxRows, options.Optional = config.MaxBatch, config.MaxBatch, config.Optional
 	options.Sample, err = readSample(m.client.SampleFile)
 	if err != nil {
 		return nil, fmt.Errorf("sample_file: %w", err)
