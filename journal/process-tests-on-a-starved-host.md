@@ -1,5 +1,7 @@
 # Tests of real processes on a starved host
 
+This was undone: see [the witness of stalls](stall-witness.md).
+
 **Problem.** CI's `e2e` step failed on a host whose hypervisor withheld 30 to 47% of the CPU. Three benches had medians of 63 to 100 ms against a bound of 60, and `stock` had refusals after a fault's end.
 
 Every run below had 6 cores, shared with one or two other steps. The hypervisor withheld 50 to 65% of them. A program at real-time priority took 15 to 40% of the rest in bursts, and all cores at once for up to 0.4 or 1 s, about every 3 s.
