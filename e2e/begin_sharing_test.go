@@ -24,13 +24,13 @@ func TestAWorkerOfOneModelServesWhileItsClusterBeginsToShare(t *testing.T) {
 	}
 	defer c.Close()
 	// askUntil queries m0 until it has given 30 answers and a condition holds. It returns the failures.
-	askUntil := func(what string, holds func() bool) []error {
+	askUntil := func(what string, holds func() bool) []failedQuery {
 		s.answered["m0/1"], s.failed = 0, nil
 		s.await(what, func() bool {
 			s.ask(c, 0, 10)
 			return s.answered["m0/1"] >= 30 && holds()
 		})
-		return s.judgedFailures(s.failed)
+		return s.failed
 	}
 	always := func() bool { return true }
 	askUntil("the first answers", always)
@@ -46,7 +46,7 @@ func TestAWorkerOfOneModelServesWhileItsClusterBeginsToShare(t *testing.T) {
 	old.signal(syscall.SIGTERM)
 	old.succeed()
 	failed = append(failed, askUntil("answers from the shared workers", always)...)
-	if len(failed) > 0 {
+	if failed := s.judgedFailures(failed); len(failed) > 0 {
 		t.Errorf("%d queries failed: %v", len(failed), failed[0])
 	}
 

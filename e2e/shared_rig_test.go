@@ -56,9 +56,12 @@ type failedQuery struct {
 // judgedFailures leaves out the refusals that a stall overlapped.
 func (s *sharedShop) judgedFailures(queries []failedQuery) (failed []error) {
 	for _, q := range queries {
-		if !isRefusal(q.err) || !q.Excuses(s) {
+		if !isRefusal(q.err) || q.WithAftermath().Lost() < calm.RefusalSlack {
 			failed = append(failed, q.err)
 		}
+	}
+	if n := len(queries) - len(failed); n > 0 {
+		calm.SetAside(s, fmt.Sprint(n, " refusals"), "a stall overlapped each")
 	}
 	return failed
 }
@@ -147,9 +150,8 @@ func (s *sharedShop) ask(c *client.Client, model, products int) {
 }
 
 // awaitAnswers waits for new answers from each model, by the version in its place. It returns the failures since the last call.
-func (s *sharedShop) awaitAnswers(versions [sharedModels]int) []error {
+func (s *sharedShop) awaitAnswers(versions [sharedModels]int) (failed []failedQuery) {
 	s.Helper()
-	var failed []failedQuery
 	s.mu.Lock()
 	clear(s.answered)
 	s.mu.Unlock()
@@ -164,7 +166,7 @@ func (s *sharedShop) awaitAnswers(versions [sharedModels]int) []error {
 		failed, s.failed = s.failed, nil
 		return true
 	})
-	return s.judgedFailures(failed)
+	return failed
 }
 
 // expectRollback rolls out a version that must fail for some reason.

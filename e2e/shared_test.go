@@ -41,7 +41,7 @@ func TestRealModelsShareRentedMachinesThroughAKillAndBadVersions(t *testing.T) {
 			s.put(1, 2, mocktriton.Weights{})
 			s.operate("rollout", "m1/2", "--canary=0", "--wait").succeed()
 			renewed := [...]int{1, 2, 1, 1, 1, 1}
-			if failed := s.awaitAnswers(renewed); len(failed) > 0 {
+			if failed := s.judgedFailures(s.awaitAnswers(renewed)); len(failed) > 0 {
 				t.Errorf("a renewal failed %d queries: %v", len(failed), failed[0])
 			}
 
@@ -51,7 +51,7 @@ func TestRealModelsShareRentedMachinesThroughAKillAndBadVersions(t *testing.T) {
 			s.expectRollback("m2/2", c.crash)
 			failed = append(failed, s.awaitAnswers(renewed)...)
 			// Each model has one query open at most, and two servers have died.
-			if len(failed) > 2*sharedModels {
+			if failed := s.judgedFailures(failed); len(failed) > 2*sharedModels {
 				t.Errorf("a kill and a crash failed %d queries: %v", len(failed), failed[len(failed)-1])
 			}
 		})
@@ -87,7 +87,7 @@ func TestRealModelsShareYourOwnMachines(t *testing.T) {
 	s.awaitAnswers([...]int{2, 1, 1, 1, 1, 1})
 	s.expectRollback("m4/2", "load_timeout")
 	workers[0].signal(syscall.SIGKILL)
-	if failed := s.awaitAnswers([...]int{2, 1, 1, 1, 1, 1}); len(failed) > sharedModels {
+	if failed := s.judgedFailures(s.awaitAnswers([...]int{2, 1, 1, 1, 1, 1})); len(failed) > sharedModels {
 		t.Errorf("a load that hung and a kill failed %d queries: %v", len(failed), failed[len(failed)-1])
 	}
 }
@@ -129,7 +129,7 @@ func TestAVersionThatCrashesOnRealQueriesTakesOneServerAndIsRolledBack(t *testin
 		c := s.operate("versions")
 		return c.exit() == 0 && strings.Contains(c.stdout.String(), "m0/2 is rolled back")
 	})
-	failed := s.awaitAnswers(first)
+	failed := s.judgedFailures(s.awaitAnswers(first))
 	if crashed() > 1 || len(failed) > sharedModels { // each model has one query open at most
 		t.Errorf("%d servers crashed, and these queries failed: %v", crashed(), failed)
 	}
