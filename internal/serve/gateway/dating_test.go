@@ -126,13 +126,13 @@ func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
 		ask := lazyClient(dial(t, start(t, tiny.Options{}).Dispatchers[0].GRPC))
 		for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
 			time.Sleep(idle)
-			if served(ask, fmt.Sprint(i)) != gotPrediction {
+			if ask(fmt.Sprint(i)) != gotPrediction {
 				t.Errorf("no answer after %v", idle)
 			}
 		}
 		for _, id := range []string{"", "", "", "last"} {
 			time.Sleep(900 * time.Millisecond)
-			if got := served(ask, id); id != "" && got != gotPrediction {
+			if got := ask(id); id != "" && got != gotPrediction {
 				t.Error("no answer after it had read between its calls")
 			}
 		}
@@ -149,7 +149,7 @@ func TestAClientThatIsBusyForAMomentIsServed(t *testing.T) {
 		time.Sleep(time.Second)
 		p.Lock()
 		time.AfterFunc(900*time.Millisecond, p.Unlock)
-		if served(send, "second") != gotPrediction {
+		if send("second") != gotPrediction {
 			t.Error("it was refused")
 		}
 	})
@@ -193,7 +193,7 @@ func TestAConnectionThatHasLongBeenIdleIsServed(t *testing.T) {
 		ask := reconnecting(t, start(t, tiny.Options{}).Dispatchers[0])
 		for i, idle := range []time.Duration{0, 4500 * time.Millisecond, 3500 * time.Millisecond} {
 			time.Sleep(idle)
-			if got := served(ask, fmt.Sprint(i)); got != gotPrediction {
+			if got := ask(fmt.Sprint(i)); got != gotPrediction {
 				t.Fatalf("after %v: got %s", idle, got)
 			}
 		}

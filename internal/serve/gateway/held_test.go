@@ -147,7 +147,7 @@ func TestAClientThatHasStoodStillIsServed(t *testing.T) {
 		read(1000, 500*time.Millisecond)
 		time.Sleep(2200 * time.Millisecond)
 		for i := range 10 {
-			if served(ask, fmt.Sprint(i)) != gotPrediction {
+			if ask(fmt.Sprint(i)) != gotPrediction {
 				t.Fatalf("query %d got no prediction", i)
 			}
 		}
@@ -184,7 +184,7 @@ func TestACopyThatWaitsWithTheEndOfATLSHandshakeGetsNoSecondResponse(t *testing.
 	inVirtualTime(t, func(t *testing.T) {
 		c, creds := withTLS(t, 0)
 		direct := func(id string) reply { return resending(t, c.Dispatchers[1].HTTP, creds)(id) }
-		if got := served(direct, "a"); got != gotPrediction {
+		if got := direct("a"); got != gotPrediction {
 			t.Fatalf("the first attempt got %s", got)
 		}
 		c.RestartRegistrars()
@@ -239,11 +239,11 @@ func byGoClient(t *testing.T, d tiny.Dispatcher) asker {
 // heldCopy has an ID answered directly while a copy of it waits. The registrars must have forgotten the ID by the end of the wait.
 func heldCopy(t *testing.T, held, direct asker, wait time.Duration, lock func() (unlock func())) {
 	id := t.Name()[max(len(t.Name())-100, 0):]
-	if served(held, "1"+id) != gotPrediction {
+	if held("1"+id) != gotPrediction {
 		t.Fatal("no response before the wait")
 	}
 	time.Sleep(100 * time.Millisecond)
-	if served(direct, id) != gotPrediction {
+	if direct(id) != gotPrediction {
 		t.Fatal("the first attempt got no response")
 	}
 	unlock := lock()
@@ -259,7 +259,7 @@ func expectRefusedForItsAge(t *testing.T, id string, got reply, direct asker) {
 	t.Helper()
 	if got != gotNoResponse {
 		t.Errorf("the copy got %s", got)
-	} else if got := served(direct, id); got != gotPrediction {
+	} else if got := direct(id); got != gotPrediction {
 		t.Errorf("the case shows nothing, since a new query with the ID got %s", got)
 	}
 }
@@ -313,7 +313,7 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 		"REST by HTTP/2 in a partition": heldByHTTP2((*partition).losePackets),
 		"undated, in a balancer for 50 s": func(t *testing.T) {
 			d, other := pair(t)
-			if got := served(byGoClient(t, other), "undated"); got != gotPrediction {
+			if got := byGoClient(t, other)("undated"); got != gotPrediction {
 				t.Fatalf("the first attempt got %s", got)
 			}
 			time.Sleep(55 * time.Second) // it was sent at the end of the ID window
@@ -325,7 +325,7 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 			d, other := pair(t)
 			request := dated(body("dated", 0), time.Now())
 			direct := byGoClient(t, other)
-			if got := served(direct, "dated"); got != gotPrediction {
+			if got := direct("dated"); got != gotPrediction {
 				t.Fatalf("the first attempt got %s", got)
 			}
 			time.Sleep(70 * time.Second)
@@ -360,7 +360,7 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 				ask, began := connect(t, d), time.Now()
 				ask(fmt.Sprint(name, " before ", began))
 				time.Sleep(untilWhole)
-				if got := served(ask, fmt.Sprint(name, " after ", began)); got != gotPrediction || time.Since(began) >= gateway.IdleTimeout {
+				if got := ask(fmt.Sprint(name, " after ", began)); got != gotPrediction || time.Since(began) >= gateway.IdleTimeout {
 					t.Errorf("a new ID got %s, after %v", got, time.Since(began))
 				}
 			}
@@ -370,7 +370,7 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 			ask := connect(t, d)
 			for i, still := range []time.Duration{0, 38 * time.Second, 32 * time.Second} {
 				time.Sleep(still)
-				if served(ask, fmt.Sprint(name, " stands still ", i)) != gotPrediction {
+				if ask(fmt.Sprint(name, " stands still ", i)) != gotPrediction {
 					t.Fatalf("no prediction after %v", still)
 				}
 			}

@@ -19,7 +19,7 @@ type twoWaits struct {
 func (w twoWaits) play(t *testing.T, c *tiny.Cluster, connect func() asker, lock func() (unlock func())) {
 	direct := byGoClient(t, c.Dispatchers[1])
 	id := t.Name()[max(len(t.Name())-100, 0):]
-	if got := served(direct, id); got != gotPrediction {
+	if got := direct(id); got != gotPrediction {
 		t.Fatalf("the first attempt got %s", got)
 	}
 	time.Sleep(w.inBalancer / 2)
@@ -28,7 +28,7 @@ func (w twoWaits) play(t *testing.T, c *tiny.Cluster, connect func() asker, lock
 	}
 	time.Sleep(w.inBalancer / 2)
 	held := connect()
-	if got := served(held, "1"+id); got != gotPrediction {
+	if got := held("1"+id); got != gotPrediction {
 		t.Fatalf("a new query got %s", got)
 	}
 	time.Sleep(100 * time.Millisecond)

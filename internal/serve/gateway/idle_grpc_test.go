@@ -62,7 +62,7 @@ func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
 			read(2, 50*time.Millisecond) // the pings that have waited
 		}
 		time.Sleep(2500 * time.Millisecond)
-		if served(ask, id(i)) != gotPrediction {
+		if ask(id(i)) != gotPrediction {
 			t.Fatalf("query %d got no prediction", i)
 		}
 	}
@@ -72,7 +72,7 @@ func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testi
 	cases := map[string]func(*testing.T){}
 	for name, connect := range map[string]func(t *testing.T, ask asker, read func(int, time.Duration) reply){
 		"after a call": func(t *testing.T, ask asker, _ func(int, time.Duration) reply) {
-			if served(ask, "first") != gotPrediction {
+			if ask("first") != gotPrediction {
 				t.Fatal("no prediction before the partition")
 			}
 		},
@@ -101,7 +101,7 @@ func TestAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *testing.T) 
 		ask, read := cCore(t, start(t, tiny.Options{}).Dispatchers[0].GRPC)
 		read(1, 10*time.Second) // the settings
 		time.Sleep(2500 * time.Millisecond)
-		if served(ask, "first") != gotPrediction {
+		if ask("first") != gotPrediction {
 			t.Error("it got no prediction")
 		}
 	})

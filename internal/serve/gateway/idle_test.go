@@ -34,7 +34,7 @@ func TestAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
 			stream += 2
 			return readReply(framer, 1000)
 		}
-		if got := served(ask, "a"); got != gotPrediction {
+		if got := ask("a"); got != gotPrediction {
 			t.Errorf("it got %s", got)
 		}
 	})
@@ -84,7 +84,7 @@ func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.
 		ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
 		for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
 			time.Sleep(idle)
-			if served(ask, fmt.Sprint(i)) != gotPrediction {
+			if ask(fmt.Sprint(i)) != gotPrediction {
 				t.Fatalf("query %d got no prediction after %v", i, idle)
 			}
 		}
@@ -97,7 +97,7 @@ func TestAnsweringPingsDuringASlowCallShowsNothingOfAnIdleClient(t *testing.T) {
 		ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
 		for i, idle := range []time.Duration{0, 2500 * time.Millisecond} {
 			time.Sleep(idle)
-			if served(ask, fmt.Sprint(i)) != gotPrediction {
+			if ask(fmt.Sprint(i)) != gotPrediction {
 				t.Fatalf("query %d got no prediction after %v", i, idle)
 			}
 		}

@@ -37,7 +37,7 @@ func TestAnIdleRESTConnectionsFirstFrameIsAGOAWAYThatDisownsNoRequest(t *testing
 			stream += 2
 			return readReply(framer, 1000)
 		}
-		if got := served(ask, "a"); got != gotPrediction {
+		if got := ask("a"); got != gotPrediction {
 			t.Fatalf("got %s", got)
 		}
 		answered := time.Now()
@@ -76,7 +76,7 @@ func copyBehindAnAnswer(t *testing.T, fault func(*tiny.Cluster)) {
 	p := new(partition)
 	addr := p.before(t, c.Dispatchers[0].HTTP)
 	_, framer := dialHTTP2(t, addr, creds)
-	if got := served(resending(t, c.Dispatchers[1].HTTP, creds), "a"); got != gotPrediction {
+	if got := resending(t, c.Dispatchers[1].HTTP, creds)("a"); got != gotPrediction {
 		t.Fatalf("the first attempt got %s", got)
 	}
 	writePost(framer, 1, "ahead", creds)

@@ -86,9 +86,6 @@ func askOn(stream pb.GRPCInferenceService_ModelStreamInferClient, query *pb.Mode
 	return stream.Recv()
 }
 
-// served sends a query that should get a prediction, in virtual time.
-func served(ask asker, id string) reply { return ask(id) }
-
 // awaitDropped waits for what the gateway does once a transfer has stood still for too long.
 func awaitDropped(t *testing.T, what string, holds func() bool) {
 	t.Helper()
