@@ -25,7 +25,8 @@ import (
 func init() {
 	register("apply", groupOperate, "Make the changes that a settings file has since the last one, as one version.", &applyCommand{})
 	register("diff", groupOperate, "Compare a settings file with the cluster. Exits with 0 if they agree, 2 if apply would change something, "+
-		"3 if apply would be refused, 4 if only commands have made them differ, and 5 if the leader has rolled back a version of the file.", &diffCommand{})
+		"3 if apply would be refused, 4 if only commands have made them differ, 5 if the leader has rolled back a version of the file, "+
+		"and 6 if machines don't run its start command.", &diffCommand{})
 	register("export", groupOperate, "Print the cluster as a settings file, with no tokens.", &exportCommand{})
 }
 
@@ -80,7 +81,7 @@ func (c *applyCommand) Run(ctx context.Context) error {
 	if err := c.watch(ctx, said.settled); err != nil {
 		return err
 	}
-	return c.checkNoRollback(ctx, change, said)
+	return c.checkOutcome(ctx, change, said)
 }
 
 // progress has the latest description of each model's rollout.
@@ -105,8 +106,9 @@ func (said progress) settled(s telemetry.Status) (bool, error) {
 	return settled, nil
 }
 
-// checkNoRollback fails if a version that the file asks for has been rolled back. A rollback that the file asks for is no failure.
-func (c *applyCommand) checkNoRollback(ctx context.Context, change admin.Change, said progress) error {
+// checkOutcome fails if a version that the file asks for has been rolled back, or if machines don't run its start command. A rollback
+// that the file asks for is no failure.
+func (c *applyCommand) checkOutcome(ctx context.Context, change admin.Change, said progress) error {
 	t, err := c.target()
 	if err != nil {
 		return err
@@ -117,6 +119,9 @@ func (c *applyCommand) checkNoRollback(ctx context.Context, change admin.Change,
 	}
 	for _, id := range r.Fields.RolledBack {
 		err = errors.Join(err, fmt.Errorf("%s was rolled back (%s)", id, said[catalog.ParseModelID(id).Model]))
+	}
+	for _, d := range r.Fields.Pending {
+		err = errors.Join(err, fmt.Errorf("%s is saved, but machines run %s. %s", d.Field, d.Live, serverAdvice))
 	}
 	return err
 }
@@ -146,19 +151,35 @@ func isPace(d manifest.Difference) bool {
 	return strings.HasPrefix(d.Field, "models.") && (strings.HasSuffix(d.Field, ".canary") || strings.HasSuffix(d.Field, ".bake"))
 }
 
+const serverAdvice = "A machine reads start, model_url and load_timeout from its own catalog, or its cloud's: change them there, and replace it."
+
+// isOfServer reports whether a field is one that no machine takes from the controllers.
+func isOfServer(d manifest.Difference) bool {
+	key := d.Field[strings.LastIndex(d.Field, ".")+1:]
+	return strings.Contains(d.Field, "catalog.types.") && slices.Contains([]string{"start", "model_url", "load_timeout"}, key)
+}
+
 func showFields(t table, r *manifest.Report) {
-	if len(r.Changed)+len(r.Kept)+len(r.Refused) > 0 {
+	if len(r.Changed)+len(r.Kept)+len(r.Refused)+len(r.Pending) > 0 {
 		t.row("ACTION\tFIELD\tLAST FILE\tCLUSTER\tTHIS FILE")
 		rows := func(action string, differences []manifest.Difference) {
 			for _, d := range differences {
 				d = d.Brief()
-				t.row("%s\t%s\t%s\t%s\t%s", action, d.Field, d.Last, d.Live, d.File)
+				verb := action
+				if action == "change" && isOfServer(d) {
+					verb = "record"
+				}
+				t.row("%s\t%s\t%s\t%s\t%s", verb, d.Field, d.Last, d.Live, d.File)
 			}
 		}
 		rows("change", r.Changed)
+		rows("pending", r.Pending)
 		rows("keep", r.Kept)
 		rows("refuse", r.Refused)
 		t.row("")
+	}
+	if len(r.Pending) > 0 || slices.ContainsFunc(r.Changed, isOfServer) {
+		t.row("%s", serverAdvice)
 	}
 	for _, id := range r.RolledBack {
 		t.row("The file asks for %s, which has been rolled back. See 'larkspur models'.", id)
@@ -166,7 +187,7 @@ func showFields(t table, r *manifest.Report) {
 }
 
 // The exit codes of diff, beside 0 for no difference and 1 for a failure to compare. A refused apply exits like its diff.
-const exitChanges, exitRefused, exitDrift, exitRolledBack = 2, 3, 4, 5
+const exitChanges, exitRefused, exitDrift, exitRolledBack, exitPending = 2, 3, 4, 5, 6
 
 // refusalOf returns the controllers' answer if they have refused a file, and otherwise nil.
 func refusalOf(err error) *admin.Error {
@@ -225,6 +246,8 @@ func diffExit(r *manifest.Report) int {
 	switch {
 	case len(r.Changed) > 0:
 		return exitChanges
+	case len(r.Pending) > 0:
+		return exitPending
 	case len(r.Kept) > 0:
 		return exitDrift
 	case len(r.RolledBack) > 0:

@@ -73,6 +73,16 @@ func (s Saved) all(version string) wire.Digests {
 	return all
 }
 
+// Accepted lists the digests that the operator has accepted, for any of the versions.
+func (s Saved) Accepted() (digests []string) {
+	for key, set := range s {
+		if _, scope := split(key); scope == accepted {
+			digests = append(digests, set.All()...)
+		}
+	}
+	return digests
+}
+
 // Numbered lists the digests for servers on which all of a model's versions have one configuration.
 func (s Saved) Numbered() (digests []string) {
 	for key, set := range s {

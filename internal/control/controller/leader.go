@@ -66,10 +66,11 @@ type leader struct {
 	stewards                  map[string]*steward    // by tag
 	models                    map[string]*modelState // by stream
 	planner                   *pool.Planner
-	holdings                  *holdings.Tracker // nil in a dry run
-	adopted                   bool              // machines have joined a restored pool in this term
-	formerRegistrars          *members.Trail    // see askFormerRegistrars
-	lostOnCloud               uint64            // the highest version that the cloud shows and the history lacks
+	holdings                  *holdings.Tracker  // nil in a dry run
+	started                   []holdings.Started // only in a copy, which has no holdings
+	adopted                   bool               // machines have joined a restored pool in this term
+	formerRegistrars          *members.Trail     // see askFormerRegistrars
+	lostOnCloud               uint64             // the highest version that the cloud shows and the history lacks
 }
 
 func newLeader(c *Controller, term uint64) *leader {

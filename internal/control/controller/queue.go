@@ -154,10 +154,10 @@ func (l *leader) draftOf(r *request) (*store.Draft, error) {
 	err := l.editor().Write(d, *r.edit)
 	if errors.Is(err, edits.ErrApplied) {
 		edits.WriteRepeat(d)
-		return d, nil
+		return d, l.checkStarts(d)
 	}
 	if err == nil {
-		err = cmp.Or(l.checkRoom(d), l.checkFirstMachines(d))
+		err = cmp.Or(l.checkRoom(d), l.checkFirstMachines(d), l.checkStarts(d))
 	}
 	if err != nil && !errors.Is(err, edits.ErrConflict) {
 		err = fmt.Errorf("%w: %w", edits.ErrInvalid, err)
@@ -229,7 +229,7 @@ func (l *leader) startDryRun(now time.Duration) {
 // One that is to last beyond this turn gets a saved version of its own, too.
 func (l *leader) copy(lasting bool) *leader {
 	other := new(*l)
-	other.Controller, other.holdings = new(*l.Controller), nil
+	other.Controller, other.holdings, other.started = new(*l.Controller), nil, l.startedCopies()
 	other.fleet = l.fleet.ForDryRun(&other.state.Config)
 	if lasting {
 		other.state.Config = l.state.Clone()

@@ -21,7 +21,7 @@ func listShared(s *store.Settings, m *store.Model, e *RolloutEdit) error {
 		case v.Settings.Known():
 		case e.settings != nil:
 			v.Settings = *e.settings
-		case s.HasLostSettings(id):
+		case s.Remembers(id):
 			return fmt.Errorf("%v has run before, and the cluster no longer knows its settings: %s", id, advice)
 		case s.HasOwnSettings(m):
 			return fmt.Errorf("%s's versions have settings of their own, and %v takes no other version's: %s", m.Name, id, advice)

@@ -122,6 +122,30 @@ func (t *Tracker) UnsavedConfigs(savedOf func(catalog.ModelID) (configs.Saved, b
 	})
 }
 
+// Started is a copy whose server its worker has started.
+type Started struct {
+	configs.Copy
+	Shared bool // its machine is
+}
+
+// StartedCopies returns each such copy once, however many machines have it.
+func (t *Tracker) StartedCopies() []Started {
+	found := map[Started]bool{}
+	for c := range t.soles {
+		found[Started{c, false}] = true
+	}
+	for _, m := range t.machines {
+		for name, digest := range m.report.Configs {
+			id := catalog.ParseModelID(name)
+			found[Started{configs.Copy{ModelID: id, Key: wire.ConfigKey(id.Version, m.report.ConfigScope), Digest: digest}, true}] = true
+		}
+	}
+	maps.DeleteFunc(found, func(c Started, _ bool) bool { return wire.ParseConfigDigest(c.Digest).Start == "" })
+	return slices.SortedFunc(maps.Keys(found), func(a, b Started) int {
+		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Digest, b.Digest), sets.OneIf(a.Shared)-sets.OneIf(b.Shared))
+	})
+}
+
 // RunsAlone reports whether a machine that isn't shared has reported a configuration for a version.
 func (t *Tracker) RunsAlone(id catalog.ModelID) bool {
 	for c := range t.soles {

@@ -30,6 +30,8 @@ type Report struct {
 	Kept []Difference `json:"kept,omitempty"`
 	// If any field is Refused, nothing is changed.
 	Refused []Difference `json:"refused,omitempty"`
+	// Pending has each start command that the settings have, and that some machines don't run.
+	Pending []Difference `json:"pending,omitempty"`
 	// RolledBack has each NAME/VERSION that the file asks for, and whose rollout has been rolled back.
 	RolledBack []string `json:"rolled_back,omitempty"`
 }

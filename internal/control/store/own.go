@@ -25,20 +25,22 @@ func (s *Settings) rememberOwn(model string, v *ModelVersion) {
 	}
 }
 
-// Returning returns the entry of a version that the list of a model on shared machines lacks, with the size and the settings that
-// it had. If none are kept, the settings are the stand-in for unknown ones.
+// Returning returns the entry of a version that its model's list lacks. On shared machines it has the size and the settings that it
+// had, or if none are kept, the stand-in for unknown ones.
 func (s *Settings) Returning(id catalog.ModelID) ModelVersion {
-	v := ModelVersion{Version: id.Version, Tag: id.String(), Settings: wire.ModelSettings{PerRow: wire.UnknownRows}}
+	v := ModelVersion{Version: id.Version, Tag: id.String()}
+	if !s.SharesMachines {
+		return v
+	}
+	v.Settings.PerRow = wire.UnknownRows
 	if i := s.indexOfUnlisted(id); i >= 0 && s.UnlistedConfigs[i].Own != nil {
 		v.MemoryGB, v.Settings = s.UnlistedConfigs[i].Own.MemoryGB, s.UnlistedConfigs[i].Own.Settings
 	}
 	return v
 }
 
-// HasLostSettings reports whether an unlisted version has run, with settings that are no longer known.
-func (s *Settings) HasLostSettings(id catalog.ModelID) bool {
-	return s.indexOfUnlisted(id) >= 0 && !s.Returning(id).Settings.Known()
-}
+// Remembers reports whether a version that the list lacks is known to have been on it.
+func (s *Settings) Remembers(id catalog.ModelID) bool { return s.indexOfUnlisted(id) >= 0 }
 
 // HasOwnSettings reports whether any version of a model that is still known has had settings other than those in the machines' URL.
 func (s *Settings) HasOwnSettings(m *Model) bool {
