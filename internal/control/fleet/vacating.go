@@ -22,7 +22,8 @@ func (f *Fleet) VacateDrained(d *store.Draft, now time.Duration) {
 		since = nil // they are being replaced in turn
 	}
 	spendsAll := d.Settings().DemandQPS == 0 && len(d.Settings().Pool) == 0
-	for i, name := range d.Settings().Vacating {
+	ahead := 0 // of those that are there
+	for _, name := range d.Settings().Vacating {
 		f.vacatingSince[name] = cmp.Or(since[name], now)
 		m, known := d.Machine(name)
 		if !known {
@@ -30,16 +31,18 @@ func (f *Fleet) VacateDrained(d *store.Draft, now time.Duration) {
 		}
 		switch t := d.Settings().Catalog.Find(m.Type); {
 		case !f.presence.Informed(now):
-		case !known || m.Leaving() || t == nil:
+		case m.Leaving() || (!known && now-f.vacatingSince[name] > vacateWithin+OwnDrainFor):
 			d.StopVacating(name)
-		case (f.Vacated(m) && m.Own) || now-f.vacatingSince[name] > t.Boot+vacateWithin:
+		case !known: // it or its dispatcher may be restarting, or a restore may have yet to find it
+		case t == nil || (f.Vacated(m) && m.Own) || now-f.vacatingSince[name] > t.Boot+vacateWithin:
 			d.Move(m, store.Draining, "drained by the operator")
 			d.StopVacating(name)
 		default:
 			trouble := f.troubles.machines[name]
 			// Room for one more machine is enough to replace them all. Without it they go first, one at a time.
 			noRoom := d.Base.AllServing() && d.Free() < t.Price
-			trouble.replace, trouble.inWave = true, spendsAll || (noRoom && i == 0)
+			trouble.replace, trouble.inWave = true, spendsAll || (noRoom && ahead == 0)
+			ahead++
 			f.troubles.machines[name] = trouble
 		}
 	}
