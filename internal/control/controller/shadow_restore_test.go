@@ -153,3 +153,35 @@ func TestAShadowKeepsItsOwnProfilesWhoeverTellsARestoreOfItFirst(t *testing.T) {
 	got := s.Settings.Catalog.Find("search/v2:cheap")
 	r.expect(got != nil && got.Slots == 3, "its type is %+v", got)
 }
+
+// Version 2 was a shadow at the backup, or wasn't listed. It has had every shopper since, and takes more features.
+func TestAnyInformantTellsARestoreOfALaterVersionsWeightAndFeatures(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, modelsFile)
+	before, wide := r.leader().Snapshot(), r.initial.Catalog
+	wide.Types, wide.Features = catalog.Retagged(wide.TypesOf("search/v1"), ""), 8
+	r.apply(modelsFile.with("canary: 0", "canary: 0, versions: [{name: v2, shadow: 0.5}]"))
+	withShadow := r.leader().Snapshot()
+	r.rollOut("search/v2")
+	promoted := r.knowledge()
+	third := canaryOf("search/v3", 0, 0)
+	third.Rollout.Catalog = &wide
+	r.change(third)
+	r.RunFor(time.Minute)
+	widened := r.knowledge()
+	for i, c := range []struct {
+		backup   []byte
+		heard    *uplink.Used
+		version  string
+		features int
+	}{
+		{withShadow, promoted.registrar, "v2", 0}, {withShadow, promoted.dispatcher, "v2", 0},
+		{before, widened.registrar, "v3", 8}, {before, widened.dispatcher, "v3", 8},
+	} {
+		for _, shownFirst := range [][]string{nil, {"search/" + c.version}} {
+			m := r.restoredState(c.backup, shownFirst, c.heard).Settings.Model("search")
+			v := m.Version(c.version)
+			r.expect(v.Weight == config.WholeWeight && m.FeaturesOf(v) == c.features && m.FeaturesOf(m.Version("v1")) == 0, "in case %d, the model is %+v", i, m)
+		}
+	}
+}

@@ -42,7 +42,6 @@ func Follow(d *store.Draft, serving *presence.Tracker, held *holdings.Tracker, n
 // noteVersions saves which versions an open model's machines run.
 func (f *follower) noteVersions(d *store.Draft) {
 	if !d.Settings().Models[0].Open() {
-		d.ForgetServed()
 		return
 	}
 	running := map[string]bool{}

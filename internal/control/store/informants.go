@@ -42,9 +42,11 @@ type legacy struct {
 	Aims map[string]map[string]int `json:"aims,omitempty"`
 	// Apart has the model versions that may have machines, and that answer only the queries which name them.
 	Apart []catalog.ModelID `json:"apart,omitempty"`
+	// Features has the number of each version, by its ID, where a model's versions differ. uplink.Running has the others.
+	Features map[string]int `json:"features,omitempty"`
 	// Served has the versions of an open model that have answered callers. MayHaveShadows keeps a restored one from taking others.
-	Served         []catalog.ModelID `json:"served,omitempty"`
-	MayHaveShadows bool              `json:"may_have_shadows,omitempty"`
+	Served         []string `json:"served,omitempty"`
+	MayHaveShadows bool     `json:"may_have_shadows,omitempty"`
 	// UnlistedConfigs has the digests of the latest model versions to leave the list.
 	UnlistedConfigs config.ModelConfigs `json:"unlisted_configs,omitempty"`
 	// Prices are those that a cloud doesn't enforce, by offer, of its catalog and of the types that it has dropped.
@@ -66,7 +68,7 @@ func (s *State) legacy() legacy {
 		TakenBack: s.Settings.takenBack(), Prices: uncappedPrices(s.Settings.Catalog.Types), Eras: s.Eras.latest(legacyEras),
 		UnlistedConfigs: s.Settings.latestUnlistedConfigs(), Apart: s.apart(), Served: s.Settings.openVersions(), MayHaveShadows: s.Settings.mayHaveShadows(),
 	}
-	l.Aims = s.Settings.aimsOf(l.TakenBack)
+	l.Aims, l.Features = s.Settings.aimsOf(l.TakenBack), s.Settings.differingFeatures()
 	if r := &s.Restoration; r.Unheard { // its own epoch would pass for later than any that ran
 		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
 	}
@@ -213,30 +215,37 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	if heard.has(used.Epoch, used.Version) || len(s.Settings.Models) == 0 {
 		return
 	}
-	types := used.Limits.Types.Apply(nil)
-	if r := s.EditRestoration(d); !r.Billed.has(used.Epoch, used.Version) {
+	types, isFinding := used.Limits.Types.Apply(nil), s.Gathering || s.Rebuilding
+	billed, seen := s.restorationIn(d).Billed, sightings(used.Limits, types, left)
+	isNews, isKeepsake := !billed.has(used.Epoch, used.Version), used.Limits.Types.Profiles.IsZero()
+	if isNews {
 		s.keepPrices(d, left.Prices)
-		r.Billed = r.Billed.with(left.Eras)
+		s.EditRestoration(d).Billed = billed.with(left.Eras)
 		d.keepDebts(left)
+		d.keepConfigs(left.UnlistedConfigs, used.Limits.Configs)
+	}
+	if isFinding && (isNews || !isKeepsake) {
+		d.ListRunning(seen)
+	}
+	if isNews {
 		s.keepServed(d, used.Limits.Running, left)
 		rolledBack := d.keepTakenBack(left.TakenBack)
-		d.keepConfigs(left.UnlistedConfigs, used.Limits.Configs)
 		if used.Version > s.Restoration.Source { // an earlier one is of another history, which the backup may have overruled
-			s.repeatRollbacks(d, rolledBack, left.Aims, sightings(used.Limits, types, left.Apart))
+			s.repeatRollbacks(d, rolledBack, left.Aims, seen)
 		}
 	}
-	if used.Limits.Types.Profiles.IsZero() { // as in a keepsake, so another informant may yet tell more of this version
+	if isKeepsake { // which has no types, so another informant may yet tell more of this version
+		if isNews && isFinding && !left.Uninformed && !billed.passes(used.Epoch) {
+			s.startFrom(d, used.Limits.Running)
+		}
 		return
 	}
 	s.EditRestoration(d).Heard = heard.with(left.Eras)
-	if s.Gathering || s.Rebuilding {
-		d.ListRunning(sightings(used.Limits, types, left.Apart))
-	}
 	if s.Restoration.Unheard && !left.Uninformed && !heard.passes(used.Epoch) {
 		s.EditRestoration(d).Informed = true
 		s.keepPrices(d, uncappedPrices(types)) // a legacy of format 6 has none
 		d.keepBill(left.Bill)
-		d.startFrom(used.Limits.Running)
+		s.startFrom(d, used.Limits.Running)
 	}
 }
 

@@ -46,7 +46,7 @@ func (s *Settings) aimsOf(ids []catalog.ModelID) map[string]map[string]int {
 func (s *State) repeatRollbacks(d *Draft, ids []catalog.ModelID, aims map[string]map[string]int, seen []Sighting) {
 	for _, id := range ids {
 		m, to := d.Settings().Keeps(id.Model), aims[id.Model]
-		if m == nil || m.Aims()[id.Version] <= to[id.Version] || s.SetIn[ModelSetting+m.Name] > s.Restored {
+		if m == nil || m.Aims()[id.Version] <= to[id.Version] || s.changedSinceRestore(m) {
 			continue
 		}
 		if to == nil { // an earlier release doesn't say

@@ -19,7 +19,8 @@ type Sighting struct {
 	MemoryGB float64            // 0 if it isn't known
 	Settings wire.ModelSettings // known if MemoryGB is
 	Types    []catalog.Type     // of its machines, as far as they are known, under any tag
-	Apart    bool               // as in config.ModelVersion, if it is known
+	Features *int               // nil if it isn't known
+	Told     bool               // by an informant, and not merely shown by the cloud or a worker
 }
 
 // Keeps returns the model of that name if a restore keeps its machines, and nil if the settings lack it or retire it.
@@ -50,8 +51,10 @@ func (d *Draft) ListRunning(seen []Sighting) {
 			continue
 		case v == nil || (d.Settings().SharesMachines && v.MemoryGB == 0):
 			m, v = d.listSighted(m, x, types)
-		case x.Apart && m.IsApart(v) && v.Shadow == 0: // the cloud may have shown it first, and knows no profiles
+		case x.Told && !d.Settings().SharesMachines && m.Aims()[v.Version] == 0 && v.Before == 0 && v.DemandQPS == 0 && v.Shadow == 0:
+			// The backup has no use for it, and whatever showed it first may have known less.
 			d.takeProfiles(m, v.Version, d.Settings().Catalog.TypesOf(v.Tag), x.Types, types)
+			d.takeFeatures(m, x)
 		}
 		d.keepTypes(m, d.Settings().PoolTag(v.Tag), x.Types, types)
 	}
@@ -71,13 +74,13 @@ func (d *Draft) listSighted(m *Model, x Sighting, types map[string][]catalog.Typ
 	m = d.EditModel(m.Name)
 	s, like := d.Settings(), *m.Heaviest()
 	if m.Version(x.Version) == nil {
-		m.Versions = append(m.Versions, ModelVersion{Version: x.Version, Tag: m.Name + "/" + x.Version, WasShadow: !s.hasServed(m, x.Version)})
+		m.Versions = append(m.Versions, ModelVersion{Version: x.Version, Tag: m.Name + "/" + x.Version, WasShadow: !s.SharesMachines})
 	}
 	v := m.Version(x.Version)
-	if v.WasShadow {
-		d.Note("%s isn't in the backup, and may have been a shadow, so it answers only the queries that name it unless you roll it out", m.ID(v))
+	if x.Told || s.SharesMachines {
+		d.Note("%s isn't in the backup, and stays until any machines of it have been replaced", m.ID(v))
 	} else {
-		d.Note("%s isn't in the backup, and serves until any machines of it have been replaced", m.ID(v))
+		d.Note("%s isn't in the backup, and may be a shadow, so it answers only the queries that name it", m.ID(v))
 	}
 	if s.SharesMachines {
 		v.MemoryGB, v.Settings = like.MemoryGB, like.Settings
@@ -92,6 +95,9 @@ func (d *Draft) listSighted(m *Model, x Sighting, types map[string][]catalog.Typ
 	lasting := catalog.Retagged(new(s.PoolSettings(m, like.Tag)).Lasting().Types, v.Tag)
 	types[v.Tag], v.Profiled = lasting, like.Profiled
 	d.takeProfiles(m, v.Version, lasting, x.Types, types)
+	d.takeFeatures(m, x)
+	m = d.Settings().Model(m.Name)
+	v = m.Version(x.Version)
 	d.GiveSlot(m, v.Version)
 	layout := LayoutOf(d.Membership(), m, v)
 	layout.Cells = LayoutOf(d.Membership(), m, &like).Cells // or all its machines would move to one dispatcher
@@ -105,6 +111,15 @@ func (d *Draft) takeProfiles(m *Model, version string, known, seen []catalog.Typ
 	if own, differ := withOwnProfiles(known, catalog.Retagged(seen, tag)); differ && d.Settings().canPlan(m, own) {
 		types[tag], d.EditModel(m.Name).Version(version).Profiled = own, true
 		d.Note("%s/%s keeps its own profiles", m.Name, version)
+	}
+}
+
+// takeFeatures gives a listed version the number of features that was seen, if that is known.
+func (d *Draft) takeFeatures(m *Model, x Sighting) {
+	if x.Features != nil && *x.Features != m.FeaturesOf(m.Version(x.Version)) {
+		m = d.EditModel(m.Name)
+		m.SetFeaturesOf(m.Version(x.Version), *x.Features)
+		d.Note("%v takes %d features", x.ModelID, *x.Features)
 	}
 }
 
@@ -147,12 +162,29 @@ func (s *Settings) canPlan(m *Model, types []catalog.Type) bool {
 }
 
 // sightings returns the versions that had machines when an informant last knew.
-func sightings(known *uplink.Limits, types []catalog.Type, apart []catalog.ModelID) (seen []Sighting) {
+func sightings(known *uplink.Limits, types []catalog.Type, left *legacy) (seen []Sighting) {
 	c := catalog.Catalog{Types: types}
 	for _, v := range known.Running {
-		seen = append(seen, Sighting{v.ModelID, v.MemoryGB, v.Settings, c.TypesOf(v.Tag), slices.Contains(apart, v.ModelID)})
+		x := Sighting{v.ModelID, v.MemoryGB, v.Settings, c.TypesOf(v.Tag), v.Features, true}
+		if own, differs := left.Features[v.String()]; differs {
+			x.Features = &own
+		}
+		seen = append(seen, x)
 	}
 	return seen
+}
+
+// differingFeatures returns each version's number of features, by its ID, for the models whose versions don't all have the same.
+func (s *Settings) differingFeatures() map[string]int {
+	features := map[string]int{}
+	for i := range s.Models {
+		if m := &s.Models[i]; slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return v.Features != nil }) {
+			for j := range m.Versions {
+				features[m.ID(&m.Versions[j])] = m.FeaturesOf(&m.Versions[j])
+			}
+		}
+	}
+	return features
 }
 
 // apart returns the versions that are or were shadows, and that have machines or want some.
@@ -169,7 +201,7 @@ func (c *Config) apart() (ids []catalog.ModelID) {
 }
 
 // startFrom gives each model the weights that an informant knew, since those are what its machines were rented for.
-func (d *Draft) startFrom(running []uplink.Running) {
+func (s *State) startFrom(d *Draft, running []uplink.Running) {
 	byModel := map[string]map[string]int{}
 	for _, v := range running {
 		if byModel[v.Model] == nil {
@@ -179,7 +211,7 @@ func (d *Draft) startFrom(running []uplink.Running) {
 	}
 	for _, m := range d.Settings().Models {
 		// A later informant may know that one of those versions has lost its shoppers, and is a shadow.
-		if !slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return v.WasShadow && byModel[m.Name][v.Version] > 0 }) {
+		if !s.changedSinceRestore(&m) && !slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return v.WasShadow && byModel[m.Name][v.Version] > 0 }) {
 			d.StartFrom(&m, byModel[m.Name])
 		}
 	}

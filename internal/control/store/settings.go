@@ -54,7 +54,7 @@ type Settings struct {
 	UnlistedRollbacks []catalog.ModelID `json:"unlisted_rollbacks,omitempty"`
 	// UnlistedConfigs has the digests of versions that have left the list, the oldest first. See unlisted.go.
 	UnlistedConfigs []unlistedConfigs `json:"unlisted_configs,omitempty"`
-	// Served has the versions that may answer callers after a restore, though they have no weight. See served.go.
+	// Served has the versions that have answered an open model's callers. See served.go.
 	Served served `json:"served,omitzero"`
 	// RealModel says that a real model has joined or been described, or that nobody asked for a simulation. So no
 	// simulated machine is rented, rated or given batches.

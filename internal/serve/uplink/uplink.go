@@ -70,6 +70,8 @@ type Running struct {
 	Tag      string             `json:"tag,omitempty"`
 	MemoryGB float64            `json:"memory_gb,omitempty"`
 	Settings wire.ModelSettings `json:"settings,omitzero"`
+	// Features is its model's number. An earlier release gave none.
+	Features *int `json:"features,omitempty"`
 }
 
 // UsedOf returns what a dispatcher says of a config snapshot that it uses.
@@ -92,7 +94,7 @@ func (d *Describer) UsedOf(v *config.Snapshot) Used {
 		for _, x := range m.Versions {
 			configs = configs.Add(m.Name, x.Configs)
 			if !x.Dormant {
-				running = append(running, Running{catalog.ModelID{Model: m.Name, Version: x.Version}, x.Weight, x.Tag, x.MemoryGB, x.Settings})
+				running = append(running, Running{catalog.ModelID{Model: m.Name, Version: x.Version}, x.Weight, x.Tag, x.MemoryGB, x.Settings, new(m.Features)})
 			}
 		}
 	}
