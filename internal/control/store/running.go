@@ -23,6 +23,8 @@ type Sighting struct {
 	Told     bool               // by an informant, and not merely shown by the cloud or a worker
 }
 
+func (x *Sighting) tellsSettings() bool { return x.MemoryGB > 0 && x.Settings.Known() }
+
 // Keeps returns the model of that name if a restore keeps its machines, and nil if the settings lack it or retire it.
 func (s *Settings) Keeps(model string) *Model {
 	if s.OpenTo(model) {
@@ -49,7 +51,7 @@ func (d *Draft) ListRunning(seen []Sighting) {
 			v = m.Heaviest()
 		case x.Check() != nil:
 			continue
-		case v == nil || (d.Settings().SharesMachines && v.MemoryGB == 0):
+		case v == nil || (d.Settings().SharesMachines && (v.MemoryGB == 0 || (x.tellsSettings() && !v.Settings.Known()))):
 			m, v = d.listSighted(m, x, types)
 		case x.Told && !d.Settings().SharesMachines && m.Aims()[v.Version] == 0 && v.Before == 0 && v.DemandQPS == 0 && v.Shadow == 0:
 			// The backup has no use for it, and whatever showed it first may have known less.
@@ -74,7 +76,11 @@ func (d *Draft) listSighted(m *Model, x Sighting, types map[string][]catalog.Typ
 	m = d.EditModel(m.Name)
 	s, like := d.Settings(), *m.Heaviest()
 	if m.Version(x.Version) == nil {
-		m.Versions = append(m.Versions, ModelVersion{Version: x.Version, Tag: m.Name + "/" + x.Version, WasShadow: !s.SharesMachines})
+		sighted := ModelVersion{Version: x.Version, Tag: m.Name + "/" + x.Version, WasShadow: true}
+		if s.SharesMachines { // so it is no shadow
+			sighted = s.Returning(catalog.ModelID{Model: m.Name, Version: x.Version})
+		}
+		m.Versions = append(m.Versions, sighted)
 	}
 	v := m.Version(x.Version)
 	if x.Told || s.SharesMachines {
@@ -83,8 +89,8 @@ func (d *Draft) listSighted(m *Model, x Sighting, types map[string][]catalog.Typ
 		d.Note("%s isn't in the backup, and may be a shadow, so it answers only the queries that name it", m.ID(v))
 	}
 	if s.SharesMachines {
-		v.MemoryGB, v.Settings = like.MemoryGB, like.Settings
-		if x.MemoryGB > 0 {
+		v.MemoryGB = cmp.Or(v.MemoryGB, like.MemoryGB)
+		if x.tellsSettings() {
 			v.Settings = x.Settings
 		}
 		if x.MemoryGB > 0 && s.AsPool().Lasting().Holds(x.MemoryGB) {
