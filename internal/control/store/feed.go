@@ -50,7 +50,7 @@ func (d *Draft) FeedModels() (changed bool) {
 		for i, stage := range p.Stages {
 			calls := catalog.Workload{Classes: p.StageClasses(i)}
 			sent[stage.Model] = append(sent[stage.Model], source{p.Traffic.DemandQPS, p.Traffic.Auto, calls.Classes, clump, len(p.Stages)})
-			clump = queriesInBatch(d.Settings().profilesOf(stage.Model), &calls) - 1
+			clump = max(1, min(queriesInBatch(d.Settings().profilesOf(stage.Model), &calls), p.Traffic.DemandQPS*calls.ShortestDeadline().Seconds())) - 1 // no more end together than arrive in their time
 		}
 	}
 	for i := range d.Settings().Models {
