@@ -325,7 +325,10 @@ func (q *run) answer(now time.Duration, stage int) {
 	}
 	q.stop(wire.Predicted, q.ranked.Stages[stage].Model, nil)
 	q.encode(&q.results[stage])
-	q.request.End(now, wire.Predicted)
+	if !q.keepAnswer() {
+		q.stop(wire.Overloaded, wire.Model{}, causeNoRoomForAnswer)
+	}
+	q.request.End(now, q.outcome)
 }
 
 func (q *run) stop(outcome wire.Outcome, model wire.Model, cause []byte) {
