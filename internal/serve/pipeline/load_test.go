@@ -273,6 +273,29 @@ func TestAWindowEndsWithItsCause(t *testing.T) {
 	})
 }
 
+// The stage's calls take over half of their time at any load, so their speed shows no room.
+func TestAWindowEndsWithAnOutageOfAStageWhoseTimeIsFlat(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		flat := catalog.Curve{{Products: 1, Time: 22 * ms}, {Products: 8000, Time: 23 * ms}}
+		s := openShopWith(t, 2, 4, map[string]catalog.Curve{"light": curves["light"], "heavy": flat})
+		time.AfterFunc(time.Second, func() {
+			for _, m := range s.machines["heavy"] {
+				m.Kill()
+			}
+			time.Sleep(2 * time.Second)
+			for seat := range 4 {
+				s.add("heavy", 10+seat)
+			}
+		})
+		asks := s.load("strict", best, 400, 16*time.Second, nil)
+		during, _, _ := shares(asks[len(asks)/10 : len(asks)/6])
+		if after, _, _ := shares(asks[len(asks)/2:]); during > 0.1 || after < 0.99 {
+			t.Errorf("%.3f are in time during the outage, and %.3f from 5 s after it", during, after)
+		}
+	})
+}
+
 func TestAWindowEndsWithItsFlood(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {

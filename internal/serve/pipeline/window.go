@@ -18,6 +18,10 @@ import (
 // slow is the mean share of their time that its calls take, and full is what that was when it refused. So the window grows until the
 // stage's queue is nearly as long as it was then. For example, with a full of 0.85 and a slow of 0.5, it grows by 12% in the time of one query.
 //
+// A stage whose calls take as long at any load shows no room in that way. So a window that has shrunk to under half of the queries
+// that used to be under way, as when machines are lost, also probes: for each probeEvery with no late refusal it grows by a step,
+// which starts at 1 and doubles. After an outage it is thus back at 250 within 4 s.
+//
 // Only a late refusal shows that the window is still needed, so it is lifted as often as that can be afforded. Each answer earns
 // tolerated of a late refusal. Lifting it would cost about 1 + twice as many as it refuses while one query is under way. So in a flood it
 // is seldom lifted, and it is at once when the flood ends. It closes in again at the next refusal.
@@ -34,6 +38,7 @@ const (
 	// fewestAveraged is the least number of queries that a mean is of. Fewer took chance for room, and doubled a small pool's late refusals.
 	fewestAveraged = 32
 	idleFor        = time.Second
+	probeEvery     = time.Second / 2
 )
 
 var causeLaterStage = []byte("the machines of a later stage are busy")
@@ -58,6 +63,9 @@ type window struct {
 	full float64
 	// refusedAt is when it or a later stage last refused a query.
 	refusedAt time.Duration
+	// usual is the mean of open while there was no bound. It grows by step at probeAt, unless a later stage refuses a query first.
+	usual, step float64
+	probeAt     time.Duration
 }
 
 // enterWindow reports whether the query may begin. It needs no window if no later stage's refusal can reach its caller.
@@ -97,6 +105,9 @@ func (w *window) enter(now time.Duration) bool {
 	if w.size > 0 && w.earned >= 1+2*w.size*(1/w.passed-1) {
 		w.size, w.lifted = 0, true
 	}
+	if w.size > 0 && float64(w.open) >= w.size && now >= w.probeAt {
+		w.size, w.step, w.probeAt = w.size+w.step, 2*w.step, now+probeEvery
+	}
 	if w.size > 0 && float64(w.open) >= w.size {
 		w.refusedAt = now
 		w.average(&w.passed, 0)
@@ -104,6 +115,9 @@ func (w *window) enter(now time.Duration) bool {
 	}
 	w.average(&w.passed, 1)
 	w.open++
+	if w.size == 0 {
+		w.average(&w.usual, float64(w.open))
+	}
 	return true
 }
 
@@ -120,6 +134,10 @@ func (w *window) refused(now time.Duration) {
 		w.size, w.earned = max(1, min(w.size, float64(w.open))-1), max(0, w.earned-1)
 	} else if w.lifted || w.excess >= max(fewestRefusals, float64(w.open)/8) {
 		w.size, w.earned, w.full = float64(w.open), 0, w.slow
+	}
+	w.step, w.probeAt = 0, now+probeEvery
+	if w.size < w.usual/2 {
+		w.step = 1
 	}
 }
 
