@@ -126,3 +126,20 @@ pipelines: [{name: search, stages: [{model: light}, {model: heavy, best: 100}]}]
 		t.Errorf("the later stage's cells are planned for %v of the pipeline's work", later)
 	}
 }
+
+// The heavy model needs a hundred times the money of the light one, whose part of the budget would buy no machine.
+func TestAPipelineIsPlannedInEitherOrderOfItsModels(t *testing.T) {
+	const light = "{name: light, catalog: {name: test, types: [{name: box, usd_per_hour: 0.1, curve: [[1, 1], [400, 1.4]]}]}}"
+	for _, models := range []string{light + ", {name: heavy}", "{name: heavy}, " + light} {
+		pools, err := mustRead(t, `name: shop
+budget_usd_per_hour: 1
+demand_qps: 20
+classes: [{name: only, share: 1, deadline: 200ms, sizes: [[20, 1]]}]
+catalog: {name: test, types: [{name: box, usd_per_hour: 0.1, curve: [[1, 10], [20, 25]]}]}
+pipelines: [{name: search, stages: [{model: light}, {model: heavy, best: 10}]}]
+models: [`+models+"]").PlanPools("")
+		if err != nil || pools.Whole().Short {
+			t.Errorf("with the models %s, the plan is short, or: %v", models, err)
+		}
+	}
+}

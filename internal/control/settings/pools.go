@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
@@ -25,7 +26,8 @@ type PlannedPool struct {
 	Plan    plan.Plan
 }
 
-// PlanPools plans each pool for its demand. A short budget is divided by their floors, and a quota goes to the pools in their order.
+// PlanPools plans each pool for its demand. A short budget is divided by their floors, with a machine for each while it lasts.
+// A quota goes to the pools in their order.
 func (s *Cluster) PlanPools(policy string) (*Pools, error) {
 	all := &Pools{First: s.FirstVersion(policy, nil)}
 	var floors []float64
@@ -41,10 +43,12 @@ func (s *Cluster) PlanPools(policy string) (*Pools, error) {
 	budget, taken := s.Budget, plan.Pool{}
 	for i := range all.List {
 		p := &all.List[i]
-		p.Request.Budget, p.Request.Catalog.Types = ScaleMoney(budget, floors[i]/needed), withQuotasLeft(p.Request.Catalog.Types, taken)
+		p.Request.Catalog.Types = withQuotasLeft(p.Request.Catalog.Types, taken)
 		if len(p.Request.Catalog.Types) == 0 {
 			return nil, fmt.Errorf("%s: %w: the other models take every machine that the quotas allow %v", s.Origin, plan.ErrNoPool, p.ID)
 		}
+		cheapest := slices.MinFunc(p.Request.Catalog.Types, func(a, b catalog.Type) int { return cmp.Compare(a.Price, b.Price) })
+		p.Request.Budget = max(ScaleMoney(budget, floors[i]/needed), min(budget, cheapest.Price))
 		var err error
 		p.Plan, err = plan.Solve(p.Request)
 		if err != nil {
