@@ -88,9 +88,11 @@ func (s *State) readForPipeline(ids []byte, r *oip.Request, deadline time.Durati
 		}
 	}
 	var err error
-	if simulated || (converts && isRanking(r)) {
+	converts = simulated || (converts && isRanking(r))
+	if converts {
 		q, err = toQuery(ids, r, s.Features, deadline)
-	} else {
+	}
+	if !converts || (err != nil && !simulated) { // the models may take values that no ranking query has, such as negative IDs
 		t := route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline}
 		q, err = (&route.Choice{Pipeline: true}).Pack(&t)
 	}

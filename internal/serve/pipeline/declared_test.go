@@ -103,3 +103,20 @@ func TestScoresThatCannotRankAreTheModelsFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestAPipelineTakesTheNegativeIDsThatItsModelsTake(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		byID := &model{
+			name: "byid", inputs: []tensor.Spec{spec("shopper", tensor.Int64, 1), spec("products", tensor.Int64, -1)}, outputs: []tensor.Spec{spec("scores", tensor.Float32, -1)},
+			infer: func(in []oip.Tensor) []oip.Tensor {
+				ids := values[int64](in, "products")
+				return []oip.Tensor{rowsOf("scores", len(ids), func(i int) float32 { return float32(ids[i]) })}
+			},
+		}
+		inputs := []oip.Tensor{client.NewTensor("shopper", []int64{5}, 1), client.NewTensor("products", []int64{1, -2, 3}, 3)}
+		e := expected{oip.Request{Model: "p", Inputs: inputs}, "scores", "byid/1:3", []scored{{2, 3}, {0, 1}, {1, -2}}, false}
+		for by, call := range startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "byid"}}, TopK: 3}, byID) {
+			e.check(t, by, call)
+		}
+	})
+}
