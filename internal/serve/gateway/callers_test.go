@@ -53,7 +53,7 @@ func TestAProxySendsAsItsCallersTenantOrElseAsItsOwn(t *testing.T) {
 	c, creds, web, ads := withTokens(t)
 	rest, _ := c.AddProxyAs(creds.WithToken(web))
 	proxy, direct, tls := "http://"+rest, "https://"+c.Dispatchers[1].HTTP, https(creds.ClientTLS(node.Dispatcher))
-	tiny.Eventually(t, "the proxy is ready", func() bool { code, _ := fetch(t, tls, proxy+"/v2/health/ready", ""); return code == 200 })
+	tiny.Eventually(t, "the proxy is ready", func() bool { code, _ := fetchOnce(t, tls, proxy+"/v2/health/ready", ""); return code == 200 })
 	for i, step := range []struct {
 		url, token string
 		want       int
@@ -73,7 +73,7 @@ func TestWrongTokensLeaveAProxyRoomForGoodOnes(t *testing.T) {
 	c, creds, web, _ := withTokens(t)
 	rest, _ := c.AddProxyAs(creds)
 	proxy := "http://" + rest
-	tiny.Eventually(t, "the proxy is ready", func() bool { return askAs(t, http.DefaultClient, proxy, "", "") == 200 })
+	tiny.Eventually(t, "the proxy is ready", func() bool { return pollAs(t, proxy, "", "") == 200 })
 	for range 40 {
 		askAs(t, http.DefaultClient, proxy, "", auth.NewTenantToken())
 	}
@@ -221,13 +221,16 @@ func TestAProxyWhoseOwnTokenIsRefusedSaysSoAndServesOtherTenants(t *testing.T) {
 	c, creds, web, _ := withTokens(t)
 	rest, _ := c.AddProxyAs(creds.WithToken(auth.NewTenantToken()))
 	proxy := "http://" + rest
-	tiny.Eventually(t, "a caller without a token is told why", func() bool { return askAs(t, http.DefaultClient, proxy, "", "") == 401 })
+	tiny.Eventually(t, "a caller without a token is told why", func() bool { return pollAs(t, proxy, "", "") == 401 })
 	if code, _ := fetch(t, http.DefaultClient, proxy+"/v2/health/ready", ""); code != 503 {
 		t.Errorf("with no good token, its probe got %d", code)
 	}
-	tiny.Eventually(t, "a caller with a good token is served", func() bool { return askAs(t, http.DefaultClient, proxy, "", web) == 200 })
+	tiny.Eventually(t, "a caller with a good token is served", func() bool { return pollAs(t, proxy, "", web) == 200 })
 	if code, text := fetch(t, http.DefaultClient, proxy+"/v2/models/two-tower/versions/1/infer", body("", 0), "Authorization", "Bearer "+web); code != 200 {
 		t.Errorf("a query that names its model got %d %s", code, text)
 	}
-	tiny.Eventually(t, "it is ready", func() bool { code, _ := fetch(t, http.DefaultClient, proxy+"/v2/health/ready", ""); return code == 200 })
+	tiny.Eventually(t, "it is ready", func() bool {
+		code, _ := fetchOnce(t, http.DefaultClient, proxy+"/v2/health/ready", "")
+		return code == 200
+	})
 }

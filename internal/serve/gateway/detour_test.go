@@ -41,7 +41,7 @@ func TestAGatewayThatLacksTheRegistrarsServesIDsThroughItsPeers(t *testing.T) {
 	t.Cleanup(g.Close)
 	rest, _ := g.Addrs()
 	for _, token := range []string{"", web} {
-		tiny.Eventually(t, "it is answered", func() bool { return askAs(t, http.DefaultClient, "http://"+rest, "a", token) == 200 })
+		tiny.Eventually(t, "it is answered", func() bool { return pollAs(t, "http://"+rest, "a", token) == 200 })
 		if code := askAs(t, http.DefaultClient, "http://"+peer.HTTP, "a", token); code != 409 {
 			t.Errorf("with the token %q, a repeat got %d", token, code)
 		}

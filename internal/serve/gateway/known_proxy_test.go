@@ -15,7 +15,7 @@ func firstAtARefusedProxy(t *testing.T, path, body string) int {
 	c, creds, web, _ := withTokens(t)
 	rest, _ := c.AddProxyAs(creds.WithToken(auth.NewTenantToken()))
 	proxy := "http://" + rest
-	tiny.Eventually(t, "the proxy's own token is refused", func() bool { return askAs(t, http.DefaultClient, proxy, "", "") == 401 })
+	tiny.Eventually(t, "the proxy's own token is refused", func() bool { return pollAs(t, proxy, "", "") == 401 })
 	request := calm.Begin()
 	code, _ := fetchOnce(t, http.DefaultClient, proxy+path, body, "Authorization", "Bearer "+web)
 	if code == http.StatusServiceUnavailable && request.Excuses(t) {

@@ -97,3 +97,9 @@ func patient(query *pb.ModelInferRequest) *pb.ModelInferRequest {
 	query.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: longDeadline.Microseconds()}}}
 	return query
 }
+
+// pollAs sends a query for a test that waits for a status, and so expects refusals meanwhile.
+func pollAs(t *testing.T, url, id, token string) int {
+	code, _ := fetchOnce(t, http.DefaultClient, url+inferPath, body(id, 0), "Authorization", "Bearer "+token)
+	return code
+}

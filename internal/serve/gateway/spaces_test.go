@@ -32,7 +32,7 @@ func TestAnEarlierReleasesTenantCannotReachDefaultsKeys(t *testing.T) {
 		if route == "proxy" {
 			rest, _ := c.AddProxyAs(creds)
 			url = "http://" + rest
-			tiny.Eventually(t, "the proxy is ready", func() bool { code, _ := fetch(t, tls, url+"/v2/health/ready", ""); return code == 200 })
+			tiny.Eventually(t, "the proxy is ready", func() bool { code, _ := fetchOnce(t, tls, url+"/v2/health/ready", ""); return code == 200 })
 		}
 		if code := askAs(t, tls, url, "order", creds.Token()); code != http.StatusOK {
 			t.Fatalf("%s: got %d", route, code)
