@@ -5,4 +5,4 @@
 - **Cause:** Four places filled in a missing fact from the heaviest version. The merge compared settings by model, so a rollback looked like a command that had set them. A new or returning version copied them, and so did one that a restore found. An unloaded version could be given others.
 - **Fix:** See [a version's own settings](../a-versions-own-settings.md). `per_row: []` says that a model has none.
 - **Cost:** A new version of a model that has settings of its own needs a file. A mistaken setting needs a new version name, even if the version never loaded.
-- **Tests:** `TestNoMixOfFilesAndCommandsGivesAVersionAnothersSettings`, `TestTheVersionAfterARollbackHasItsFilesSettingsAndSize`, `TestAVersionReturnsWithItsOwnSettings`, `TestAModelCanSayThatItHasNoPerRow`.
+- **Tests:** `TestNoMixOfFilesAndCommandsGivesAVersionAnothersSettings`, `TestTheVersionAfterARollbackHasItsFilesSettingsAndSize`, `TestAVersionReturnsWithItsOwnSettings`, `TestAVersionThatARestoreFindsGoesWholeUntilItsSettingsAreKnown`, `TestAModelCanSayThatItHasNoPerRow`.

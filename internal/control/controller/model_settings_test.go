@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
@@ -174,4 +175,27 @@ func TestAVersionThatABackupLacksKeepsItsSettings(t *testing.T) {
 		got := r.model("search").Version("v2").Settings
 		r.expect(got == wire.ModelSettings{PerQuery: "history"}, "its settings are %+v", got)
 	})
+}
+
+func TestAVersionThatARestoreFindsGoesWholeUntilItsSettingsAreKnown(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, sharedFile.with("share: 3,", "share: 3, per_row: '*',"))
+	s, err := store.Open(r.leader().Snapshot())
+	r.must(err)
+	sight := func(version string, memoryGB float64, settings wire.ModelSettings) wire.ModelSettings {
+		d := store.NewDraft(&s.Config)
+		d.ListRunning([]store.Sighting{{ModelID: catalog.ModelID{Model: "search", Version: version}, MemoryGB: memoryGB, Settings: settings}})
+		r.must(s.SaveDraft(d))
+		return s.Settings.Model("search").Version(version).Settings
+	}
+	own := wire.ModelSettings{PerQuery: "history"}
+	for _, version := range []string{"v2", "v3"} {
+		got := sight(version, 0, wire.ModelSettings{})
+		r.expect(got == wire.ModelSettings{PerRow: wire.UnknownRows}, "with no word of its settings, it has %+v", got)
+	}
+	r.expect(sight("v2", 2, own) == own, "a later informant's word was dropped")
+
+	d := store.NewDraft(&s.Config)
+	r.must(edits.NewEditor(s, host{r.leader().leader.copy(false)}).Write(d, r.applying(sharedFile.with("v1", "v3, per_query: history"))))
+	r.expect(d.Settings().Model("search").Version("v3").Settings == own, "a file's word was dropped")
 }
