@@ -113,10 +113,10 @@ type Result struct {
 // charges. The simulator sets only the cores, processes and work of the roles that it charges.
 type Bench struct {
 	// TimeZero is when the run's time 0 fell, by the wall clock of the bench's host.
-	TimeZero time.Time `json:"time_zero,omitzero"`
-	WorkerProcesses int     `json:"worker_processes"`
-	DispatcherCores float64 `json:"dispatcher_cores"`
-	ControllerCores float64 `json:"controller_cores"`
+	TimeZero        time.Time `json:"time_zero,omitzero"`
+	WorkerProcesses int       `json:"worker_processes"`
+	DispatcherCores float64   `json:"dispatcher_cores"`
+	ControllerCores float64   `json:"controller_cores"`
 	// StolenCores is what hypervisors withheld from the hosts. It explains a poor run, and excuses nothing.
 	StolenCores float64 `json:"stolen_cores"`
 	// BusyCores is that of all hosts together.
