@@ -93,3 +93,15 @@ func TestKnownIssueATimedIDOutlastsALossOfEveryTraceWithTheClocksSetBack(t *test
 		t.Error("the key was won again")
 	}
 }
+
+func TestKnownIssueZeroSixFindsEveryIDInAFolderThatWasReplacedUnderLoad(t *testing.T) {
+	known.Issue(t, "release 0.6.0 can't use a fingerprint, and nothing in a folder makes it wait")
+	c := newClusterToday(t, 1, 3, 1)
+	c.expect(0, 7, Won, ms)
+	c.ageKeys()
+	c.disks[0] = new(fakeDisk)
+	c.RunUntil(Recent, c.restart(0).Voting)
+	if _, found := agesForTheLastRelease(t, c.disks[0].files)[Key{Hash: 7}]; !found {
+		t.Error("it would lack the key")
+	}
+}
