@@ -20,4 +20,4 @@ The same two causes made a registrar lose its identity in a restart on a full or
 
 **Left.** A disk that completes no write at all can't take the mark either. A mapped page would need no call, but a goroutine that blocks in a page fault stops the whole process at the next collection.
 
-**Tests.** `keyfolder/mark_test.go`, `TestAFolderThatLacksItsLastBlocksIsNotDeepThoughNobodyHeardThem`, and the new case of `TestAnIDIsNotWonAgainThoughTheBlocksLackItsGateway`.
+**Tests.** `keyfolder/mark_test.go`, `TestAFolderThatLacksItsLastBlocksIsNotDeepThoughNobodyHeardThem`, and `TestAnOrderlyStopThatOnlyTheListShowsLeavesItsGatewaysInDoubt`.

@@ -246,7 +246,11 @@ func (s *source) Frame(c node.Conn, kind byte, b []byte) {
 	}
 	expected := kind == kindKeys && s.asked != node.Never && len(b) >= keysHeader
 	if expected && s.copying {
-		s.unknown = s.unknown.and(r.server.keys.births.adopt(b[birthsAt:], now, r.server.keys.now))
+		until := r.started
+		if s.job.isHandover() {
+			until = now
+		}
+		s.unknown = s.unknown.and(r.server.keys.births.adopt(b[birthsAt:], until, now, r.server.keys.now))
 	}
 	if !expected || !r.server.keys.adoptAll(b[keysHeader:]) {
 		r.env.Log().Warn("a copy from another registrar is malformed, or has more keys than this one may keep", "addr", s.addr)

@@ -117,16 +117,6 @@ func TestAnIDIsNotWonAgainThoughTheBlocksLackItsGateway(t *testing.T) {
 				}
 			})
 		},
-		"they lose power as the registrars stop in good order, just after it has come": func(c *cluster) {
-			c.leadAll()
-			loseBlocks(c, 1, func(c *cluster) {
-				arrive(c)
-				for i, r := range c.registrars {
-					r.Kill()
-					c.servers[i].Ended()
-				}
-			})
-		},
 		"they stall": func(c *cluster) {
 			gateway := c.joinIn("gateway", firstBoot)
 			loseBlocks(c, 0, func(c *cluster) {
@@ -291,5 +281,28 @@ func TestAFolderThatLacksItsLastBlocksIsNotDeepThoughNobodyHeardThem(t *testing.
 				t.Errorf("full: %v; a registrar takes its keys to be complete for %v", isFull, reaches)
 			}
 		}
+	}
+}
+
+// The lists have been synced, and the last blocks haven't. No node that heard those is left.
+func TestAnOrderlyStopThatOnlyTheListShowsLeavesItsGatewaysInDoubt(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	c.leadAll()
+	c.RunFor(time.Second)
+	c.nodes[0].Post(c.reservers[0].Close)
+	c.RunFor(time.Second)
+	synced := []*fakeDisk{c.disks[0].copy(), c.disks[1].copy(), c.disks[2].copy()}
+	gateway := c.joinIn("gateway", firstBoot)
+	c.answer(gateway, 7)
+	c.nodes[gateway].Pause()
+	for i, d := range c.disks {
+		c.registrars[i].Kill()
+		c.servers[i].Ended()
+		d.files, d.reboots = synced[i].files, 1
+	}
+	late := c.joinAs("late")
+	c.restartAll()
+	if v := c.stockVerdict(late, 7, 0); v != Unknown {
+		t.Errorf("the key is %v", v)
 	}
 }

@@ -3,7 +3,7 @@ package registrar
 import "time"
 
 // A timed ID carries its birth, so every copy of it has the same. Its key obeys every rule of a plain one, but under load it is dropped exactFor
-// after its last grant. In its place a registrar has a floor, and grants no new key that was born at or before that.
+// after its last grant. In its place a registrar has a floor, and vouches for no new key that was born at or before that.
 //
 // The invariant is that each timed key which has won, and which this address has granted or taken over, is in the table, or was born no later
 // than the floor. No key keeps its own birth: it is enough to know the latest among those of each tick. See journal/timed-ids.md.
@@ -104,9 +104,11 @@ func (b *births) put(to []byte, now time.Duration, tick uint32) {
 	}
 }
 
-// adopt takes the births that come with a piece of a copy, and returns the source's unknown.
-func (b *births) adopt(from []byte, now time.Duration, tick uint32) unknown {
+// adopt takes the births that come with a piece of a copy, and returns the source's unknown. The copy is for the keys that were granted
+// until a time, so it doesn't matter which later ones the source lacks.
+func (b *births) adopt(from []byte, until, now time.Duration, tick uint32) unknown {
 	sources, known := readUnknown(from, now), from[unknownBytes:]
+	sources.until = min(sources.until, until)
 	b.unknown = b.unknown.and(sources)
 	b.note(birth(le.Uint32(known)), exactTicks+1, tick)
 	for age := range exactTicks + 1 {

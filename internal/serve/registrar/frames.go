@@ -54,7 +54,7 @@ const (
 	// kindCall, from a registrar, is empty, and kindPresent answers it with a presence. See peers.go.
 	kindCall
 	kindPresent
-	// kindVotes answers each kindReservation in order: a standing, then for each key that was not granted its index (4), why (1)
+	// kindVotes answers each kindReservation in order: a standing, then for each key that was not simply granted its index (4), why (1)
 	// and the attempt that has it (4).
 	kindVotes
 	// kindGiveBack, from a reserver: a tick (4), then each key (12) that it was granted in that tick, with its sender (4).
@@ -244,7 +244,9 @@ const (
 	passed        // not recorded, since the reservation was stale
 	full          // not recorded, since its sender has had its share of the room
 	used          // not recorded, since the old set has its fingerprint
-	untimely      // not recorded, since its birth is under the floor, or ahead of the clock
+	untimely      // not recorded, since a key of its birth may have been dropped, or that is ahead of the clock
+	// unvouched is a grant that doesn't count, since an earlier run may have granted a key of that birth. It is no sign of a repeat.
+	unvouched
 )
 
 var le = binary.LittleEndian

@@ -288,6 +288,10 @@ func (l *link) record(b *batch, f []byte) bool {
 			return false
 		}
 		cl := &b.reservations[i]
+		if vote(r[4]) == unvouched {
+			cl.forgetful, cl.cause = cl.forgetful|l.bit, max(cl.cause, Untimely)
+			continue
+		}
 		cl.refused |= l.bit
 		switch vote(r[4]) {
 		case held:

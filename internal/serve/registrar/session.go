@@ -163,10 +163,11 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 		default:
 			v, rival = s.vote(key, h, born, sender, span.outlet, now)
 		}
-		switch {
-		case v != granted:
+		if v != granted {
 			refusals = le.AppendUint32(append(le.AppendUint32(refusals, uint32(i)), byte(v)), uint32(rival))
-		case span.outlet == nil:
+		}
+		switch {
+		case span.outlet == nil, v != granted && v != unvouched:
 		case h&(renewed|byClient) != 0:
 			s.outlets.addAgain(span.outlet, key, sender, now)
 		default:

@@ -214,10 +214,11 @@ func (t *table) grant(key Key, h holder, born birth, admit func() bool) (v vote,
 		}
 	}
 	// A grant that has yet to be renewed may be a loser's, from before the winner's key was loaded or copied.
-	switch isWinners := (h|old)&renewed != 0; {
+	isWinners := (h|old)&renewed != 0
+	switch {
 	case !isWinners && t.isOld(s, key):
 		return used, 0
-	case !isWinners && born != 0 && born <= t.births.floor():
+	case !isWinners && born != 0 && born <= t.births.dropped:
 		return untimely, 0
 	case !found && (slot < 0 || !admit()):
 		return full, 0
@@ -236,6 +237,9 @@ func (t *table) grant(key Key, h holder, born birth, admit func() bool) (v vote,
 	s.put(slot, newEntry(key, h, k, t.now))
 	t.note(key, h, k.at(0))
 	t.noteFilling(s)
+	if !isWinners && born != 0 && born <= t.births.floor() {
+		return unvouched, 0
+	}
 	return granted, 0
 }
 
