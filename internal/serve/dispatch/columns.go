@@ -105,7 +105,7 @@ func (q *query) unscoredRuns(p match.Part) iter.Seq2[int, int] {
 func (q *query) addPiece(now time.Duration, model *wire.Model, piece wire.Piece, buffer payload.Ref) {
 	switch {
 	case q.Ended:
-	case q.answer.Size()+piece.Size() > wire.MaxAnswerBytes:
+	case q.answer.Size()+piece.Size() > wire.MaxAnswerBytes+wire.MaxFramingBytes:
 		q.reject(now, model, fmt.Appendf(nil, "a query's outputs may take %d bytes, and these take more", wire.MaxAnswerBytes))
 	default:
 		var refs [2]payload.Ref
