@@ -372,16 +372,23 @@ func TestATimedIDWinsAgainOnlyWhereAPlainOneDoes(t *testing.T) {
 }
 
 func TestARegistrarsReturnRefusesNoTimedID(t *testing.T) {
-	c := newClusterToday(t, 1, 3, 1)
-	c.RunFor(10 * time.Second)
-	c.registrars[0].Kill()
-	c.RunUntil(Recent, c.restart(1).Voting)
-	c.RunFor(15 * time.Second)
-	first := c.timed(7)
-	c.expectFor(0, first, Won)
-	c.start(0, false)
-	for key := range uint64(80) {
-		c.expectFor(0, c.timed(100+key), Won)
-		c.expectFor(0, first, Duplicate)
+	for _, isCopiedAtOnce := range []bool{true, false} {
+		c := newClusterToday(t, 1, 3, 1)
+		c.RunFor(10 * time.Second)
+		c.registrars[0].Kill()
+		c.RunUntil(Recent, c.restart(1).Voting)
+		c.RunFor(15 * time.Second)
+		first := c.timed(7)
+		c.expectFor(0, first, Won)
+		for _, s := range c.servers[1].recovery.restart.sources {
+			if !isCopiedAtOnce {
+				s.hangUp(c.registrars[1].Now() + time.Minute)
+			}
+		}
+		c.start(0, false)
+		for key := range uint64(80) {
+			c.expectFor(0, c.timed(100+key), Won)
+			c.expectFor(0, first, Duplicate)
+		}
 	}
 }
