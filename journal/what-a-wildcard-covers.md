@@ -14,7 +14,7 @@ An exception for those applied only while the model took ranking queries as they
 | option | outcome |
 | --- | --- |
 | apply the old exception always | It mends `shopper` and `request_bytes`, and not a history under any other name |
-| let a `sample_file` list the inputs | A sample shows shapes, and those can't tell a history from the products |
+| let a `sample_file` list the inputs | A sample shows shapes, and those can't tell a history from the products. Chosen only for a sample with one input, which is all that `*` can mean. Without that, such a model's rating fell from about 1,000 to 73 |
 | never let `*` cover a declared `shopper` | Tried. Every model that broadcasts its shopper stopped sharing calls, with a true declaration. In one test 100 queries took 100 calls |
 | let it cover a declared `shopper` once the model shows that it takes one for each row | Chosen. A model that reads only the first can't show that, whichever shoppers it knows |
 | let any disproof stop ranking queries too | Chosen, but for a model whose only output changes its shape, as with `squeeze()`. Ranking queries ignore the shape, and have an experiment of their own |

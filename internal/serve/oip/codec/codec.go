@@ -97,6 +97,9 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 	if len(o.PerRow) > 0 {
 		c.signature.RowInputs = slices.Concat(o.PerRow, o.Repeat)
 	}
+	if len(m.Inputs) == 0 && slices.Contains(o.PerRow, tensor.Every) && o.Sample != nil && len(o.Sample.Inputs) == 1 { // it can mean no other
+		c.signature.RowInputs = append(c.signature.RowInputs, o.Sample.Inputs[0].Name)
+	}
 	if c.ranker != nil {
 		c.signature.Ranker, c.signature.Ranking, c.scores = true, c.ranker.describe(&o), c.declaredScores()
 		c.signature.Ranking.Whole = !c.ranker.divisible(&c.signature)

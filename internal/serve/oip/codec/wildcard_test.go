@@ -155,6 +155,16 @@ func TestAWildcardCoversOnlyTheInputsThatAreListed(t *testing.T) {
 	}
 }
 
+func TestAWildcardCoversTheOnlyInputOfASampleAndNoOther(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	c := probed(t, oip.Metadata{}, Options{PerRow: []string{tensor.Every}, Sample: shopQuery(random, false, false)}, shop{}.infer)
+	for hasIDs, want := range map[bool]int{false: 1, true: 2} {
+		if calls := answersAsDirectCalls(t, c, shop{}, []*oip.Request{shopQuery(random, hasIDs, false), shopQuery(random, hasIDs, false)}); calls != want {
+			t.Errorf("with IDs: %v, two queries took %d calls", hasIDs, calls)
+		}
+	}
+}
+
 func TestShoppersShareACallOnlyIfEachRowIsKnownToHaveItsOwn(t *testing.T) {
 	first := formula(func(x, s []float64, i int) float64 { return x[i] + max(0, s[0]-firstKnownShopper) })
 	each := formula(func(x, s []float64, i int) float64 { return x[i] + s[min(i, len(s)-1)] })
