@@ -143,3 +143,18 @@ models: [`+models+"]").PlanPools("")
 		}
 	}
 }
+
+// The first stage could end 1,000 calls together, but only about 10 come in its time.
+func TestALaterStageIsNotPlannedForClumpsThatTheDemandCannotMake(t *testing.T) {
+	first := mustRead(t, `name: shop
+budget_usd_per_hour: 3
+demand_qps: 200
+classes: [{name: only, share: 1, deadline: 200ms, sizes: [[20, 1]]}]
+catalog: {name: test, types: [{name: box, usd_per_hour: 0.1, curve: [[1, 5], [100, 25]]}]}
+pipelines: [{name: search, stages: [{model: light}, {model: heavy, best: 10}]}]
+models: [{name: heavy}, {name: light, catalog: {name: test, types: [{name: box, usd_per_hour: 0.1, curve: [[1, 1], [20000, 24]]}]}}]
+`).FirstVersion("", nil)
+	if gaps := first.TrafficOf(first.Model("heavy")).Workload.GapCV; gaps > 6 {
+		t.Errorf("it is planned for a gap_cv of %.1f", gaps)
+	}
+}

@@ -77,22 +77,40 @@ func (s *State) pipelineSignature(p *config.Pipeline) *tensor.Signature {
 	return all
 }
 
-// readForPipeline is readQuery for a pipeline. A request with just a ranking query's tensors is one, if all its models take that.
-func (s *State) readForPipeline(ids []byte, r *oip.Request, deadline time.Duration) (q route.Query, f *failure) {
-	r.Outputs = slices.DeleteFunc(r.Outputs, func(name string) bool { return name == tensor.Positions })
-	simulated, converts := len(s.known) > 0, !s.takesOnlyTensors
+// rankingForm says what the models of a pipeline make of a request, by the versions that its shopper may have.
+type rankingForm struct {
+	simulated bool // they take nothing but ranking queries
+	possible  bool // each has a version that takes it as a ranking query
+	needed    bool // one reads a ranking query's inputs by place, and would misread them unconverted
+}
+
+func (s *State) rankingFormOf(r *oip.Request) rankingForm {
+	form := rankingForm{simulated: len(s.known) > 0, possible: !s.takesOnlyTensors}
+	converts := func(m wire.Model) bool { return takesRanking(m) && !takesAnyInputs(m) }
+	asked := oip.Request{Model: Model, Inputs: r.Inputs, Outputs: r.Outputs}
 	for _, m := range s.models {
-		for _, version := range m.candidates("") {
-			simulated = simulated && version.Signature == ""
-			converts = converts && takesRanking(version) && !takesAnyInputs(version)
+		served := m.candidates(m.versionFor(&asked))
+		form.possible = form.possible && (len(served) == 0 || slices.ContainsFunc(served, converts))
+		for _, version := range served {
+			signature := tensor.SignatureOf(&version)
+			form.simulated = form.simulated && signature == nil
+			form.needed = form.needed || (signature != nil && len(signature.Inputs) == 0 && converts(version))
 		}
 	}
+	return form
+}
+
+// readForPipeline is readQuery for a pipeline. A request with just a ranking query's tensors is one, if its models can take that, or one must.
+func (s *State) readForPipeline(ids []byte, r *oip.Request, deadline time.Duration) (q route.Query, f *failure) {
+	r.Outputs = slices.DeleteFunc(r.Outputs, func(name string) bool { return name == tensor.Positions })
+	form := s.rankingFormOf(r)
+	must := form.simulated || (form.needed && isRanking(r))
+	converts := must || (form.possible && isRanking(r))
 	var err error
-	converts = simulated || (converts && isRanking(r))
 	if converts {
 		q, err = toQuery(ids, r, s.Features, deadline)
 	}
-	if !converts || (err != nil && !simulated) { // the models may take values that no ranking query has, such as negative IDs
+	if !converts || (err != nil && !must) { // the models may take values that no ranking query has, such as negative IDs
 		t := route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline}
 		q, err = (&route.Choice{Pipeline: true}).Pack(&t)
 	}

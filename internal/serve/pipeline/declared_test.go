@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/known"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
@@ -117,6 +119,45 @@ func TestAPipelineTakesTheNegativeIDsThatItsModelsTake(t *testing.T) {
 		e := expected{oip.Request{Model: "p", Inputs: inputs}, "scores", "byid/1:3", []scored{{2, 3}, {0, 1}, {1, -2}}, false}
 		for by, call := range startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "byid"}}, TopK: 3}, byID) {
 			e.check(t, by, call)
+		}
+	})
+}
+
+// byPlace declares no inputs, and scores by its first, whatever its name.
+func byPlace(name, settings string) *model {
+	return &model{name: name, settings: settings, infer: func(in []oip.Tensor) []oip.Tensor {
+		return []oip.Tensor{rowsOf("scores", max(in[0].Rows(), in[len(in)-1].Rows()), func(i int) float32 { return float32(in[0].Number(2 * i % in[0].Len())) })}
+	}}
+}
+
+func TestAStageThatReadsByPlaceGetsNoRankingQueryUnconverted(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		l := list{cheap: make([]float32, 4), dear: []float32{1, 0, 4, 0, 2, 0, 3, 0}}
+		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "first"}, {Model: "second", Best: 2}}, Fallback: "first"}
+		// Nobody has said in which order the second takes a ranking query, so the first answers.
+		e := expected{oip.Request{Model: "p", Inputs: l.ranking()}, "scores", "first/1:4", []scored{{1, 4}, {3, 3}}, true}
+		for by, call := range startOne(t, p, byPlace("first", "ranking_inputs=features"), byPlace("second", "")) {
+			e.check(t, by, call)
+		}
+	})
+}
+
+func TestKnownIssueALateFirstStageLeavesTheNextTheRestOfTheTime(t *testing.T) {
+	known.Issue(t, "the first call ends a little after its own share of the deadline, and the query with it")
+	withModelServers(t, func(t *testing.T) {
+		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
+		var isSlow atomic.Bool
+		infer := m["light"].infer
+		m["light"].infer = func(in []oip.Tensor) []oip.Tensor {
+			if isSlow.Swap(false) {
+				time.Sleep(800 * time.Millisecond)
+			}
+			return infer(in)
+		}
+		callers := startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9}}}, m["light"], m["listwise"])
+		isSlow.Store(true)
+		if _, err := callers["REST"](oip.Request{Model: "p", Inputs: l.own(), Timeout: time.Second}); err != nil {
+			t.Error(err)
 		}
 	})
 }
