@@ -167,6 +167,9 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [profiles-without-tuning](profiles-without-tuning.md) | How `profile` finds the batch, the slots and a query's cost, and what it may send | stands |
 | [a-real-accelerator](a-real-accelerator.md) | The GPU example, the tries for a GPU, and ratings against measured limits | stands |
 | [settings-of-one-model](settings-of-one-model.md) | A model's `per_row` and `per_query` are saved with each version | stands |
+| [a-versions-own-settings](a-versions-own-settings.md) | A version's settings are fixed when it is first listed | stands |
+| [what-a-wildcard-covers](what-a-wildcard-covers.md) | `per_row=*` covers only tensors that are declared | stands |
+| [what-answers-after-a-restore](what-answers-after-a-restore.md) | After a restore, only a version that is known to have served answers | stands |
 | [real-models-beside-their-peers](real-models-beside-their-peers.md) | Real models beside HAProxy and direct calls, and what stands in the way | history |
 
 ## Planning and rating
@@ -268,4 +271,5 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [record-check-of-the-registrars](record-check-of-the-registrars.md) | An independent record of plain and timed IDs, which found two bugs from one wrong clock | history |
 | [record-check-of-shadows-and-the-log](record-check-of-shadows-and-the-log.md) | An independent record of shadows, new inputs and the prediction log, which found a panic and shadows that answered callers | history |
 | [tests-on-a-starved-host](tests-on-a-starved-host.md) | Tests with model servers run in virtual time | stands |
-| [process-tests-on-a-starved-host](process-tests-on-a-starved-host.md) | Real processes are judged by order and counts, and their twins by time | stands |
+| [process-tests-on-a-starved-host](process-tests-on-a-starved-host.md) | Real processes are judged by order and counts, and their twins by time | replaced by stall-witness |
+| [stall-witness](stall-witness.md) | A check of time keeps its limit, and is set aside only if a witness saw the host stall | stands |
