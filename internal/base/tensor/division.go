@@ -71,6 +71,8 @@ func (s *Signature) UseOf(t *Tensor) Use {
 		return PerQuery
 	case t.Rows() == 1 && s.takesOneShopper(t.Name):
 		return PerQuery
+	case s.takesOneShopper(t.Name) && !slices.Contains(s.RowInputs, t.Name): // however many it is sent, it may read only the first
+		return Unknown
 	case s.Declares(t.Name):
 		return PerRow
 	}

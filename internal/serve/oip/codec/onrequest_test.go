@@ -21,7 +21,7 @@ func TestAnOutputThatIsGivenOnlyOnRequestFailsNoBatch(t *testing.T) {
 		}
 		return response, err
 	}
-	c, random := probed(t, oip.Metadata{Inputs: formulaMetadata.Inputs}, Options{PerRow: []string{tensor.Every}}, infer), rand.New(rand.NewPCG(1, 1))
+	c, random := probed(t, oip.Metadata{Inputs: formulaMetadata.Inputs}, Options{PerRow: []string{"shopper", tensor.Every}}, infer), rand.New(rand.NewPCG(1, 1))
 	for range 100 {
 		var parts []wire.Rows
 		var asked [][]string

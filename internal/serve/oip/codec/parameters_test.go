@@ -106,7 +106,7 @@ func TestEveryProbeAndTrialHasTheSamplesParameters(t *testing.T) {
 			}
 			return m.infer(r)
 		}
-		c, err := New(oip.Metadata{Inputs: m.Inputs, Outputs: m.Outputs}, Options{Sample: sample, PerRow: []string{tensor.Every}})
+		c, err := New(oip.Metadata{Inputs: m.Inputs, Outputs: m.Outputs}, Options{Sample: sample, PerRow: []string{m.Inputs[0].Name, tensor.Every}})
 		if err == nil {
 			c, err = c.Probe(20, c.anyTrial(), infer)
 		}

@@ -104,7 +104,8 @@ func TestOnlyADeclarationThatNoProbeDisprovesDividesQueries(t *testing.T) {
 				t.Errorf("%s, per_row=%s: the doubt is %v", name, perRow, got)
 			}
 			rows := codec.pack(t, formulaQuery(random, 5, 5))
-			if p, _ := tensor.ReadPart(&rows); p.ByRow[0] != divides || p.Rows != 5 {
+			mayReadOneShopper := perRow == "*" && slices.Contains([]string{"noise", "values that it ignores", "a constant"}, name)
+			if p, _ := tensor.ReadPart(&rows); p.ByRow[0] != (divides && !mayReadOneShopper) || p.Rows != 5 {
 				t.Errorf("%s, per_row=%s: %d rows, by row: %v", name, perRow, p.Rows, p.ByRow)
 			}
 			calls, ranking := 0, []wire.Rows{trialRow, trialRow}

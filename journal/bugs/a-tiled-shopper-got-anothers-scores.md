@@ -1,0 +1,13 @@
+# A shopper that was sent for each product got another's scores
+
+**Found by** an independent tester, who attacked [the rule for wildcards](../what-a-wildcard-covers.md).
+
+**How it showed.** A model declares `shopper` as [-1], and reads only the first. Under `per_row=*`, callers that sent the shopper once for each product got another's scores in 168 of 200 answers. The last release does the same.
+
+**Cause.** The rule that keeps shoppers apart held only for a shopper with one row. With more, `*` made it a row like any other.
+
+**Fix.** `*` never covers the shopper, whatever its rows. It is a row only if `per_row` names it, or the probe has seen the model read the later ones.
+
+**Cost.** Such queries go whole to a model whose scores don't show the probe a shopper's effect, until `per_row` names `shopper`. Three tests of the codec have such models: two now name it, and one expects whole queries.
+
+**Test.** `TestAShopperForEachProductIsARowOnlyWhereItIsNamed` in `tensor`.
