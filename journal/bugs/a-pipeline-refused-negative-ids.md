@@ -9,3 +9,5 @@
 **Fix.** A request to real models that is no ranking query goes as their own tensors, as it does without a pipeline.
 
 **Test.** `TestAPipelineTakesTheNegativeIDsThatItsModelsTake` in `pipeline`.
+
+**The first fix gave a wrong answer.** It sent such a request unconverted to stages that read their inputs by place, as a second tester found. Those now refuse it, as they do without a pipeline: `TestANegativeIDReachesNoStageThatReadsByPlace`.

@@ -9,3 +9,5 @@
 **Fix.** The operator chooses what ranks a pipeline's products, so such an answer is a `model error`, and the fallback answers. The dispatcher reports it as the version's `unusable`, which a canary counts as failed. A plain model's top K is still `invalid`, since there the caller chose the output.
 
 **Tests.** `TestScoresThatCannotRankAreTheModelsFailure` in `pipeline`, and the case "can't rank" in the controller's `canary_test.go`.
+
+A second tester found the same with a first stage that goes whole and gives one score too few. Its count was taken for the list's length, and the next stage called the query `invalid`. If no input has that many rows, it is now the first stage's failure: `TestAFirstStageThatLacksAScoreHasFailed`.

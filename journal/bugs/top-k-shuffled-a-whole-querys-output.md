@@ -9,3 +9,5 @@
 **Fix.** Outputs go by the same declaration. Replies carry no signature, so the pipeline looks the version up among those that its dispatcher knows, and only for an answer that has such a second output.
 
 **Test.** `TestAnOutputOfTheWholeQueryIsNeverCutToTheBestRows` in `pipeline`.
+
+**The first fix was incomplete.** It took a version that it couldn't find for one that declares nothing, and a worker that is stopping is no longer announced. A second tester got the shuffle again in an orderly restart. The versions are now kept from when the call was packed, and one that still isn't found gives a `model error`: `TestAnOutputOfTheWholeQueryIsNotCutOnceItsVersionHasLeft`.

@@ -34,15 +34,18 @@ func (c *Cluster) AddServerWith(modelURL string, names oipbackend.Names) {
 	c.AddModel(model)
 }
 
-// AddModel is AddServer for a model that is connected already.
-func (c *Cluster) AddModel(model *oipbackend.Model) {
+// AddModel is AddServer for a model that is connected already. It returns what begins the worker's orderly stop.
+func (c *Cluster) AddModel(model *oipbackend.Model) (stop func()) {
 	c.t.Cleanup(model.Close)
 	seat := c.servers
 	c.servers++
-	c.startWorker(seat, func(loop node.Env) (stop func(done func())) {
+	var stopWorker func(done func())
+	n := c.startWorker(seat, func(loop node.Env) func(done func()) {
 		trial := oipbackend.Trial{Features: make([]float64, c.opts.Features)}
-		return oipbackend.Serve(loop, model, new(c.opts.server()), trial, worker.Options{Seat: seat, Own: true, Membership: c.snapshot.Membership}).Stop
+		stopWorker = oipbackend.Serve(loop, model, new(c.opts.server()), trial, worker.Options{Seat: seat, Own: true, Membership: c.snapshot.Membership}).Stop
+		return stopWorker
 	})
+	return func() { n.Post(func() { stopWorker(func() {}) }) }
 }
 
 // startWorker starts a worker that calls model servers. A virtual one is stopped before it is killed, which ends most of its

@@ -13,18 +13,24 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
+	"larkspur/internal/serve/worker/oipbackend"
 	"larkspur/lab/known"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
 
-// startOne starts a cluster with one pipeline and some of its models.
-func startOne(t *testing.T, p config.Pipeline, models ...*model) map[string]caller {
+// startCluster starts one with one pipeline and some of its models.
+func startCluster(t *testing.T, p config.Pipeline, models ...*model) *tiny.Cluster {
 	c := tiny.Start(t, tiny.Options{RealModel: true, Features: 2, Deadline: longDeadline, Pipelines: []config.Pipeline{p}})
 	for _, m := range models {
 		c.AddServer(mockmodel.Serve(t, m).URL + "/v2/models/" + m.name + "?" + m.settings)
 	}
-	callers := callersOf(t, c)
+	return c
+}
+
+// startOne returns the callers of such a cluster.
+func startOne(t *testing.T, p config.Pipeline, models ...*model) map[string]caller {
+	callers := callersOf(t, startCluster(t, p, models...))
 	time.Sleep(3 * time.Second) // until every node has heard of the others
 	return callers
 }
@@ -138,6 +144,59 @@ func TestAStageThatReadsByPlaceGetsNoRankingQueryUnconverted(t *testing.T) {
 		e := expected{oip.Request{Model: "p", Inputs: l.ranking()}, "scores", "first/1:4", []scored{{1, 4}, {3, 3}}, true}
 		for by, call := range startOne(t, p, byPlace("first", "ranking_inputs=features"), byPlace("second", "")) {
 			e.check(t, by, call)
+		}
+	})
+}
+
+func TestAFirstStageThatLacksAScoreHasFailed(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
+		m["light"].settings = ""
+		m["light"].infer = func([]oip.Tensor) []oip.Tensor { return []oip.Tensor{client.NewTensor("logit", make([]float64, 29), 29, 1)} }
+		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9}}, Fallback: "light"}
+		for by, call := range startOne(t, p, m["light"], m["listwise"]) {
+			if _, err := call(oip.Request{Model: "p", Inputs: l.own()[:2]}); !strings.Contains(fmt.Sprint(err), "model error") || !strings.Contains(err.Error(), "stage 1 (light): it gave 29 scores") {
+				t.Errorf("by %s: got %v", by, err)
+			}
+		}
+	})
+}
+
+func TestAnOutputOfTheWholeQueryIsNotCutOnceItsVersionHasLeft(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		m, vector := newModels(), rowsOf("vector", 8, func(i int) float32 { return float32(i) })
+		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 8, Score: "rank"}}}
+		c, last, rank := startCluster(t, p, m["light"]), m["listwise"], m["listwise"].infer
+		var stop atomic.Pointer[func()]
+		last.outputs = append(last.outputs, spec("vector", tensor.Float32, 8))
+		last.infer = func(in []oip.Tensor) []oip.Tensor {
+			if stop := stop.Swap(nil); stop != nil {
+				(*stop)()
+				time.Sleep(500 * time.Millisecond)
+			}
+			return append(rank(in), vector)
+		}
+		server, err := oipbackend.Connect(t.Context(), mockmodel.Serve(t, last).URL+"/v2/models/listwise", oipbackend.Names{Version: "1"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		stopWorker, call := c.AddModel(server), byREST(t, c.Dispatchers[0].HTTP)
+		time.Sleep(3 * time.Second)
+		stop.Store(&stopWorker)
+		l := draw(rand.New(rand.NewPCG(1, 1)), 20)
+		r, err := call(oip.Request{Model: "p", Inputs: l.own(), Outputs: []string{"vector"}})
+		if err != nil || !slices.Equal(values[float32](r.Outputs, "vector"), values[float32]([]oip.Tensor{vector}, "vector")) {
+			t.Errorf("got %+v, %v", r, err)
+		}
+	})
+}
+
+func TestANegativeIDReachesNoStageThatReadsByPlace(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		inputs := []oip.Tensor{client.NewTensor("shopper", []int64{5}, 1), client.NewTensor("products", []int64{1, -2}, 2), client.NewTensor("features", make([]float32, 4), 2, 2)}
+		callers := startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "first"}}, TopK: 2}, byPlace("first", "ranking_inputs=features"))
+		if r, err := callers["REST"](oip.Request{Model: "p", Inputs: inputs}); !strings.Contains(fmt.Sprint(err), "negative") {
+			t.Errorf("got %+v, %v", r, err)
 		}
 	})
 }

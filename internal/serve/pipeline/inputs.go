@@ -16,7 +16,7 @@ import (
 func (q *run) pack() (route.Query, error) {
 	r := q.runner
 	choice := r.served.Choice(r.router, q.calledModel(), "")
-	q.goesWhole = false
+	q.goesWhole, q.servedThen = false, choice.Served
 	if q.asked.Rows.Format.IsColumnar() {
 		return q.packTensors(&choice)
 	}
@@ -141,13 +141,26 @@ func takes(s *tensor.Signature, input string) bool {
 	return len(s.Inputs) == 0 || tensor.Lookup(s.Inputs, input) != nil
 }
 
+// errOtherRows ends the text of an error of hasRows.
+var errOtherRows = errors.New("products")
+
 // hasRows reports whether a tensor has a row for each product. One with a single row belongs to the whole query. Any other is an error,
 // since a query of another length would have it taken for the products' rows.
 func hasRows(t *tensor.Tensor, products int) (bool, error) {
 	if rows := t.Rows(); rows != products && rows != 1 && rows >= 0 {
-		return false, fmt.Errorf("%.64q has %d rows, and there are %d products", t.Name, rows, products)
+		return false, fmt.Errorf("%.64q has %d rows, and there are %d %w", t.Name, rows, products, errOtherRows)
 	}
 	return t.Rows() == products, nil
+}
+
+// firstMiscounted reports whether the first stage has given a number of scores that no input has rows for. Its query goes whole, so only
+// the next stage's need of those rows shows that.
+func (q *run) firstMiscounted(packing error) bool {
+	if q.stage != 1 || q.isFallback || !errors.Is(packing, errOtherRows) {
+		return false
+	}
+	sent, err := tensor.ReadPart(&q.asked.Rows)
+	return err == nil && !slices.ContainsFunc(sent.Inputs, func(t tensor.Tensor) bool { return t.Rows() == q.listed })
 }
 
 // previousScores returns the previous stage's scores as an input. They take the precision and the rank of its spec, which may be nil.

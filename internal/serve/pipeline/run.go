@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/prefetch"
@@ -62,6 +61,8 @@ type progress struct {
 	// pipeline's caller gets too.
 	named  string
 	others []string
+	// servedThen are the versions of its model as it was packed.
+	servedThen []wire.Model
 
 	// first is the first stage's call, in this dispatcher's cell, until its reply has been taken.
 	first      ingress.ConnCall
@@ -183,13 +184,14 @@ func (q *run) take(now time.Duration, reply *wire.Reply) {
 	answers := q.isFallback || q.stage == len(q.Stages)-1
 	all, err := q.readScores(reply)
 	if err != nil && q.plan != plain { // the operator has chosen what ranks the products, so the query is not at fault
-		q.runner.unusable[catalog.ModelID{Model: reply.Model.Name, Version: reply.Model.Version}]++
-		q.recover(now, &wire.Reply{Outcome: wire.ModelError, Model: reply.Model, Body: []byte(err.Error())})
+		q.recover(now, q.runner.noteUnusable(reply.Model, err))
 		return
 	} else if err == nil {
 		err = q.keepBest(reply, &all, answers)
 	}
-	if err != nil {
+	if errors.Is(err, errVersionLeft) {
+		q.fail(now, &wire.Reply{Outcome: wire.ModelError, Model: reply.Model, Body: []byte(err.Error())})
+	} else if err != nil {
 		q.fail(now, &wire.Reply{Outcome: wire.Invalid, Model: reply.Model, Body: []byte(err.Error())})
 	} else if answers {
 		q.answer(now, q.stage)
@@ -207,6 +209,9 @@ func (q *run) call(now time.Duration, products int) {
 	switch {
 	case errors.Is(err, route.ErrNotServing):
 		q.recover(now, &wire.Reply{Outcome: wire.Overloaded, Body: causeNoMachine})
+	case q.firstMiscounted(err):
+		q.stage = 0
+		q.fail(now, q.runner.noteUnusable(q.ranked.Stages[0].Model, fmt.Errorf("it gave %d scores, and no input has as many rows", q.listed)))
 	case err != nil && q.isFallback: // nothing is wrong with a query that only the fallback can't take
 		q.fail(now, &wire.Reply{Outcome: q.outcome, Model: q.model, Body: []byte("it can't stand in for the stage: " + err.Error())})
 	case err != nil:

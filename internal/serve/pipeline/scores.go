@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -55,25 +56,33 @@ func (q *run) keepBest(reply *wire.Reply, all *result, answers bool) error {
 	if !answers {
 		keep = q.Stages[q.stage+1].Best
 	}
-	isWhole := func(output string) bool { return output != all.ranking && q.isOfWholeQuery(reply.Model, output) }
+	isWhole := func(output string) (bool, error) {
+		if output == all.ranking {
+			return false, nil
+		}
+		return q.isOfWholeQuery(reply.Model, output)
+	}
 	return q.results[q.stage].take(all, q.best(all, keep), q.givenPositions(), isWhole)
 }
 
+var errVersionLeft = errors.New("its version has left, so it isn't known which of its outputs have a row for each product")
+
 // isOfWholeQuery reports whether a version declares that an output has no row for each product, whatever its length.
-func (q *run) isOfWholeQuery(by wire.Model, output string) bool {
+func (q *run) isOfWholeQuery(by wire.Model, output string) (isWhole bool, err error) {
 	var models []wire.Model
 	if r := q.runner; q.plan == plain {
 		models = r.host.Models()
-	} else {
-		models = r.served.Choice(r.router, by.Name, "").Served
+	} else { // a version that is stopping is no longer announced, and one that has just come may have taken the call
+		models = slices.Concat(q.servedThen, r.served.Choice(r.router, by.Name, "").Served)
 	}
-	return slices.ContainsFunc(models, func(m wire.Model) bool {
-		if m.Name != by.Name || (m.Version != by.Version && by.Version != wire.UnknownVersion) {
-			return false
+	err = errVersionLeft
+	for _, m := range models {
+		if m.Name == by.Name && (m.Version == by.Version || by.Version == wire.UnknownVersion) {
+			s := tensor.SignatureOf(&m)
+			isWhole, err = isWhole || (s != nil && !s.MayHaveRows(s.Outputs, output)), nil
 		}
-		s := tensor.SignatureOf(&m)
-		return s != nil && !s.MayHaveRows(s.Outputs, output)
-	})
+	}
+	return isWhole, err
 }
 
 // answerRows returns the most products that the answer has, or 0 if it has the whole list in its own order.
@@ -141,7 +150,7 @@ func (q *run) read(reply *wire.Reply) (result, error) {
 
 // take keeps those rows of another result, or all if best is nil. given has that one's positions, or is nil if it has the whole list.
 // The outputs may still point where the other's do.
-func (r *result) take(all *result, best, given []uint16, isWhole func(output string) bool) error {
+func (r *result) take(all *result, best, given []uint16, isWhole func(output string) (bool, error)) error {
 	raw := r.scores.Raw[:0]
 	*r = result{rows: all.rows, positions: r.positions[:0], scores: all.scores, outputs: all.outputs, parameters: all.parameters}
 	if best == nil {
@@ -156,10 +165,16 @@ func (r *result) take(all *result, best, given []uint16, isWhole func(output str
 	for i := range r.outputs {
 		t := &r.outputs[i]
 		cut, err := hasRows(t, all.rows)
+		if cut || err != nil {
+			if whole, unknown := isWhole(t.Name); whole || unknown != nil {
+				cut, err = false, unknown
+			}
+		}
 		switch {
+		case errors.Is(err, errVersionLeft):
+			return err
 		case t.Name == tensor.Positions:
 			return fmt.Errorf("it has an output %q of its own; ask only for the others", t.Name)
-		case (cut || err != nil) && isWhole(t.Name):
 		case err != nil:
 			return fmt.Errorf("output %w; if it belongs to the whole query, declare it per_query", err)
 		case cut:

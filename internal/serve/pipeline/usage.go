@@ -45,6 +45,12 @@ func (q *run) count(now time.Duration) {
 	q.plan.offered.Add(q.asked.Deadline, listed, missed)
 }
 
+// noteUnusable counts an answer that can't be ranked by, and returns the failure that it stands for.
+func (r *Runner) noteUnusable(by wire.Model, cause error) *wire.Reply {
+	r.unusable[catalog.ModelID{Model: by.Name, Version: by.Version}]++
+	return &wire.Reply{Outcome: wire.ModelError, Model: by, Body: []byte(cause.Error())}
+}
+
 // Unusable returns the counts of the versions whose answers couldn't be ranked by, since the last call.
 func (r *Runner) Unusable() (all []config.VersionUsage) {
 	byName := func(a, b catalog.ModelID) int {
