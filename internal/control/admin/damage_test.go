@@ -69,6 +69,7 @@ func restoresWhole(t *testing.T, backup, log string, version uint64) {
 	must(0, json.Unmarshal(must(json.Marshal(state["patch"])), &patch))
 	must(0, json.Unmarshal(must(json.Marshal(patch.Types.Apply(nil))), &types))
 	settings(state).(map[string]any)["catalog"].(map[string]any)["types"] = types
+	delete(settings(state).(map[string]any), "served") // which a restore adds to an open model
 	if !reflect.DeepEqual(settings(state), settings(old)) || !reflect.DeepEqual(opened["machines"], old["machines"]) {
 		t.Errorf("the backup holds\n%v\nand the restored state is\n%v", old, state)
 	}
