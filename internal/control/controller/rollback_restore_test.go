@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/edits"
+	"larkspur/lab/cloud"
 )
 
 // takenBackSinceBackup returns a cluster that has gone from v2 to an earlier version, and a backup from while v2 had every shopper.
@@ -84,4 +85,21 @@ func TestARestoreKeepsItsBackupsOwnLatestRollback(t *testing.T) {
 	r.restoreWith(aDispatcher, backup)
 	r.RunFor(time.Minute)
 	r.refuses(modelsFile.with("v1", "v2"), edits.ErrConflict, "it has been rolled back")
+}
+
+// The backup has a canary, and the other version's machines are lost with the controllers.
+func TestARestoreGivesACanaryNoMoreShoppersBecauseOnlyItsMachinesAreLeft(t *testing.T) {
+	t.Parallel()
+	r := newRigOn(t, 1, quick(40, 1500), &cloud.Habits{ListLag: 40 * time.Second})
+	r.await("the first pool", 10*time.Second, r.steady)
+	r.change(canaryOf("ranker/2", 10, time.Hour))
+	r.await("the canary's shoppers", time.Minute, func() bool { return r.weight("2") == 10 })
+	r.RunFor(time.Minute)
+	backup := r.leader().Snapshot()
+	maps.DeleteFunc(r.running, func(_ string, m cloud.Machine) bool { return runs(m).Version != "2" })
+	r.restoreWith(noInformant, backup)
+	for range 200 {
+		r.RunFor(100 * time.Millisecond)
+		r.expect(r.weight("2") <= 10, "it has a weight of %d", r.weight("2"))
+	}
 }

@@ -172,7 +172,7 @@ func (s *step) followMachines() {
 	m, w, total := s.Model, s.scales(), 0.0
 	var upTo []float64
 	for i, v := range m.Versions {
-		mayServe := (v.Goal > 0 || !m.Rollout.Now || v.Version != m.Rollout.Version) && !m.IsApart(&v)
+		mayServe := (v.Goal > 0 || !m.Rollout.Now || v.Version != m.Rollout.Version) && !m.IsApart(&v) && !m.isInDoubt(&v)
 		total += max(0, w.ratings[i].QPS-v.DemandQPS) * float64(count(mayServe))
 		upTo = append(upTo, total)
 	}
