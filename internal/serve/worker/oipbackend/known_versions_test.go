@@ -1,0 +1,131 @@
+package oipbackend_test
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larkspur/client"
+	"larkspur/internal/base/config"
+	"larkspur/internal/serve/oip"
+	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/known"
+	"larkspur/lab/mocktriton"
+	"larkspur/lab/tiny"
+)
+
+// refreshed has another weight only for one first feature, which callers send and no trial does.
+func refreshed(weight float32) script {
+	s := unnamed(1)
+	s.model = func(inputs []oip.Tensor) []oip.Tensor {
+		values := firsts(inputs)
+		for i := range values {
+			if values[i] == 1234 {
+				values[i] *= weight
+			}
+		}
+		return scoresOf(values)
+	}
+	return s
+}
+
+func TestKnownIssueWeightsThatDifferOnlyForRealQueriesNeverAnswerAsOneVersion(t *testing.T) {
+	known.Issue(t, "a name is checked with a fixed request, and nothing compares two machines' scores for real queries")
+	inVirtualTime(t, func(t *testing.T) {
+		f := newFront(t)
+		var servers []*scripted
+		for i := range 4 {
+			servers = append(servers, serve(t, refreshed(1)))
+			f.cluster.AddServerAs(servers[i].url+"?per_row=*", "7")
+		}
+		f.await(features(1, 1))
+		time.Sleep(excused)
+		for _, s := range servers[:2] {
+			s.Store(new(refreshed(2)))
+		}
+		for range 50 {
+			r, _ := f.client.Score(t.Context(), ranking(client.NewTensor("features", slices.Repeat([]float32{1234, 0}, 900), 900, 2)))
+			scores := slices.Compact(slices.Sorted(slices.Values(r.Scores)))
+			if len(scores) > 1 || (r.ModelVersion == "7" && !slices.Equal(scores, []float32{1234})) {
+				t.Fatalf("an answer of version %s has the scores %v, for products that all had 1234", r.ModelVersion, scores)
+			}
+		}
+	})
+}
+
+func TestKnownIssueWorkersThatReadAModelDifferentlyHaveOtherDigests(t *testing.T) {
+	known.Issue(t, "no digest covers a worker's flags, such as --scores-output")
+	inVirtualTime(t, func(t *testing.T) {
+		s := scaled(1)
+		s.outputs = append(s.outputs, declare("purchase", oip.Float32, -1))
+		s.model = func(inputs []oip.Tensor) []oip.Tensor {
+			purchase := scaled(2).model(inputs)[0]
+			purchase.Name = "purchase"
+			return append(scaled(1).model(inputs), purchase)
+		}
+		var digests atomic.Pointer[[]string]
+		f := newFrontOf(t, tiny.Options{Summarized: func(s *config.Summary) {
+			if len(s.Machines) == 2 {
+				digests.Store(&[]string{s.Machines[0].Config.Digest, s.Machines[1].Config.Digest})
+			}
+		}})
+		for _, output := range []string{"scores", "purchase"} {
+			f.cluster.AddServerWith(serve(t, s).url, oipbackend.Names{Version: "1", Scores: output})
+		}
+		tiny.Eventually(t, "both have joined", func() bool { return digests.Load() != nil })
+		if got := *digests.Load(); got[0] == got[1] {
+			t.Errorf("both have the digest %q, and so answer as one version", got[0])
+		}
+	})
+}
+
+func TestKnownIssueAServerThatStopsNamingItsVersionAnswersAsUnknown(t *testing.T) {
+	known.Issue(t, "an answer with no version falls back on the name from the join")
+	inVirtualTime(t, func(t *testing.T) {
+		f, server := newFront(t), serve(t, scaled(1))
+		f.cluster.AddServerAs(server.url, "")
+		f.await(features(1, 1))
+		server.Store(new(unnamed(2)))
+		tiny.Eventually(t, "the new weights answer", func() bool {
+			version, weight := f.namedWeight()
+			if weight == 2 && version != "(unknown)" {
+				t.Errorf("the new weights answer as %q", version)
+			}
+			return weight == 2
+		})
+	})
+}
+
+func TestKnownIssueNoBatchCountsThatWasScoredUnderAnEditThatWasPutBack(t *testing.T) {
+	known.Issue(t, "the configuration is read only after the batch, when it is the old one again")
+	inVirtualTime(t, func(t *testing.T) {
+		var edits atomic.Bool
+		b := &sharedBox{T: t}
+		reload := func(c mocktriton.Config) {
+			if err := errors.Join(b.Repository.Configure("a", c), b.Load("a", "")); err != nil {
+				t.Error(err)
+			}
+		}
+		b.startServer(mocktriton.Options{Repository: mocktriton.Repository(t.TempDir()), Wrap: func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if edits.Load() && strings.HasSuffix(r.URL.Path, "/infer") {
+					reload(mocktriton.Config{Bias: otherBias})
+					defer reload(mocktriton.Config{})
+				}
+				next.ServeHTTP(w, r)
+			})
+		}})
+		b.put("a", 1, mocktriton.Weights{})
+		reload(mocktriton.Config{})
+		f := newFront(t, "http://"+b.HTTP+"/v2/models/a").await(features(1, 1))
+		version, score := f.namedWeight()
+		edits.Store(true)
+		if laterVersion, later := f.namedWeight(); laterVersion == version && later != score {
+			t.Errorf("version %s scored %v, and then %v", version, score, later)
+		}
+	})
+}
