@@ -29,7 +29,7 @@ The dispatcher that first takes a query wins its ID, by the same steps for every
 
 ## Silent gateways and proxies
 
-A gateway or proxy that is paused may have answers in its kernel, which can leave at any later time. To the registrars it looks just like one that has died. So **they keep the plain IDs of its last 6 to 8 s until there is proof that it is done**, and then for 30 minutes more. Usually that needs nothing from you:
+A gateway or proxy that is paused may have answers in its kernel, which can leave at any later time. To the registrars it looks just like one that has died. So **they keep the IDs of its last 6 to 8 s until there is proof that it is done**, and then for 30 minutes more. Usually that needs nothing from you:
 
 | the gateway or proxy | its IDs are released |
 | --- | --- |

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/node"
 	"larkspur/lab/known"
 )
 
@@ -103,5 +104,70 @@ func TestKnownIssueZeroSixFindsEveryIDInAFolderThatWasReplacedUnderLoad(t *testi
 	c.RunUntil(Recent, c.restart(0).Voting)
 	if _, found := agesForTheLastRelease(t, c.disks[0].files)[Key{Hash: 7}]; !found {
 		t.Error("it would lack the key")
+	}
+}
+
+// The first dispatcher is cut off. The first two registrars are replaced, one at a time. Then their old hosts return on its side, with
+// their disks rolled back.
+func TestKnownIssueOldFoldersThatReturnBehindAPartitionMakeNoSecondMajority(t *testing.T) {
+	known.Issue(t, "nothing on that side knows of their successors")
+	c := newDiskCluster(t, 1, 3, 2)
+	c.RunFor(time.Second)
+	old := []*fakeDisk{c.disks[0].copy(), c.disks[1].copy()}
+	for i := range old {
+		c.point(c.addrs[i], "old-"+c.addrs[i], c.nodes[0].Self().Name, "old-"+c.addrs[0], "old-"+c.addrs[1])
+	}
+	c.cut(1, c.nodes[0], c.registrars...)
+	for i := range old {
+		c.disks[i] = new(fakeDisk)
+		c.RunUntil(Recent, c.restart(i).Voting)
+	}
+	for i, disk := range old {
+		n := c.Start(node.Peer{Role: node.Registrar, Name: "old-" + c.addrs[i]})
+		c.cut(1, n, c.registrars...)
+		s := must(New(resolver{n, c}, Options{Listen: n.Self().Name, Disk: disk, Boot: 1, MaxKeys: c.maxKeys}))
+		s.briefing.briefed = true // as by most dispatchers, if those are on its side
+	}
+	c.RunFor(time.Minute)
+	c.stockVerdict(0, 7, 0)
+	c.expectNoSecondWin(0)
+}
+
+func TestKnownIssueRegistrarsThatRestartWithTheirClocksHoursAheadKeepTheirIDs(t *testing.T) {
+	known.Issue(t, "the wall clock gives the keys in a folder their ages")
+	c := newClusterToday(t, 1, 3, 2)
+	c.expect(0, 7, Won, ms)
+	c.RunFor(time.Second)
+	c.setClocks(2*time.Hour, c.registrars...)
+	c.restartAll()
+	c.giveIdentities(false)
+	c.RunFor(2 * LookBack)
+	c.expectNoSecondWin(0)
+}
+
+func TestKnownIssueRegistrarsThatRestartWithTheirClocksAheadKeepTheirIdentities(t *testing.T) {
+	known.Issue(t, "by the wall clock, their folders end long before they were last heard, as old copies do")
+	c := newClusterToday(t, 1, 3, 1)
+	c.RunFor(time.Second)
+	c.setClocks(10*time.Second, c.registrars[:2]...)
+	c.restart(0)
+	c.restart(1)
+	c.RunFor(time.Minute)
+	c.expect(0, 7, Won, ms)
+}
+
+func TestKnownIssueAClientThatPosesAsAProxyAndLeavesStopsNoOtherProxy(t *testing.T) {
+	known.Issue(t, "any client may say that it is a proxy, and the room for silent ones is shared by tenant")
+	c := newDiskCluster(t, 1, 1, 1)
+	c.maxKeys = 8 * smallShard
+	c.restartAll()
+	poser, honest := c.connectProxy(0, 1, nil), c.connectProxy(0, 2, nil)
+	poser.isPaused = true
+	for key := range uint64(c.maxKeys/anchorDivisor + 1) {
+		poser.ask(key)
+	}
+	c.RunFor(time.Minute)
+	if v := honest.ask(1 << 20); v != Won {
+		t.Errorf("a real proxy's new ID gets %v", v)
 	}
 }

@@ -51,7 +51,7 @@ func (t *table) adoptOld(key Key, age int) bool {
 		return true
 	}
 	s, _ := t.home(key.Hash)
-	if s.used >= t.exactLimit(s) && t.now-s.swept >= fullSweepTicks {
+	if s.used >= t.exactLimit(s) && (s.old-s.oldLeft > s.left/32 || s.used-s.left > s.left/32 || t.now-s.swept >= fullSweepTicks) {
 		t.sweep(s)
 	}
 	if s.used >= t.exactLimit(s) {
@@ -62,9 +62,11 @@ func (t *table) adoptOld(key Key, age int) bool {
 	return true
 }
 
-// exactUpTo returns the age up to which a shard's keys stay exact.
-func (t *table) exactUpTo(entries []entry) int {
-	if len(entries) <= t.idleLimit {
+// exactUpTo returns the age up to which a shard's keys stay exact. Those over exactFor never take the last quarter of its room, which copies need:
+// a key that is exact at one registrar and old at another is in both tiers for a while.
+func (t *table) exactUpTo(s *shard, entries []entry) int {
+	limit := min(t.idleLimit, t.exactLimit(s)*3/4)
+	if len(entries) <= limit {
 		return memoryTicks
 	}
 	t.ages = t.ages[:0]
@@ -73,7 +75,7 @@ func (t *table) exactUpTo(entries []entry) int {
 			t.ages = append(t.ages, age)
 		}
 	}
-	spare := t.idleLimit - (len(entries) - len(t.ages))
+	spare := limit - (len(entries) - len(t.ages))
 	if spare <= 0 {
 		return exactTicks
 	}
@@ -84,7 +86,7 @@ func (t *table) exactUpTo(entries []entry) int {
 // shed returns the keys that stay exact. It moves the others to the old set, or drops them.
 func (t *table) shed(s *shard) []entry {
 	entries, n := t.within(s, memoryTicks), 0
-	exactUpTo := t.exactUpTo(entries)
+	exactUpTo := t.exactUpTo(s, entries)
 	for i := range entries {
 		e := &entries[i]
 		switch age := t.age(e); {
@@ -123,7 +125,7 @@ func (t *table) sweep(s *shard) {
 		s.slots = s.slots[:cap(s.slots)] // the allocator rounds sizes up
 	}
 	s.used, s.room, s.swept = len(entries), min(int(fullLoad*float64(len(s.slots))), t.exactLimit(s)), t.now
-	s.left = s.used
+	s.left, s.oldLeft = s.used, s.old
 	for k := range entries {
 		_, i := t.home(le.Uint64(entries[k].key[:]))
 		for s.slots[i].granted != 0 {

@@ -74,6 +74,7 @@ type shard struct {
 	isDue   bool
 	anchors int // of its keys
 	old     int // keys that it has in the old set
+	oldLeft int // the same, after its last sweep
 }
 
 // entry is a key. Its fields are bytes, so that it takes 18 and has no padding.
