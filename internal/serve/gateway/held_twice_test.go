@@ -28,7 +28,7 @@ func (w twoWaits) play(t *testing.T, c *tiny.Cluster, connect func() asker, lock
 	}
 	time.Sleep(w.inBalancer / 2)
 	held := connect()
-	if got := held("1"+id); got != gotPrediction {
+	if got := held("1" + id); got != gotPrediction {
 		t.Fatalf("a new query got %s", got)
 	}
 	time.Sleep(100 * time.Millisecond)
