@@ -151,7 +151,8 @@ func isPace(d manifest.Difference) bool {
 	return strings.HasPrefix(d.Field, "models.") && (strings.HasSuffix(d.Field, ".canary") || strings.HasSuffix(d.Field, ".bake"))
 }
 
-const serverAdvice = "A machine reads start, model_url and load_timeout from its own catalog, or its cloud's: change them there, and replace it."
+const serverAdvice = "A machine reads start, model_url and load_timeout from its own catalog, or its cloud's. " +
+	"Before you change start there, read docs/apply.md: a machine with another command doesn't serve the present versions in their names."
 
 // isOfServer reports whether a field is one that no machine takes from the controllers.
 func isOfServer(d manifest.Difference) bool {

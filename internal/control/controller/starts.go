@@ -44,8 +44,10 @@ func (l *leader) checkStarts(d *store.Draft) error {
 			d.Report.Pending = append(d.Report.Pending, manifest.Difference{Field: field, Live: "another, for " + c.String(), File: "[" + strings.Join(t.Start, ", ") + "]"})
 		}
 		if c.Shared && added != "" {
-			refusal = fmt.Errorf("shared machines of type %s run another start command than the catalog's, and %s would keep theirs: "+
-				"first restart their workers with the catalog that has the new command, or put theirs in this one", family, added)
+			refusal = fmt.Errorf("shared machines of type %s run another start command than the catalog's, and %s would keep theirs. "+
+				"A worker with the new command refuses the versions that serve now. If it changes no score, start one such worker, run "+
+				"'larkspur accept-config' for each version, and then restart the others. Otherwise keep the old command, and let it choose by {version}",
+				family, added)
 		}
 	}
 	return refusal

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/edits"
+	"larkspur/lab/known"
 )
 
 func TestAStartCommandIsPendingUntilTheMachinesRunIt(t *testing.T) {
@@ -47,4 +48,25 @@ func TestAStartCommandIsPendingUntilTheMachinesRunIt(t *testing.T) {
 	r.expect(pending(startingIn("new").with("v1", "v2")) == "" && pending(startingIn("old")) != "", "the machines' new command went unnoticed")
 	r.change(edits.Edit{AcceptConfig: &edits.AcceptConfig{ModelID: catalog.ModelID{Model: "ads", Version: "1"}, Digest: running}})
 	r.expect(pending(startingIn("old")) == "", "an accepted command is pending")
+}
+
+func TestKnownIssueSharedMachinesRollOutANewStartCommandWithANewVersion(t *testing.T) {
+	known.Issue(t, "copies aren't placed by start command, so old and new machines can't each serve their own version")
+	t.Parallel()
+	r, folders := foundedFrom(t, sharedFile), map[string]string{}
+	r.edit = func(s *config.Summary) {
+		for i := range s.Holdings {
+			h := &s.Holdings[i]
+			if folders[h.Machine] == "" {
+				folders[h.Machine] = []string{"old", "new"}[len(folders)%2]
+			}
+			h.ConfigScope, h.Configs = "cheap started", map[string]string{}
+			for _, held := range h.Held {
+				h.Configs[held.String()] = "none-0a1b2c3d-" + wire.StartHash([]string{"serve", folders[h.Machine]}, "")
+			}
+		}
+	}
+	r.RunFor(5 * time.Second)
+	_, err := r.try(r.applying(sharedFile.with("boot: 3s", "boot: 3s, start: [serve, new]", "v1", "v2")), true)
+	r.expect(err == nil, "with half of the machines on the new command: %v", err)
 }
