@@ -152,7 +152,9 @@ func TestAFirstStageThatLacksAScoreHasFailed(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
 		m["light"].settings = ""
-		m["light"].infer = func([]oip.Tensor) []oip.Tensor { return []oip.Tensor{client.NewTensor("logit", make([]float64, 29), 29, 1)} }
+		m["light"].infer = func([]oip.Tensor) []oip.Tensor {
+			return []oip.Tensor{client.NewTensor("logit", make([]float64, 29), 29, 1)}
+		}
 		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9}}, Fallback: "light"}
 		for by, call := range startOne(t, p, m["light"], m["listwise"]) {
 			if _, err := call(oip.Request{Model: "p", Inputs: l.own()[:2]}); !strings.Contains(fmt.Sprint(err), "model error") || !strings.Contains(err.Error(), "stage 1 (light): it gave 29 scores") {
