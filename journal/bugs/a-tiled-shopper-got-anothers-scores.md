@@ -11,3 +11,5 @@
 **Cost.** Such queries go whole to a model whose scores don't show the probe a shopper's effect, until `per_row` names `shopper`. Three tests of the codec have such models: two now name it, and one expects whole queries.
 
 **Test.** `TestAShopperForEachProductIsARowOnlyWhereItIsNamed` in `tensor`.
+
+The same tester found the opposite, which the rule for wildcards had brought in. One shopper's queries of one product each were merged with a single shopper beside several rows, and a model that takes one for each row gave 58 wrong answers of 300, or rejected the calls. Such a part now has a call to itself: `TestQueriesOfOneProductAreNotMergedUnderOneShopper` in `codec`. Making its query whole failed, since the last row of a split query looks the same.

@@ -78,6 +78,7 @@ func (c *Codec) prepare(m *member) error {
 		return nil
 	}
 	divisible := s.Divisible(m.Inputs, m.Outputs)
+	m.alone = m.alone || c.mayHaveShopperRow(&m.Part)
 	for i := range m.Inputs {
 		t := &m.Inputs[i]
 		switch hasRows := s.HasRows(t.Name); {

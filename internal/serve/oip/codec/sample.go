@@ -50,6 +50,9 @@ func (c *Codec) newSample() (tensor.Part, error) {
 	if err != nil {
 		return p, fmt.Errorf("%s: %w", what, err)
 	}
+	if c.mayHaveShopperRow(&p) { // so it is no sample of a larger call
+		clear(p.ByRow)
+	}
 	return p, nil
 }
 

@@ -20,6 +20,15 @@ func (c *Codec) mayReadOneShopper() bool {
 	return name != "" && !ranking.Whole && !named && ranking.AsSent && !c.followsShoppers
 }
 
+// mayHaveShopperRow reports whether a part has a single shopper beside a single product, where it may be that product's row. Two such
+// parts could be merged with one shopper or with two, and nothing says which the model takes.
+func (c *Codec) mayHaveShopperRow(p *tensor.Part) bool {
+	s := &c.signature
+	return p.Rows == 1 && slices.ContainsFunc(p.Inputs, func(t oip.Tensor) bool {
+		return t.Rows() == 1 && s.MayHaveRows(s.Inputs, t.Name) && s.UseOf(&t) == tensor.PerQuery
+	})
+}
+
 // followsLaterShoppers reports whether the scores of a ranking query change when every row is given the first one's shopper.
 func (e *experiment) followsLaterShoppers(ranking tensor.Part, largest int) bool {
 	rows := min(probeRows, cmp.Or(e.fixed, min(largest, cmp.Or(e.options.MaxRows, largest)))) &^ 1
