@@ -6,8 +6,8 @@
 
 **Cause.** The gateway converted a request only if every served version of every model took ranking queries. Otherwise all stages got it as sent.
 
-**Fix.** It goes by the versions that the request's shopper may have, as for a plain model. It converts if each model has one that takes a ranking query, so the canary is passed over, and that counts against it. It always converts if one reads by place. A stage that then lacks the flag fails with a `model error` that names it.
+**Fix.** It goes by the versions that the request's shopper may have, as for a plain model. It converts if each model has one that takes a ranking query, so the canary is passed over, and that counts against it. Otherwise the request goes as it was sent, and the pipeline converts it for each stage that reads by place.
 
-**Cost.** A pipeline can't mix a model that has `--ranking-inputs` with one that declares nothing at all.
+**What failed.** The first fix converted the whole request if any stage read by place. A second tester showed that one more input or output still sent that stage unconverted tensors. And giving one model the flag then broke the other, unseen by the canary. The form has to be chosen for each call.
 
 **Tests.** `TestACanaryThatTakesOtherInputsChangesHowNoRequestToItsPipelineIsRead` in `gateway`, and `TestAStageThatReadsByPlaceGetsNoRankingQueryUnconverted` in `pipeline`.

@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
+	"larkspur/internal/serve/ranking"
 	"larkspur/internal/serve/route"
 )
 
@@ -77,38 +78,28 @@ func (s *State) pipelineSignature(p *config.Pipeline) *tensor.Signature {
 	return all
 }
 
-// rankingForm says what the models of a pipeline make of a request, by the versions that its shopper may have.
-type rankingForm struct {
-	simulated bool // they take nothing but ranking queries
-	possible  bool // each has a version that takes it as a ranking query
-	needed    bool // one reads a ranking query's inputs by place, and would misread them unconverted
-}
-
-func (s *State) rankingFormOf(r *oip.Request) rankingForm {
-	form := rankingForm{simulated: len(s.known) > 0, possible: !s.takesOnlyTensors}
+// takesRanking reports whether each of a pipeline's models has a version for the request's shopper that takes it as a ranking query,
+// and whether they take nothing else.
+func (s *State) takesRanking(r *oip.Request) (may, must bool) {
+	may, simulated := !s.takesOnlyTensors && isRanking(r), len(s.known) > 0
 	converts := func(m wire.Model) bool { return takesRanking(m) && !takesAnyInputs(m) }
 	asked := oip.Request{Model: Model, Inputs: r.Inputs, Outputs: r.Outputs}
 	for _, m := range s.models {
 		served := m.candidates(m.versionFor(&asked))
-		form.possible = form.possible && (len(served) == 0 || slices.ContainsFunc(served, converts))
-		for _, version := range served {
-			signature := tensor.SignatureOf(&version)
-			form.simulated = form.simulated && signature == nil
-			form.needed = form.needed || (signature != nil && len(signature.Inputs) == 0 && converts(version))
-		}
+		may = may && (len(served) == 0 || slices.ContainsFunc(served, converts))
+		simulated = simulated && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
 	}
-	return form
+	return may || simulated, simulated
 }
 
-// readForPipeline is readQuery for a pipeline. A request with just a ranking query's tensors is one, if its models can take that, or one must.
+// readForPipeline is readQuery for a pipeline. A request with just a ranking query's tensors is one, if its models can take that.
+// Any other goes as it was sent, and the pipeline converts it for each stage that needs that.
 func (s *State) readForPipeline(ids []byte, r *oip.Request, deadline time.Duration) (q route.Query, f *failure) {
 	r.Outputs = slices.DeleteFunc(r.Outputs, func(name string) bool { return name == tensor.Positions })
-	form := s.rankingFormOf(r)
-	must := form.simulated || (form.needed && isRanking(r))
-	converts := must || (form.possible && isRanking(r))
+	converts, must := s.takesRanking(r)
 	var err error
 	if converts {
-		q, err = toQuery(ids, r, s.Features, deadline)
+		q, err = ranking.Read(ids, r, s.Features, deadline)
 	}
 	if !converts || (err != nil && !must) { // the models may take values that no ranking query has, such as negative IDs
 		t := route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline}

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
+	"larkspur/internal/serve/ranking"
 	"larkspur/internal/serve/route"
 )
 
@@ -54,7 +55,7 @@ func isRanking(r *oip.Request) bool {
 
 func isOtherInput(t oip.Tensor) bool {
 	if t.Name == RequestBytes {
-		_, err := requestBytes(&t)
+		_, err := ranking.BytesOf(&t)
 		return err != nil
 	}
 	return t.Name != Shopper && t.Name != Products && t.Name != Features
@@ -77,7 +78,7 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	}
 	if ranks {
 		mayBeOwn := len(served) == 0 || errors.Is(err, route.ErrNotServing)
-		q, err = toQuery(ids, r, s.Features, deadline)
+		q, err = ranking.Read(ids, r, s.Features, deadline)
 		if err != nil && mayBeOwn {
 			err = route.ErrNotServing
 		}
@@ -131,7 +132,7 @@ func (s *State) goesAsSent(r *oip.Request, served []wire.Model) bool {
 		case signature == nil || len(signature.Inputs) == 0 || signature.Check(r.Inputs, r.Outputs) != nil:
 			return false
 		}
-		_, err := toQuery(nil, r, s.Features, wire.MaxDeadline)
+		_, err := ranking.Read(nil, r, s.Features, wire.MaxDeadline)
 		return err != nil
 	})
 }

@@ -137,15 +137,28 @@ func byPlace(name, settings string) *model {
 }
 
 func TestAStageThatReadsByPlaceGetsNoRankingQueryUnconverted(t *testing.T) {
-	withModelServers(t, func(t *testing.T) {
-		l := list{cheap: make([]float32, 4), dear: []float32{1, 0, 4, 0, 2, 0, 3, 0}}
-		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "first"}, {Model: "second", Best: 2}}, Fallback: "first"}
-		// Nobody has said in which order the second takes a ranking query, so the first answers.
-		e := expected{oip.Request{Model: "p", Inputs: l.ranking()}, "scores", "first/1:4", []scored{{1, 4}, {3, 3}}, true}
-		for by, call := range startOne(t, p, byPlace("first", "ranking_inputs=features"), byPlace("second", "")) {
-			e.check(t, by, call)
-		}
-	})
+	l := list{cheap: make([]float32, 4), dear: []float32{1, 9, 4, 1, 2, 9, 3, 2}}
+	for name, c := range map[string]struct {
+		first, second *model
+		inputs        []oip.Tensor
+		want          []scored
+	}{
+		"before one that takes any inputs": {byPlace("first", "ranking_inputs=features"), byPlace("second", ""), l.ranking(), []scored{{1, 7}, {3, 7}}},
+		"beside another input":             {byPlace("first", "ranking_inputs=features"), newModels()["large"], append(l.ranking(), l.own()[0]), []scored{{3, 2}, {1, 1}}},
+		"after one with its own tensors":   {newModels()["light"], byPlace("second", "ranking_inputs=features"), append(l.ranking(), l.own()[0]), []scored{{1, 4}, {0, 1}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withModelServers(t, func(t *testing.T) {
+				p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: c.first.name}, {Model: c.second.name, Best: 2}}}
+				e := expected{oip.Request{Model: "p", Inputs: c.inputs}, "scores", c.first.name + "/1:4," + c.second.name + "/1:2", c.want, false}
+				for by, call := range startOne(t, p, c.first, c.second) {
+					if by != "the Go client" { // which would send only the ranking query
+						e.check(t, by, call)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestAFirstStageThatLacksAScoreHasFailed(t *testing.T) {

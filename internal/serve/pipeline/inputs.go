@@ -29,7 +29,7 @@ func (q *run) pack() (route.Query, error) {
 		if s == nil {
 			continue
 		}
-		if scores := cmp.Or(s.Ranking.Roles[len(s.Ranking.Roles)-1], tensor.Scores); step.ScoreInput != "" || cmp.Or(step.Score, scores) != scores {
+		if namesOthers(step, s) {
 			return route.Query{}, errors.New("it names tensors that a ranking query doesn't have; send the models' own tensors")
 		}
 		q.goesWhole = q.goesWhole || s.Ranking.Whole
@@ -69,9 +69,15 @@ func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
 	} else if choice.Listed == nil {
 		return call, route.ErrNotServing
 	}
+	var chosen wire.Model
 	target, err := choice.Prefer(q.asked.Rows.Shopper, func(served []wire.Model) (err error) {
 		t := route.Tensors{Options: tensor.Options{Parameters: sent.Parameters}, Deadline: q.asked.Deadline, Buffer: q.asked.Rows.Buffer}
 		s := cmp.Or(tensor.SignatureOf(&served[0]), new(tensor.Signature))
+		if chosen = served[0]; readsByPlace(chosen) && hasRankingQuery(sent.Inputs) {
+			call, err = q.packRanking(s, &sent)
+			q.goesWhole = s.Ranking.Whole
+			return err
+		}
 		t.Inputs, err = q.inputsFor(s, sent.Inputs)
 		if err == nil {
 			err = q.askForOutputs(&t, s, &sent)
@@ -81,13 +87,16 @@ func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
 		}
 		if err == nil {
 			q.markLeftOut(&call.Rows, choice, t.Inputs, sent.Inputs)
+			q.goesWhole, call.Rows.Shopper = !call.Rows.HasRowColumns(), q.asked.Rows.Shopper
 		}
 		return err
 	})
 	if err != nil {
 		return route.Query{}, err
 	}
-	call.Rows.Shopper, q.goesWhole = q.asked.Rows.Shopper, !call.Rows.HasRowColumns()
+	if call.Rows.Format.IsColumnar() && hasRankingQuery(sent.Inputs) && slices.ContainsFunc(choice.Served, readsByPlace) {
+		target = wire.Target(choice.Model, chosen.Version) // no version that reads by place may stand in
+	}
 	return route.Query{Rows: call.Rows, ModelVersion: target}, nil
 }
 
@@ -141,14 +150,18 @@ func takes(s *tensor.Signature, input string) bool {
 	return len(s.Inputs) == 0 || tensor.Lookup(s.Inputs, input) != nil
 }
 
-// errOtherRows ends the text of an error of hasRows.
+// errOtherRows ends the text of errRows.
 var errOtherRows = errors.New("products")
+
+func errRows(t *tensor.Tensor, products int) error {
+	return fmt.Errorf("%.64q has %d rows, and there are %d %w", t.Name, t.Rows(), products, errOtherRows)
+}
 
 // hasRows reports whether a tensor has a row for each product. One with a single row belongs to the whole query. Any other is an error,
 // since a query of another length would have it taken for the products' rows.
 func hasRows(t *tensor.Tensor, products int) (bool, error) {
 	if rows := t.Rows(); rows != products && rows != 1 && rows >= 0 {
-		return false, fmt.Errorf("%.64q has %d rows, and there are %d %w", t.Name, rows, products, errOtherRows)
+		return false, errRows(t, products)
 	}
 	return t.Rows() == products, nil
 }
@@ -182,12 +195,17 @@ func (q *run) previousScores(name string, spec *tensor.Spec) tensor.Tensor {
 	return t
 }
 
+// otherOutputs returns those that the caller gets of the open call, beside the scores.
+func (q *run) otherOutputs(sent *tensor.Part) []string {
+	if q.isFallback || q.stage < len(q.Stages)-1 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(sent.Outputs), func(name string) bool { return name == tensor.Scores || name == tensor.Positions })
+}
+
 // askForOutputs asks for the one that ranks the products, and in the last stage, for the others that the caller names too.
 func (q *run) askForOutputs(t *route.Tensors, s *tensor.Signature, sent *tensor.Part) (err error) {
-	q.others, q.named = nil, q.step().Score
-	if !q.isFallback && q.stage == len(q.Stages)-1 {
-		q.others = slices.DeleteFunc(slices.Clone(sent.Outputs), func(name string) bool { return name == tensor.Scores || name == tensor.Positions })
-	}
+	q.others, q.named = q.otherOutputs(sent), q.step().Score
 	if len(s.Outputs) == 0 && q.named == "" && len(q.others) == 0 { // its answer will show which there are
 		return nil
 	} else if q.named == "" && len(s.Outputs) == 0 {

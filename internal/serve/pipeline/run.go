@@ -54,9 +54,10 @@ type progress struct {
 	// The call that is open.
 	stage      int
 	isFallback bool
-	given      int  // the products that a later stage has been given
-	counted    int  // its wire.Rows.Count, which for a query that goes whole is only a measure of its work
-	goesWhole  bool // so no cell can cut it short
+	given      int         // the products that a later stage has been given
+	counted    int         // its wire.Rows.Count, which for a query that goes whole is only a measure of its work
+	format     wire.Format // of its rows
+	goesWhole  bool        // so no cell can cut it short
 	// named is the output that ranks the products, or is empty if only the answer can show that. others are the outputs that a
 	// pipeline's caller gets too.
 	named  string
@@ -90,7 +91,7 @@ func (q *run) openFirst(now time.Duration) (shed []byte, err error) {
 	} else if err := q.describeFirst(call); err != nil {
 		return nil, err
 	}
-	q.counted = call.Rows.Count
+	q.counted, q.format = call.Rows.Count, call.Rows.Format
 	q.first, shed, err = q.from.Cell.Open(now, call.Due, call)
 	if err == nil {
 		q.first.Request().Enclose(q.first, q.noteEnded)
@@ -223,7 +224,7 @@ func (q *run) call(now time.Duration, products int) {
 			call.Least = q.least(call.Rows.Count)
 		}
 		call.Key, call.Due, call.Reserved, call.Sender, call.Trace = q.asked.Key, now, true, q.from.Party.Sender(), q.asked.Trace
-		q.counted, q.sent = call.Rows.Count, now
+		q.counted, q.format, q.sent = call.Rows.Count, call.Rows.Format, now
 		q.giveUp.Set(q.waitsUntil())
 		q.runner.send(q, &call)
 	}

@@ -114,7 +114,7 @@ var inOrder = func() (indexes [wire.MaxProducts]uint16) {
 // read returns all the rows of a prediction, which point into it.
 func (q *run) read(reply *wire.Reply) (result, error) {
 	rows := reply.Rows(q.counted)
-	if format := q.asked.Rows.Format; !format.IsColumnar() {
+	if format := q.format; !format.IsColumnar() {
 		a, err := tensor.JoinRanking(reply.Body, rows, &reply.Model)
 		if err == nil && len(a.Scores) != rows*format.ScoreBytes(reply.Model.Scores) {
 			err = wire.ErrMalformed
