@@ -12,4 +12,4 @@
 
 **Test.** `TestAShopperForEachProductIsARowOnlyWhereItIsNamed` in `tensor`.
 
-The same tester found the opposite, which the rule for wildcards had brought in. One shopper's queries of one product each were merged with a single shopper beside several rows, and a model that takes one for each row gave 58 wrong answers of 300, or rejected the calls. Such a part now has a call to itself: `TestQueriesOfOneProductAreNotMergedUnderOneShopper` in `codec`. Making its query whole failed, since the last row of a split query looks the same.
+The same tester found the opposite, which the rule for wildcards had brought in. One shopper's queries of one product each were merged with a single shopper beside several rows, and a model that takes one for each row gave 58 wrong answers of 300, or rejected the calls. Such a part now has a call to itself: `TestQueriesOfOneProductAreNotMergedUnderOneShopper` in `codec`. That alone cost such a model nearly all of its capacity, so the probe now asks it too whether it refuses a single shopper, as it does a ranker. Making the query whole failed, since the last row of a split query looks the same.

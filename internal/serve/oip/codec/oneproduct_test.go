@@ -16,25 +16,31 @@ func TestQueriesOfOneProductAreNotMergedUnderOneShopper(t *testing.T) {
 		m.Inputs = append(m.Inputs, spec(name, tensor.Int64, -1))
 		query.Inputs = append(query.Inputs, oip.Tensor{Name: name, Datatype: tensor.Int64, Shape: []int64{1}, Raw: make([]byte, 8)})
 	}
-	infer := func(r *oip.Request) (*oip.Response, error) {
-		rows := r.Inputs[1].Rows()
-		if r.Inputs[0].Rows() != rows {
-			return nil, fmt.Errorf("it was sent %d shoppers for %d products", r.Inputs[0].Rows(), rows)
-		}
-		return &oip.Response{Outputs: []oip.Tensor{{Name: "y", Datatype: oip.Float32, Shape: []int64{int64(rows)}, Raw: make([]byte, 4*rows)}}}, nil
-	}
 	for _, sample := range []*oip.Request{nil, query} {
-		c, err := New(m, Options{PerRow: []string{tensor.Every}, Sample: sample})
-		if err == nil {
-			c, err = c.Probe(20, c.anyTrial(), infer)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		p, _ := c.signature.Query(query.Inputs, nil)
-		for _, parts := range [][]wire.Rows{{p.Pack(), p.Pack(), p.Pack()}, c.Sample(10, 5)} {
-			if _, err := c.Run(parts, infer); err != nil {
-				t.Errorf("with a sample %t: %v", sample != nil, err)
+		for _, refusesOne := range []bool{true, false} {
+			calls, probing := 0, true
+			infer := func(r *oip.Request) (*oip.Response, error) {
+				rows := r.Inputs[1].Rows()
+				calls++
+				if r.Inputs[0].Rows() != rows && (refusesOne || !probing) {
+					return nil, fmt.Errorf("it was sent %d shoppers for %d products", r.Inputs[0].Rows(), rows)
+				}
+				return &oip.Response{Outputs: []oip.Tensor{{Name: "y", Datatype: oip.Float32, Shape: []int64{int64(rows)}, Raw: make([]byte, 4*rows)}}}, nil
+			}
+			c, err := New(m, Options{PerRow: []string{tensor.Every}, Sample: sample})
+			if err == nil {
+				c, err = c.Probe(20, c.anyTrial(), infer)
+			}
+			if err == nil {
+				_, err = c.Run(c.Sample(10, 5), infer)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			p, _ := c.signature.Query(query.Inputs, nil)
+			calls, probing = 0, false
+			if _, err := c.Run([]wire.Rows{p.Pack(), p.Pack(), p.Pack()}, infer); err != nil || (calls == 1) != refusesOne {
+				t.Errorf("with a sample %t, to a model that refuses one shopper %t: %d calls, %v", sample != nil, refusesOne, calls, err)
 			}
 		}
 	}

@@ -23,6 +23,9 @@ func (c *Codec) Probe(largest int, trial wire.Rows, infer Infer) (*Codec, error)
 	probed := *c
 	c = &probed
 	ranking, err := c.checkRanker(trial, infer)
+	if err == nil && c.needsShopperRows(largest, infer) {
+		c.signature.RowInputs = append(slices.Clip(c.signature.RowInputs), shopperName)
+	}
 	if err == nil {
 		err = c.settle()
 	}

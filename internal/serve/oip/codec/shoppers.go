@@ -29,6 +29,32 @@ func (c *Codec) mayHaveShopperRow(p *tensor.Part) bool {
 	})
 }
 
+const shopperName = "shopper"
+
+// needsShopperRows reports whether a model that takes no ranking query scores two rows with a shopper each, and not with a single one.
+func (c *Codec) needsShopperRows(largest int, infer Infer) bool {
+	named := c.signature
+	if c.ranker != nil || largest < 2 || len(named.Inputs) == 0 || !named.HasRows(shopperName) || slices.Contains(named.RowInputs, shopperName) {
+		return false
+	}
+	named.RowInputs = append(slices.Clip(named.RowInputs), shopperName)
+	p, err := named.Query(c.sample.Inputs, c.sample.Outputs)
+	i := slices.IndexFunc(p.Inputs, func(t oip.Tensor) bool { return t.Name == shopperName })
+	if err != nil || i < 0 || !p.ByRow[i] {
+		return false
+	}
+	p.Options = c.sample.Options
+	each := reorder(p, []int{0, 0})
+	single := each
+	single.Inputs = slices.Clone(each.Inputs)
+	single.Inputs[i] = pick(&each.Inputs[i], []int{0})
+	scores := func(p tensor.Part) bool {
+		r, err := infer(request(p))
+		return err == nil && slices.ContainsFunc(r.Outputs, func(t oip.Tensor) bool { return t.Rows() == p.Rows })
+	}
+	return !scores(single) && scores(each) && !scores(single)
+}
+
 // followsLaterShoppers reports whether the scores of a ranking query change when every row is given the first one's shopper.
 func (e *experiment) followsLaterShoppers(ranking tensor.Part, largest int) bool {
 	rows := min(probeRows, cmp.Or(e.fixed, min(largest, cmp.Or(e.options.MaxRows, largest)))) &^ 1

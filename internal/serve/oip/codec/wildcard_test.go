@@ -43,7 +43,8 @@ func (m shop) infer(r *oip.Request) (*oip.Response, error) {
 		scores.Raw = wire.FP32.Append(scores.Raw, v)
 	}
 	response := &oip.Response{Outputs: []oip.Tensor{scores}}
-	if scores.Name = "proba"; m.twoOutputs && !slices.Equal(r.Outputs, []string{"predict"}) {
+	scores.Name = "proba"
+	if m.twoOutputs && !slices.Equal(r.Outputs, []string{"predict"}) {
 		response.Outputs = append(response.Outputs, scores)
 	}
 	return response, nil
