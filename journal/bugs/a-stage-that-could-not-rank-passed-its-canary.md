@@ -11,3 +11,4 @@
 **Tests.** `TestScoresThatCannotRankAreTheModelsFailure` in `pipeline`, and the case "can't rank" in the controller's `canary_test.go`.
 
 A second tester found the same with a first stage that goes whole and gives one score too few. Its count was taken for the list's length, and the next stage called the query `invalid`. If no input has that many rows, it is now the first stage's failure: `TestAFirstStageThatLacksAScoreHasFailed`.
+So is a last stage's other output that lacks a row: `TestALastStageWhoseOtherOutputLacksARowHasFailed`.

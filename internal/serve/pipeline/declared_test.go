@@ -161,6 +161,22 @@ func TestAStageThatReadsByPlaceGetsNoRankingQueryUnconverted(t *testing.T) {
 	}
 }
 
+func TestALastStageWhoseOtherOutputLacksARowHasFailed(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
+		last, rank := m["listwise"], m["listwise"].infer
+		last.outputs = append(last.outputs, spec("other", tensor.Float32, -1))
+		last.infer = func(in []oip.Tensor) []oip.Tensor {
+			return append(rank(in), client.NewTensor("other", make([]float32, 8), 8))
+		}
+		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9, Score: "rank"}}, Fallback: "light"}
+		e := expected{oip.Request{Model: "p", Inputs: l.own(), Outputs: []string{"other"}}, "scores", "light/1:30", l.byHand(m["light"], l.all(), 9), true}
+		for by, call := range startOne(t, p, m["light"], last) {
+			e.check(t, by, call)
+		}
+	})
+}
+
 func TestAFirstStageThatLacksAScoreHasFailed(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)

@@ -73,7 +73,8 @@ func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
 	target, err := choice.Prefer(q.asked.Rows.Shopper, func(served []wire.Model) (err error) {
 		t := route.Tensors{Options: tensor.Options{Parameters: sent.Parameters}, Deadline: q.asked.Deadline, Buffer: q.asked.Rows.Buffer}
 		s := cmp.Or(tensor.SignatureOf(&served[0]), new(tensor.Signature))
-		if chosen = served[0]; readsByPlace(chosen) && hasRankingQuery(sent.Inputs) {
+		chosen = served[0]
+		if readsByPlace(chosen) && hasRankingQuery(sent.Inputs) {
 			call, err = q.packRanking(s, &sent)
 			q.goesWhole = s.Ranking.Whole
 			return err

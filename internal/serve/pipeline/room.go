@@ -18,7 +18,8 @@ func (q *run) keepAnswer() bool {
 		q.body = nil
 		return false
 	}
-	if q.keptBytes = int64(len(q.body)); q.keptBytes > 0 {
+	q.keptBytes = int64(len(q.body))
+	if q.keptBytes > 0 {
 		r.keptBytes += q.keptBytes
 		r.keptBy[party] += q.keptBytes
 	}

@@ -192,6 +192,9 @@ func (q *run) take(now time.Duration, reply *wire.Reply) {
 	}
 	if errors.Is(err, errVersionLeft) {
 		q.fail(now, &wire.Reply{Outcome: wire.ModelError, Model: reply.Model, Body: []byte(err.Error())})
+	} else if errors.Is(err, errOtherRows) && q.plan != plain {
+		q.ranked.Stages = q.ranked.Stages[:q.stage]
+		q.recover(now, q.runner.noteUnusable(reply.Model, err))
 	} else if err != nil {
 		q.fail(now, &wire.Reply{Outcome: wire.Invalid, Model: reply.Model, Body: []byte(err.Error())})
 	} else if answers {

@@ -102,7 +102,8 @@ func TestShoppersShareNoCallToAModelThatDeclaresNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer m.Close()
-		if m, err = m.Probe(t.Context(), 100, &oipbackend.Trial{Product: 1, Features: []float64{0, 0}}); err != nil {
+		m, err = m.Probe(t.Context(), 100, &oipbackend.Trial{Product: 1, Features: []float64{0, 0}})
+		if err != nil {
 			t.Fatal(err)
 		}
 		if s := tensor.SignatureOf(&wire.Model{Signature: m.Signature()}); s.Ranking.Whole || !s.Ranking.OneShopper {
