@@ -16,7 +16,8 @@ func TestUpServesUntilCtrlC(t *testing.T) {
 	curl := regexp.MustCompile(`curl (\S+) -d '(.*)'`).FindStringSubmatch(up.stdout.String())
 	u.expectStatus("the printed query", http.StatusOK, func() int {
 		code, body := statusAndText(http.Post(curl[1], "application/x-www-form-urlencoded", strings.NewReader(curl[2]))) //nolint:bodyclose // statusAndText closes it
-		if t.Log(body); code == http.StatusOK && !strings.Contains(body, "scores") {
+		t.Log(body)
+		if code == http.StatusOK && !strings.Contains(body, "scores") {
 			t.Error("the answer has no scores")
 		}
 		return code

@@ -52,7 +52,8 @@ func wakeTwice(t *testing.T, queueUp func(w waking) (stale []net.Conn)) {
 		{request: func(string) string { return "{" }},
 		{request: func(id string) string { return namedQuery(id, 20*time.Millisecond, 10) }, isRace: true},
 	} {
-		if c.env = nil; !w.isRace {
+		c.env = nil
+		if !w.isRace {
 			c.env = []string{"GOMAXPROCS=1"}
 		}
 		w.cluster = c

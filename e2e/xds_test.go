@@ -74,7 +74,8 @@ func awaitGateways(u user, conn *grpc.ClientConn, gateways int) {
 		used := map[string]bool{}
 		span, failed := calm.Begin(), false
 		for _, c := range callFor(conn, time.Second) {
-			if failed = failed || c.err != nil; c.err == nil {
+			failed = failed || c.err != nil
+			if c.err == nil {
 				used[c.gateway] = true
 			}
 		}

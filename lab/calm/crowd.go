@@ -92,7 +92,8 @@ func (c *crowd) ownTicks() map[int]int64 {
 	entries, _ := os.ReadDir("/proc")
 	for _, e := range entries {
 		if pid, err := strconv.Atoi(e.Name()); err == nil {
-			if living[pid] = c.owns(pid); living[pid] {
+			living[pid] = c.owns(pid)
+			if living[pid] {
 				p, _ := readProcess(pid)
 				ticks[pid] = p.ticks
 			}

@@ -116,7 +116,8 @@ var witness = sync.OnceValue(func() *witnessLog {
 	}
 	_ = os.Remove(file.Name())
 	w := &witnessLog{file: file}
-	if w.process, err = runAs(witnessRole, file); err != nil {
+	w.process, err = runAs(witnessRole, file)
+	if err != nil {
 		panic(err)
 	}
 	w.between(time.Now(), time.Now())

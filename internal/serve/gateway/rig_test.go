@@ -63,7 +63,8 @@ func skipAfterAStall(t testing.TB, request calm.Span, text string) {
 func fetch(t *testing.T, c *http.Client, url, body string, headers ...string) (code int, text string) {
 	t.Helper()
 	request := calm.Begin()
-	if code, text = fetchOnce(t, c, url, body, headers...); code == http.StatusServiceUnavailable {
+	code, text = fetchOnce(t, c, url, body, headers...)
+	if code == http.StatusServiceUnavailable {
 		skipAfterAStall(t, request, text)
 	}
 	return code, text
