@@ -16,7 +16,8 @@ trail before it dropped the repeats. A client could do the same by reserving its
 | a place at the dispatcher, until the verdict | the tenant or the connection | 200,000 in all, of which a quarter is for those with few |
 | memory while a folder is read | | twice the distinct keys |
 
-A refused renewal must not let its key expire while the answer may still wait. So the proxy's grants aren't settled until it has run on for 6 s after its last refusal.
+A refused renewal must not let its key expire while the answer may still wait. So the second of the trail that has the key counts as granted at the refusal.
+At first a refusal held back the proxy's whole trail. A second tester showed what that cost: one caller that didn't read made a live proxy look silent, and then stopped every proxy's new IDs.
 One quota for both new IDs and renewals was rejected, since a flood of new IDs would then drop the answers that wait.
 
 **Cost.** None for a query that is answered within 1.7 s. A tenant whose proxies hold more unread answers than its quota can renew loses those answers.

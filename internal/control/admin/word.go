@@ -38,7 +38,8 @@ func (c *Client) giveWord(ctx context.Context, change Change) (r Result, err err
 			return r, fmt.Errorf("nothing was saved: %w", err)
 		}
 		shown := time.Now()
-		if change.Members, err = word.GivenAgo(*m.WordAbout, shown.Sub(began)); err != nil {
+		change.Members, err = word.GivenAgo(*m.WordAbout, shown.Sub(began))
+		if err != nil {
 			return r, err
 		}
 		r, err = c.Change(ctx, change)

@@ -80,10 +80,12 @@ func TestAReleaseThatWasHeldUpReleasesNoGatewayThatFellSilentLater(t *testing.T)
 			c.RunFor(5 * time.Second)
 			return c.underWay() != nil || c.controllers[c.leader()].Members().Registrars(nil)[0].KeptIDs > 0
 		}
-		if c.must(c.edit(heldUp)); !isKept() {
+		c.must(c.edit(heldUp))
+		if !isKept() {
 			t.Errorf("with %v out of power, the word that was held up has released it", losePower)
 		}
-		if c.must(c.edit(members.Edit{ReleaseIDs: true, About: c.subjects()})); isKept() {
+		c.must(c.edit(members.Edit{ReleaseIDs: true, About: c.subjects()}))
+		if isKept() {
 			t.Errorf("with %v out of power, a later word has not released it", losePower)
 		}
 	}

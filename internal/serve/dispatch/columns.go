@@ -30,7 +30,8 @@ func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body
 				piece.Table = piece.Table.Add(c.Slice(p.Count, from-p.From, count))
 			}
 		}
-		if q.addPiece(now, model, piece, buffer); q.Ended {
+		q.addPiece(now, model, piece, buffer)
+		if q.Ended {
 			break
 		}
 	}

@@ -63,7 +63,8 @@ func (a *asks) take(sender uint32) bool {
 
 func (a *asks) giveBack(sender uint32) {
 	a.all--
-	if a.bySender[sender]--; a.bySender[sender] == 0 {
+	a.bySender[sender]--
+	if a.bySender[sender] == 0 {
 		delete(a.bySender, sender)
 	}
 }

@@ -68,8 +68,6 @@ type outlet struct {
 	inherited map[Key]bool
 	// repeated has the stretch of each key that has been granted again while it lags. See renewals.go.
 	repeated map[Key]*stretch
-	// refused is when a renewal was last refused. The answer may wait on, so no earlier proof settles anything.
-	refused time.Duration
 }
 
 // outletState is the part of an outlet that goes to the disk and into copies.
@@ -114,7 +112,7 @@ type outlets struct {
 func (ol *outlets) get(id uint64) *outlet {
 	o := ol.byID[id]
 	if o == nil {
-		o = &outlet{id: id, heard: ol.server.started, settled: longAgo, refused: longAgo}
+		o = &outlet{id: id, heard: ol.server.started, settled: longAgo}
 		ol.byID[id], ol.all = o, append(ol.all, o)
 		ol.listChanged = true
 	}
@@ -127,9 +125,7 @@ func (ol *outlets) hear(o *outlet, slot lifetime.Slot, isProxy bool, settled, no
 		o.absent, o.slot, o.isProxy, o.noteAt = false, slot, isProxy, now
 	}
 	o.heard = now
-	if settled >= o.refused {
-		ol.settle(o, settled)
-	}
+	ol.settle(o, settled)
 	ol.noteIfDue(o, now)
 }
 
@@ -161,7 +157,8 @@ func (ol *outlets) settle(o *outlet, until time.Duration) {
 	}
 	had := len(o.trail)
 	o.trail = slices.DeleteFunc(o.trail, func(st *stretch) bool {
-		if st.isSettled = st.last <= until; st.isSettled {
+		st.isSettled = st.last <= until
+		if st.isSettled {
 			o.dropRepeats(st)
 		}
 		switch {
@@ -175,7 +172,7 @@ func (ol *outlets) settle(o *outlet, until time.Duration) {
 	})
 	if len(o.trail) < had {
 		o.inherited = nil
-		ol.noteSettled(o)
+		ol.noteSettled(o, o.settled)
 	}
 }
 
@@ -189,14 +186,25 @@ func (ol *outlets) end(o *outlet) {
 }
 
 // release takes the operator's word, which was given at that time, for the outlets that were silent then and still are.
+//
+// An outlet may have been silent only here, behind a partition, and have served on. Others take what is settled here for proof, so the word
+// settles little more than the grants that this registrar knows of, and none from after it was given.
 func (ol *outlets) release(given time.Duration) {
 	now := ol.server.env.Now()
 	for _, o := range ol.all {
-		if min(given, now)-o.heard > Window {
-			o.absent = true
-			ol.settle(o, now)
-			ol.note(o)
+		silentSince, latest := min(given, now)-Window, o.heard
+		if o.heard >= silentSince {
+			continue
 		}
+		for _, st := range o.trail {
+			latest = max(latest, st.last)
+		}
+		ol.settle(o, min(latest+Window, silentSince))
+		if len(o.trail) == 0 {
+			o.absent = true
+			ol.noteSettled(o, now) // anchored keys have gone to the disk again since their grants
+		}
+		ol.note(o)
 	}
 }
 

@@ -371,3 +371,34 @@ func (t *table) countAnchors() (anchors int) {
 	}
 	return anchors
 }
+
+// The third registrar is cut off, so the gateway is silent only there. It is paused after the word has been given.
+func TestAWordThatReachesACutOffRegistrarLateReleasesNothingAtTheOthers(t *testing.T) {
+	for _, disksAreFull := range []bool{false, true} {
+		c := newDiskCluster(t, 1, 3, 2)
+		c.answer(0, 6)
+		c.cut(1, c.registrars[2], slices.Concat(c.nodes, c.registrars[:2])...)
+		c.RunFor(time.Minute)
+		word := config.Lineup{Addrs: c.addrs, Handover: config.Handover{Number: 1, Released: 1, ReleasedAt: c.Now()}}
+		c.RunFor(time.Second)
+		c.disks[0].isFull, c.disks[1].isFull = disksAreFull, disksAreFull
+		c.answer(0, 7)
+		c.nodes[0].Pause()
+		c.disks[0].isFull, c.disks[1].isFull = false, false
+		c.restart(0)
+		c.restart(1)
+		c.RunFor(2 * LookBack)
+		c.tell(word)
+		c.RunFor(time.Second)
+		c.registrars[2].Heal(1)
+		c.RunFor(time.Minute)
+		if c.stockVerdict(1, 7, 0) == Won {
+			t.Error("the key was won again")
+		}
+		for i, s := range c.servers[:2] {
+			if kept := s.outlets.kept(); kept.IDs+kept.Awaited == 0 {
+				t.Errorf("full: %v; registrar %d has released the gateway", disksAreFull, i)
+			}
+		}
+	}
+}

@@ -18,14 +18,33 @@ import (
 const lagsAfter = 2 * settleSpan
 
 // admitsClients reports whether a client may have one more reservation or renewal of its own, and counts it. The outlet may be nil.
-func (s *Server) admitsClients(h holder, sender uint32, to *outlet, now time.Duration) bool {
+func (s *Server) admitsClients(key Key, h holder, sender uint32, to *outlet, now time.Duration) bool {
 	if s.outlets.admits(to, sender) && s.asks.take(sender) {
 		return true
 	}
 	if to != nil && h&renewed != 0 {
-		to.refused = now
+		s.outlets.prolong(to, key, now)
 	}
 	return false
+}
+
+// prolong comes as a renewal is refused. Its answer may wait on, so the key's last grant counts as made now. That takes no memory, and holds
+// back only the stretches that may have the key.
+func (ol *outlets) prolong(o *outlet, key Key, now time.Duration) {
+	t := ol.server.keys
+	s, slot, found := t.find(key)
+	if !found {
+		return
+	}
+	e, repeated := &s.slots[slot], o.repeated[key]
+	granted := now - time.Duration(t.age(e))*tickLength
+	for _, st := range o.trail {
+		isOfThen := st.began <= granted+tickLength && st.began >= granted-stretchSpan-tickLength
+		isRefreshed := st.anchored != 0 && e.holder().isAnchored() // so its age says nothing
+		if isOfThen || isRefreshed || st == repeated {
+			st.last = now
+		}
+	}
 }
 
 // lags reports whether the outlet has a trail, and no recent grant of that is settled.
@@ -63,7 +82,8 @@ func (o *outlet) dropRepeats(st *stretch) {
 // add takes a key of the outlet's trail from the disk, which may have it any number of times.
 func (o *storedOutlet) add(key Key) {
 	const fewKeys = 1 << 12
-	if o.keys = append(o.keys, key); len(o.keys) >= 2*max(o.distinct, fewKeys) {
+	o.keys = append(o.keys, key)
+	if len(o.keys) >= 2*max(o.distinct, fewKeys) {
 		o.compact()
 	}
 }

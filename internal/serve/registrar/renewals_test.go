@@ -129,3 +129,18 @@ func TestATrailThatRepeatsOneKeyIsReadInLittleMemory(t *testing.T) {
 		t.Errorf("it takes room for %d keys", room)
 	}
 }
+
+func TestRefusedRenewalsHoldBackNoOtherKeysOfTheirProxy(t *testing.T) {
+	c, greedy, _ := withTwoTenants(t)
+	p, s := c.connectProxy(0, 1, greedy), c.servers[0]
+	s.asks = newQuota(0, 0)
+	for key := range uint64(600) {
+		if v := p.ask(10 + key); v != Won {
+			t.Fatalf("at %v a new key gets %v", c.Now(), v)
+		}
+		p.renew(key, 1) // one of 2 s ago
+	}
+	if kept := s.outlets.kept(); kept != (Kept{}) || s.keysInTrails() > 100 {
+		t.Errorf("the trail has %d keys, and the registrar says %+v", s.keysInTrails(), kept)
+	}
+}

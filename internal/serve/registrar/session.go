@@ -193,7 +193,7 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 // vote grants one key, or else returns the attempt that has it. A renewal's key was admitted when it was won, though
 // a client's word for that isn't taken.
 func (s *Server) vote(key Key, h holder, born birth, sender uint32, to *outlet, now time.Duration) (v vote, rival holder) {
-	if h&byClient != 0 && !s.admitsClients(h, sender, to, now) {
+	if h&byClient != 0 && !s.admitsClients(key, h, sender, to, now) {
 		s.warn(now, "some clients renew more IDs than this registrar has memory for")
 		return full, 0
 	}

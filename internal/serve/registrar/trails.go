@@ -55,9 +55,9 @@ func (ol *outlets) noteGrants(o *outlet, from int) {
 }
 
 // noteSettled comes after some of the outlet's trail has been dropped.
-func (ol *outlets) noteSettled(o *outlet) {
+func (ol *outlets) noteSettled(o *outlet, settled time.Duration) {
 	env := ol.server.env
-	until := env.WallClock() - max(env.Now()-o.settled, 0)
+	until := env.WallClock() - max(env.Now()-settled, 0)
 	ol.server.keys.note(Key{o.id, uint32(until.Milliseconds())}, markSettled, markLabel)
 }
 
