@@ -103,3 +103,36 @@ func TestARestoreGivesACanaryNoMoreShoppersBecauseOnlyItsMachinesAreLeft(t *test
 		r.expect(r.weight("2") <= 10, "it has a weight of %d", r.weight("2"))
 	}
 }
+
+// A restore, like a wait on old disks, takes numbers above the informant's without having heard it.
+func TestASecondRestoreRepeatsARollbackUnlessACommandHasComeSince(t *testing.T) {
+	t.Parallel()
+	r, backup := takenBackSinceBackup(t, rollBack)
+	known := r.knowledge()
+	again := r.restoredState(r.restoredState(backup, nil).Snapshot(), nil, known.registrar)
+	r.expect(again.Settings.Model("search").Aims()["v1"] == config.WholeWeight, "the rollback is lost")
+
+	r.restoreWith(noInformant, backup)
+	r.rollOut("search/v3", "search/v2")
+	again = r.restoredState(r.restoredState(r.leader().Snapshot(), nil).Snapshot(), nil, known.registrar)
+	r.expect(again.Settings.Model("search").Aims()["v2"] == config.WholeWeight, "the later rollout is lost")
+}
+
+func TestAnEndedArmStaysEndedThoughTheBackupHasARollbackOfIt(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, modelsFile)
+	step := func(weight int) {
+		arm := canaryOf("search/v2", 0, 0)
+		arm.Rollout.Weight = weight
+		r.change(arm)
+		r.RunFor(20 * time.Second)
+	}
+	step(20)
+	step(100)
+	rollBack(r)
+	r.RunFor(20 * time.Second)
+	backup := r.leader().Snapshot()
+	step(0)
+	aims := r.restoredState(backup, nil, r.knowledge().dispatcher).Settings.Model("search").Aims()
+	r.expect(aims["v2"] == 0, "it aims for %v", aims)
+}

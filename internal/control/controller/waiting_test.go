@@ -79,3 +79,13 @@ func TestARolloutOrARollbackOfAnyAgeIsRefused(t *testing.T) {
 		r.expect(errors.Is(err, edits.ErrInvalid) && strings.Contains(err.Error(), "base_version"), "%+v gave %v", e, err)
 	}
 }
+
+func TestALatePriceUndoesNoFileThatListsItsModels(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, modelsFile)
+	late := priceOf("dear", 7)
+	late.Base = new(r.latest().Number)
+	r.apply(modelsFile.with("usd_per_hour: 8", "usd_per_hour: 9"))
+	_, err := r.try(late, false)
+	r.expect(errors.Is(err, edits.ErrConflict), "it gave %v", err)
+}

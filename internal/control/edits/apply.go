@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/store"
 )
@@ -74,6 +75,7 @@ func (ed Editor) apply(d *store.Draft, e *ApplyEdit, base *uint64) error {
 	if err := a.run(); err != nil {
 		return err
 	}
+	noteOffers(d)
 	if base != nil {
 		if err := anySetSince(ed.saved, d.Change.Set, *base); err != nil {
 			return err
@@ -85,6 +87,21 @@ func (ed Editor) apply(d *store.Draft, e *ApplyEdit, base *uint64) error {
 		return fmt.Errorf("%s can't be changed from %s to %s in a running cluster", stuck.Field, stuck.Live, stuck.File)
 	}
 	return nil
+}
+
+// noteOffers records the price of each type as set, if a draft changes what it rents, its price or its quota. A file gives those to
+// all the models at once, with no edit that would name them.
+func noteOffers(d *store.Draft) {
+	before, changed := map[string]catalog.Type{}, map[string]bool{}
+	for _, t := range d.Base.Settings.Catalog.Types {
+		before[t.Name] = t
+	}
+	for _, t := range d.Settings().Catalog.Types {
+		if was, known := before[t.Name]; known && (was.Price != t.Price || was.Offer() != t.Offer() || was.MaxCount != t.MaxCount) {
+			changed[store.PriceSetting+store.PlainType(t.Name)] = true
+		}
+	}
+	d.Change.Set = append(d.Change.Set, slices.Sorted(maps.Keys(changed))...)
 }
 
 // checkDefaultModel refuses a file that would send the queries which name no model to another one.

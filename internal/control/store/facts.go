@@ -57,9 +57,8 @@ func (s *Settings) takenBack() (ids []catalog.ModelID) {
 	return ids[:min(len(ids), maxTakenBack)]
 }
 
-// keepTakenBack keeps an informant's rollbacks, so that an old file starts none of those rollouts again. It returns the new ones
-// that the backup gives shoppers.
-func (d *Draft) keepTakenBack(ids []catalog.ModelID) (wanted []catalog.ModelID) {
+// keepTakenBack keeps an informant's rollbacks, so that an old file starts none of those rollouts again.
+func (d *Draft) keepTakenBack(ids []catalog.ModelID) {
 	for _, id := range slices.Backward(ids) {
 		m := cmp.Or(d.Settings().Model(id.Model), d.Settings().Keeps(id.Model))
 		if m == nil && !slices.Contains(d.Settings().UnlistedRollbacks, id) {
@@ -71,12 +70,8 @@ func (d *Draft) keepTakenBack(ids []catalog.ModelID) (wanted []catalog.ModelID) 
 		}
 		m = d.EditModel(m.Name)
 		m.TakenBack = append(slices.Clip(m.TakenBack), id.Version)
-		if m.Aims()[id.Version] > 0 {
-			wanted = append(wanted, id)
-		}
 		d.Note("%v was rolled back, so no old file brings it back", id)
 	}
-	return wanted
 }
 
 // Tags returns every tag under which the cluster may have machines, the present one first.

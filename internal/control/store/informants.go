@@ -229,10 +229,8 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	}
 	if isNews {
 		s.keepServed(d, used.Limits.Running, left)
-		rolledBack := d.keepTakenBack(left.TakenBack)
-		if used.Version > s.Restoration.Source { // an earlier one is of another history, which the backup may have overruled
-			s.repeatRollbacks(d, rolledBack, left.Aims, seen)
-		}
+		d.keepTakenBack(left.TakenBack)
+		s.repeatRollbacks(d, used.Version, left, seen)
 	}
 	if isKeepsake { // which has no types, so another informant may yet tell more of this version
 		if isNews && isFinding && !left.Uninformed && !billed.passes(used.Epoch) {

@@ -48,6 +48,8 @@ type restoration struct {
 	UnsureUpTo uint64 `json:"unsure_up_to,omitempty"`
 	// Fallback lasts until it is used, or the restore is confirmed and its roll call has ended.
 	Fallback *fallback `json:"fallback,omitempty"`
+	// Commanded has, by model, the version of the source's last command on its versions. A restore overwrites that in SetIn.
+	Commanded map[string]uint64 `json:"commanded,omitempty"`
 	// Unnamed says that none of those had a name for the default model.
 	Unnamed bool `json:"unnamed,omitempty"`
 	// Lineup and Voters are of the latest lineup of registrars that the source or an informant had. GivenRegistrars are those in the
@@ -134,7 +136,7 @@ func (s *State) Renumber(version, id uint64) error {
 		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
 		SureUpTo: s.Restoration.SureUpTo, UnsureUpTo: s.Restoration.UnsureUpTo, Fallback: s.Restoration.Fallback,
 		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "", Unconfirmed: s.newUnconfirmed(),
-		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number),
+		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number), Commanded: s.commanded(),
 	}
 	s.Debts = s.owed()
 	for i, r := range s.Requests {

@@ -41,12 +41,26 @@ func (s *Settings) aimsOf(ids []catalog.ModelID) map[string]map[string]int {
 	return aims
 }
 
+// commanded returns the version in which a command last changed each model's versions, for those that have had one.
+func (s *State) commanded() map[string]uint64 {
+	in := map[string]uint64{}
+	for i := range s.Settings.Models {
+		switch m := &s.Settings.Models[i]; {
+		case s.changedSinceRestore(m):
+			in[m.Name] = s.SetIn[ModelSetting+m.Name]
+		case s.Restoration.Commanded[m.Name] > 0:
+			in[m.Name] = s.Restoration.Commanded[m.Name]
+		}
+	}
+	return in
+}
+
 // repeatRollbacks has a restore aim for an informant's weights, in each model whose backup wants a version that was rolled back since.
-// A command that was given after the restore is the later word. seen has what the informant knows of its versions' machines.
-func (s *State) repeatRollbacks(d *Draft, ids []catalog.ModelID, aims map[string]map[string]int, seen []Sighting) {
-	for _, id := range ids {
-		m, to := d.Settings().Keeps(id.Model), aims[id.Model]
-		if m == nil || m.Aims()[id.Version] <= to[id.Version] || s.changedSinceRestore(m) {
+// A command that was given after the informant's version, told, is the later word. seen has what the informant knows of its versions' machines.
+func (s *State) repeatRollbacks(d *Draft, told uint64, left *legacy, seen []Sighting) {
+	for _, id := range left.TakenBack {
+		m, to := d.Settings().Keeps(id.Model), left.Aims[id.Model]
+		if m == nil || m.Aims()[id.Version] <= to[id.Version] || s.changedSinceRestore(m) || s.Restoration.Commanded[m.Name] > told {
 			continue
 		}
 		if to == nil { // an earlier release doesn't say
