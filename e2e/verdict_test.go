@@ -68,12 +68,14 @@ func (b bench) judged() run {
 	if r.Checked < r.InTime+r.Late {
 		b.Error("some predictions weren't checked")
 	}
+	// That goes by the host alone, and never by the verdict.
+	r.isTimed = runSpan(r.Result).JudgesEach(b, "the bench's checks of time", time.Second, benchSlack)
 	for _, why := range r.InvalidBecause {
-		if !strings.HasPrefix(why, "the load generator fell behind") && !strings.HasPrefix(why, "stalls made") {
+		isByStalls := strings.HasPrefix(why, "the load generator fell behind") || strings.HasPrefix(why, "stalls made")
+		if r.isTimed || !isByStalls {
 			b.Errorf("the run is invalid: %s", why)
 		}
 	}
-	r.isTimed = b.judgesTime(r.Result)
 	violations := r.Violations
 	if !r.isTimed {
 		var apart []check.Violation
@@ -91,29 +93,15 @@ func runSpan(r *report.Result) calm.Span {
 	return calm.Between(r.TimeZero.Add(-benchAftermath), r.TimeZero.Add(time.Duration((r.Seconds+1)*float64(time.Second))))
 }
 
-// judgesTime goes by the host and by the run's validity, and never by its verdict.
-func (b bench) judgesTime(r *report.Result) bool {
-	b.Helper()
-	const what = "the bench's checks of time"
-	if !runSpan(r).JudgesEach(b, what, time.Second, benchSlack) {
-		return false
-	}
-	if !r.Valid {
-		calm.SetAside(b, what, "the run is invalid: "+strings.Join(r.InvalidBecause, "; "))
-	}
-	return r.Valid
-}
-
 // aboutMisses are the clauses that refused, lost and late queries break. One is that no first attempt is called a duplicate, as it is
 // if the ID's second attempt wins the registrars and hears of that too late.
 var aboutMisses = []check.Clause{
 	check.Answered, check.Accepted, check.LocalOutcome, check.Unavailable, check.InTimeQueries, check.InTimeProduct, check.InTimeGroup,
 }
 
-// isAboutTime reports whether a stall can cause a violation. Of money, that is only how soon a cut is met or an orphan is released.
+// isAboutTime reports whether a stall can cause a violation. Money is always judged: a cut and an orphan have 10 s.
 func isAboutTime(v check.Violation) bool {
-	return v.Promise == 2 || slices.Contains(aboutMisses, v.Clause) || v.Clause == check.Orphan ||
-		v.Clause == check.BudgetCut && !strings.Contains(v.Detail, "doesn't say")
+	return v.Promise == 2 || slices.Contains(aboutMisses, v.Clause)
 }
 
 // judgeApartFromStalls judges the record again, as if each query that a stall overlapped had been answered in time.

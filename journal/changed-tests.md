@@ -382,3 +382,78 @@ The old form of the tests of fatal queries failed in that run for coverage, on a
 ### The stand-in kubelet's last change
 
 A whole run of CI failed because a sidecar exited with 2. Its pod had been deleted just after its start, so the likely cause is a SIGTERM that came before `main`. Another reader judged the change, by reading only. The cause is well supported but inferred, and the check is **slightly looser:** a container with no startup probe now passes if it is asked to stop, and exits with 2 in silence within 10 s of its start. Unasked exits and panics still fail.
+
+## 10. From 9803cb50 to bcab3ab9: a witness of stalls, and fixes
+
+A reader who wrote none of the changes judged each by its diff. Tests in real time are compared with 21d73ed4, under [this rule](../docs/testing.md#tests-in-real-time). **Ran** marks a planted bug or a run. No test of `e2e`, `stock` or `kubernetes` was run.
+
+In sum: on a quiet host, nearly every check that section 9 lists as lost is back, with its old limit. After a stall, more is set aside than the rule allows. The fixes weakened no test beyond their recorded costs.
+
+### Section 9's weaker tests
+
+| entry | restored? |
+| --- | --- |
+| `playTwice`'s seven tests, and `PromisesHoldThroughFaultsFromOutside` | Yes: every clause, the median, 0.2 across zones and the exact rollouts. But see the last table |
+| `EachMachineIsAProcess…`, `AHostOutlivesItsBench…`, `TestABenchChecksARealModel…` | Yes. No query may be missed |
+| The install's bench, the tutorial, the guide, the examples, `examples/shared/demo.py` | Only if the host never stalls during the whole script |
+| The frozen dispatcher under xDS, in Go and Python | Yes: the second, and that it had a share |
+| `test_failover`'s `Proxy`, `HAProxy` and `GRPCBalancing` | Yes: two or three deadlines, and 3 s |
+| kubernetes: the tests under load | Yes: 99% within 500 ms, with no resend |
+| `TestTheWitnessSeesAHostFreeze`, `TestARealModelThatTurnsSlow…` | Yes |
+| e2e's deadlines of 10 s and its resent IDs; the two `TestAProxyThatWakes…` | Yes |
+| CI's `schedules` | Yes: seeds 4 to 100 |
+| `TestRentedPodsServeAModelOfYourOwn` | **No** |
+| The stand-in kubelet's late SIGTERM, and its pardon for a silent exit with 2 | **No** |
+
+### As strict
+
+| test | verdict |
+| --- | --- |
+| `e2e` as a whole | Stricter in two ways: a panic in any log fails the test, and no refused query is sent again. `calm`, `stock` and `rolling` have fixed pools, so they no longer try the search |
+| The helpers of `gateway`, `admin` and `client`, and `route`'s socket test | As strict on a quiet host. They skip after a stall, where they sent again |
+| `httploop` | The server's limits grow with the faults. Its other changes are set-up |
+| `TestStreamGoesOnAfter…` | The same assertions, in virtual time |
+| `TestARegistrarTellsARestoreOfAShadow`, deleted | Its successor's cases with a stale dispatcher need the registrar's word. The known issue beside it is now a plain case |
+| `TestARestoreFromBeforeALaterRolloutRollsItBack`, `TestAVersionKeepsItsOwnSettings…` | Each asserted the bug, and now asserts its absence. The rating's floor and the 3 minutes stay |
+| `TestWhichVersionsAreTakenBack` | Stricter. Only new cases skip the check of `Revives` |
+| `TestMistakesInAModelsSettingsAreNamed`, `TestAStuckDisk…`, `TestADispatchersKeyHalts…`, `TestAStuckController…`, the audit's operator | They follow a new syntax, field or step, with the same limits |
+| `TestSnapshotsHoldEverything`, admin's `restoresWhole` (not declared) | They leave out only the new field `served`, which a restore adds. Two new tests cover it |
+| The rigs of `ration` and `tiny`, `store`'s classes, released formats, `word_test.go`, and all others | Only fields, layout or more cases |
+
+### The cost of a right answer
+
+| test | cost |
+| --- | --- |
+| `TestAFileBringsNothingBack…`, `TestTheOperatorCanRepeatLostChanges…` | A restore's wait refuses more changes. It now takes a file's cut, as undated. **Ran** with an undated cut outranking a lower one: `TestAnOldFileUndoesNoCutThatARestoreHearsOfLater` fails |
+| `TestARestoreFromBeforeARolloutKeepsEveryModelRated` and `…KeepsTheOperatorsWorkers` | With no informant, a version may be a shadow, so they assert that it is kept apart, and no longer a rating. The other informants are judged as before |
+| `TestNoVersionScoresTheInputsThatWereChosenForAnother` | Only a proven version stands in. It gains a check that the other had shoppers |
+| Ten tests of `oipbackend`, `codec` and `route` | Their models name their inputs, or give `ranking_inputs`. The assertions are the same, and new cases cover the old declarations |
+| `TestAnOutputThatIsGivenOnlyOnRequest…`, `TestEveryProbeAndTrialHas…` (not declared) | The same |
+| `TestOnlyADeclarationThatNoProbeDisproves…` (not declared) | Under `per_row=*`, three models that the probe can't see into no longer have their shopper divided. It asserts just that |
+
+### Weaker, and how
+
+| test | how | what would mend it |
+| --- | --- | --- |
+| `lab/calm/timed`: the examples, the tutorial and the install's bench | **It can play a failure again.** A stall before the script has exited discards its result, though it had found a wrong answer. **Ran** a script that printed one and took 3 s to exit with 1, on a busy host: it passed six times of six | Have scripts leave a mark at a wrong answer, before they clean up, and fail on that mark |
+| Their second run | It has no witness. The shared demo may have 10% refused, and the tutorial resends without limit. The install's bench may lose 30%, and ignores every violation, of money too | Fail the bench on any violation that isn't about time. Bound the resends |
+| e2e's `judgesTime` | **It sets time aside with no stall,** if the run is invalid. At 21d73ed4 that failed. A slow Go client makes the generator lag, and so excuses the median, `4.cut` and `4.orphan` | Fail an invalid run unless the witness saw a stall |
+| e2e's `isAboutTime` | **Money:** after 150 ms of stalls, a cut that is never saved or met passes, and so does an orphan that is never released | Always judge `4.cut` and `4.orphan`, or allow them only the time that was lost |
+| `TestStockCallersAskForSeveralModels`, `TestAZoneIsLost…`, `TestAReclaimWithNotice…` | **Versions:** after a stall, nothing checks the rollouts, which versions scored, the share across zones or the replacement | Keep floors, such as 0.45 across zones and one rollout |
+| kubernetes: the budget's test | **Money:** the judge's hold is 2 s short of 4 s at 21d73ed4, and 4 s short of 8 s now, on any host | Judge with a hold of 6 s |
+| kubernetes: `TestRentedPodsServe…`, the stand-in kubelet | As in section 9, on any host | Check the Pods at once unless the host stalled. Pardon the exit only after a stall |
+| kubernetes' `keepsAnswering`, and stock's `test_failover` and `test_xds` | 50 ms of stalls in all, over 3.5 to 6 s or more, excuse a miss, though none overlapped it. In kubernetes, any error is spared, even a 401 or a 500 | Count only the worst half second. Spare only refusals and timeouts |
+| Waits that grew with no witness | kubernetes' 1 or 2 minutes are 5 or 6. Stock's 30 s are 300. Its readiness may take 20 s, where it was checked at once. `test_too_slow` has a deadline of 2 s, for 0.2 | Use the old limits, with stalls not counted |
+| `lab/stock`'s `rideOutACut` | After a stall, the caller needn't leave at all. It used to play again | Wait for it to leave, as the xDS test does |
+| The witness | A thread that waits 25 ms for a core counts as a stall, even behind the test's own processes. **Ran** 4, 16 and 48 of those on one core: 0, 0 and 171 ms of the worst second. The host was busy, so that shows little | Count such waits only while others crowd the cores |
+
+### What was mended after this check
+
+These follow the table above. Nobody has checked them again.
+
+- `timed` fails on a wrong answer that a script has reported, whatever the host does. The install's bench always judges promises 3 and 4, and the tutorial sends a query four times at most.
+- `e2e` fails an invalid run unless the witness saw a stall, and always judges `4.cut` and `4.orphan`. The zones' tests keep the floors of one rollout and 0.45.
+- The budget's judge has a hold of 6 s. A miss is excused only by 50 ms within half a second, and in kubernetes only if it is a refusal, a time-out or a lost connection.
+- `rideOutACut` waits for the caller to leave.
+
+Still weaker than at 21d73ed4: `TestRentedPodsServe…`, the stand-in kubelet, the waits that grew, the examples' second run after a stall, and a reclaim's replacement after a stall.

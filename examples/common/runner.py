@@ -7,10 +7,17 @@ import sys
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
+from typing import NoReturn
 
 # Set this on a host that stalls. The examples then take deadlines of 5 s, and still check every answer.
 SLOW_HOST = bool(os.environ.get("LARKSPUR_SLOW_HOST"))
 PATIENCE_SECONDS = 300 if SLOW_HOST else 120
+
+
+def fail(what: str) -> NoReturn:
+    """Ends on a wrong answer. It says so first, since stopping the cluster takes a while."""
+    print("WRONG ANSWER:", what, flush=True)
+    sys.exit(1)
 
 
 def read_settings(path: Path) -> str:

@@ -16,7 +16,7 @@ import numpy as np
 import model
 from calling import RefusedError, call
 from protocol import Message, Tensors, decode, encode
-from runner import PATIENCE_SECONDS, Runner, read_settings
+from runner import PATIENCE_SECONDS, Runner, fail, read_settings
 
 HERE = Path(__file__).parent.resolve()
 PATH = "/v2/models/dlrm"
@@ -74,7 +74,7 @@ class Demo(Runner):
         finally:
             time.sleep(PAUSE_SECONDS)
         if outputs != self.expected[version][i]:
-            sys.exit(f"query {i} got other outputs than version {version}'s own server gives")
+            fail(f"query {i} got other outputs than version {version}'s own server gives")
         self.checked.append(SIZES[i])
         return version
 

@@ -16,7 +16,7 @@ import numpy as np
 import numpy.typing as npt
 
 from models import MODELS, Model
-from runner import PATIENCE_SECONDS, SLOW_HOST, Runner, read_settings
+from runner import PATIENCE_SECONDS, SLOW_HOST, Runner, fail, read_settings
 
 SERVER = Path(__file__).resolve().parent.parent / "lightgbm" / "server.py"
 START = [sys.executable, str(SERVER), "{model}-{version}.txt", "--name={model}", "--version={version}", "--port=0"]
@@ -82,7 +82,8 @@ class Shop(Runner):
                 print(refusal)
             return "refused"
         name = f"{model.name}/{version}"
-        np.testing.assert_array_equal(scores, np.asarray(self.boosters[name].predict(rows, num_threads=1)), name)
+        if not np.array_equal(scores, np.asarray(self.boosters[name].predict(rows, num_threads=1))):
+            fail(f"{name} gave other scores than LightGBM's own")
         self.checked.append(len(rows))
         return name
 

@@ -68,6 +68,9 @@ func (s Span) Ran() time.Duration {
 	return s.Length() - s.Lost()
 }
 
+// Worst returns the most that the stalls took of any stretch of that length in the span.
+func (s Span) Worst(stretch time.Duration) time.Duration { return s.gaps().worst(stretch) }
+
 // Judges reports whether to make a check of one duration, or of one query's outcome, that has so much time to spare on a quiet host.
 // If stalls took that much of the span, it records the check as set aside.
 func (s Span) Judges(t testing.TB, check string, slack time.Duration) bool {
@@ -80,7 +83,7 @@ func (s Span) Judges(t testing.TB, check string, slack time.Duration) bool {
 // the slack out of any stretch that long.
 func (s Span) JudgesEach(t testing.TB, check string, limit, slack time.Duration) bool {
 	t.Helper()
-	lost := s.gaps().worst(limit)
+	lost := s.Worst(limit)
 	if lost == 0 || lost < slack {
 		return true
 	}

@@ -85,6 +85,12 @@ func rideOutACut(t *testing.T, protocol catalog.Protocol) {
 	if isTimed && (first == 0 || later > 0) {
 		t.Fatalf("%d calls were lost at first, and %d later", first, later)
 	}
+	if !isTimed {
+		calm.Within(t, 20*time.Second, "the caller has left", func() bool {
+			lost, _ := c.sendFor(time.Second / 10)
+			return lost == 0
+		})
+	}
 	c.cut.Store(false)
 	for range 15 {
 		if _, answered := c.sendFor(time.Second); answered > 0 {

@@ -15,7 +15,7 @@ import (
 func TestTheBudgetHoldsThroughFaultsOfTheLeaderAndTheAPIServer(t *testing.T) {
 	u := newUser(t, "budget")
 	// The judge's hold is shorter, since it may hear of an end later than the leader does.
-	bill, door := u.watchBill(0.3, 4*time.Second), cluster.Door(u.namespace)
+	bill, door := u.watchBill(0.3, 6*time.Second), cluster.Door(u.namespace)
 	u.install(slowMachines + " --set settings.demand_qps=max,machines.hold=8s --set-json settings.budget_usd_per_hour=0.3")
 	awaitPool := func(pods int) status {
 		t.Helper()

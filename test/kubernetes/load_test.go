@@ -30,8 +30,11 @@ const (
 // patientDeadline is one that a starved host meets too.
 const patientDeadline = 20 * time.Second
 
-// A stall explains a miss if it took the slack, during the query or in the time that the nodes get to be over a fault.
+// A stall explains a miss if it took the slack out of one deadline, during the query or in the time that the nodes get to be over a fault.
 const slack, aftermath = deadline / 10, 3 * time.Second
+
+// ofTime matches the errors that a stall can cause: a refusal, a time-out, or a Service with no ready dispatcher.
+var ofTime = regexp.MustCompile("^(429|503|504) |deadline exceeded|connection re|EOF")
 
 // kinds is how many different queries a caller has.
 const kinds = 20
@@ -123,7 +126,7 @@ func (c *caller) keepsAnswering(what string, qps float64, do func()) {
 	send := func(number int) {
 		kind, at := number%kinds, time.Now()
 		scores, err := c.ask(kind, deadline)
-		stalled := err != nil && calm.Between(at.Add(-aftermath), time.Now()).Lost() >= slack
+		stalled := err != nil && ofTime.MatchString(err.Error()) && calm.Between(at.Add(-aftermath), time.Now()).Worst(deadline) >= slack
 		mu.Lock()
 		defer mu.Unlock()
 		if stalled {

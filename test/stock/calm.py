@@ -14,6 +14,7 @@ from pathlib import Path
 WITNESS = Path(__file__).parent / "../../bin/stalls"
 # A stall is a fault like those that the tests play, and gets as long for balancers to leave a server and come back.
 AFTERMATH = 3.0  # seconds
+STRETCH = 0.5  # seconds
 
 
 class Witness:
@@ -41,11 +42,19 @@ class Witness:
                     self.gaps.append((float(times[0]), float(times[1])))
             time.sleep(0.005)
 
-    def lost(self, began: float, ended: float) -> float:
-        """Returns the seconds of that span that stalls took."""
+    def between(self, began: float, ended: float) -> list[tuple[float, float]]:
         with self.lock:
             self.await_report(ended)
-            gaps = sorted(gap for gap in self.gaps if gap[1] > began and gap[0] < ended)
+            return sorted(gap for gap in self.gaps if gap[1] > began and gap[0] < ended)
+
+    def stalled(self, began: float, ended: float, slack: float) -> bool:
+        """Reports whether stalls took the slack out of any STRETCH of that span."""
+        starts = (max(began, start) for start, _ in self.between(began, ended))
+        return any(self.lost(start, min(ended, start + STRETCH)) >= slack for start in starts)
+
+    def lost(self, began: float, ended: float) -> float:
+        """Returns the seconds of that span that stalls took."""
+        gaps = self.between(began, ended)
         total, counted = 0.0, began
         for start, end in gaps:
             total += max(0, min(end, ended) - max(start, counted))
@@ -58,9 +67,9 @@ WATCH = Witness()
 
 def judges(test: unittest.TestCase, check: str, began: float, ended: float, slack: float) -> bool:
     """Reports whether to make a check with that slack. If stalls took it, the check is recorded as set aside."""
-    lost = WATCH.lost(began, ended)
-    if lost < slack:
+    if not WATCH.stalled(began, ended, slack):
         return True
+    lost = WATCH.lost(began, ended)
     line = f"{test.id()}\t{check}\tstalls took {lost:.3f} s of {ended - began:.3f}, and the slack is {slack}\n"
     print("not judged:", line, end="", file=sys.stderr)
     if path := os.environ.get("LARKSPUR_NOT_JUDGED"):

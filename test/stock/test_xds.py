@@ -87,7 +87,7 @@ class XDS(unittest.TestCase):
     def is_settled(self) -> bool:
         """Two seconds of calls fail only where the host has stalled."""
         failures = self.failures([TIMEOUT] * EACH_SECOND + [PATIENT_TIMEOUT] * EACH_SECOND)
-        return all(f.timeout == TIMEOUT and WATCH.lost(f.sent - AFTERMATH, f.ended) >= SLACK for f in failures)
+        return all(f.timeout == TIMEOUT and WATCH.stalled(f.sent - AFTERMATH, f.ended, SLACK) for f in failures)
 
     def has_left(self) -> bool:
         return all(failure.timeout == TIMEOUT for failure in self.play_three_seconds())

@@ -3,12 +3,15 @@
 //	timed examples/lightgbm/run.sh
 //
 // If the host stalls, the script is stopped, and its checks of time are recorded as set aside. It then runs with LARKSPUR_SLOW_HOST=1,
-// under which it must take long deadlines, and still check every answer. A failure with no stall before it stands.
+// under which it must take long deadlines, and still check every answer. A failure with no stall before it stands,
+// and so does a wrong answer, which the script reports at once by a line on its standard output that begins with "WRONG ANSWER".
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"os/exec"
@@ -29,8 +32,13 @@ func main() {
 	if len(os.Args) < 2 {
 		log.Fatal("usage: timed COMMAND [ARGUMENT...]")
 	}
-	lost, err := runUntilStall(command())
-	if lost > 0 {
+	var output bytes.Buffer
+	first := command()
+	first.Stdout = io.MultiWriter(os.Stdout, &output)
+	lost, err := runUntilStall(first)
+	if bytes.Contains(output.Bytes(), []byte("WRONG ANSWER")) {
+		err = errors.New("it got a wrong answer")
+	} else if lost > 0 {
 		seen := fmt.Sprintf("stalls took %v of %v, and the slack is %v", lost.Round(time.Millisecond), deadline, slack)
 		log.Printf("not judged: its deadlines: %s", seen)
 		slow := command()
@@ -48,23 +56,30 @@ func command() *exec.Cmd {
 	return cmd
 }
 
-// runUntilStall returns either what a stall took, or the command's result.
+// runUntilStall returns what a stall took, or 0 if the command has ended first, and the command's result.
 func runUntilStall(cmd *exec.Cmd) (lost time.Duration, err error) {
 	calm.Begin()
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
+	cmd.WaitDelay = time.Second // for a process that it has left behind with its output
 	if err := cmd.Start(); err != nil {
 		return 0, err
 	}
-	defer endSession(cmd.Process.Pid)
 	ended := make(chan error, 1)
 	go func() { ended <- cmd.Wait() }()
+	defer func() {
+		endSession(cmd.Process.Pid)
+		err = <-ended // after which nothing writes its output
+		if errors.Is(err, exec.ErrWaitDelay) {
+			err = nil
+		}
+	}()
 	for at := time.Now(); ; at = at.Add(slack) {
 		time.Sleep(time.Until(at))
 		if lost := calm.Between(at.Add(-deadline), at).Lost(); lost >= slack {
 			return lost, nil
 		}
 		if time.Since(at) < slack && len(ended) > 0 { // and the witness has reported on all of its time
-			return 0, <-ended
+			return 0, nil
 		}
 	}
 }
