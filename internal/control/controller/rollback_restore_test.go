@@ -136,3 +136,28 @@ func TestAnEndedArmStaysEndedThoughTheBackupHasARollbackOfIt(t *testing.T) {
 	aims := r.restoredState(backup, nil, r.knowledge().dispatcher).Settings.Model("search").Aims()
 	r.expect(aims["v2"] == 0, "it aims for %v", aims)
 }
+
+func TestARollbackDuringTheWaitStillHearsWhichVersionServes(t *testing.T) {
+	t.Parallel()
+	for later, want := range map[string]string{"search/v3": "v3", "": "v1"} {
+		r, backup := takenBackSinceBackup(t, func(r *rig) {
+			if later == "" { // so the registrar knows of no rollback
+				r.change(edits.Edit{DemandQPS: new(400.0)})
+				return
+			}
+			rollBack(r)
+			r.RunFor(30 * time.Second)
+			r.rollOut(later)
+		})
+		keepsake := r.leader().state.Keepsake()
+		r.unconfirmed = true
+		r.restoreWith(noInformant, backup)
+		r.RunFor(10 * time.Second)
+		r.change(edits.Edit{Rollback: &edits.RollbackEdit{Now: true}})
+		r.leader().leader.vetKeepsake("r0", keepsake)
+		r.RunFor(10 * time.Second)
+		m := r.model("search")
+		r.expect(m.Aims()["v2"] == 0 && (m.Version(want).Weight == config.WholeWeight || m.Aims()[want] == config.WholeWeight), "the model is %+v", m)
+		r.expect(later == "" || r.leader().Config().ModelRating(m) > 0, "it isn't rated")
+	}
+}

@@ -185,3 +185,21 @@ func TestAnyInformantTellsARestoreOfALaterVersionsWeightAndFeatures(t *testing.T
 		}
 	}
 }
+
+func TestAProvenVersionStandsInAgainOnceTheRegistrarsKnowItIsNoShadow(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, modelsFile)
+	r.apply(modelsFile.with("v1", "v2"))
+	r.RunFor(30 * time.Second)
+	backup, plain := r.leader().Snapshot(), r.knowledge()
+	r.apply(modelsFile.with("v1", "v2", "canary: 0", "canary: 0, versions: [{name: v1, shadow: 0.5}]"))
+	for kept, answers := range map[*uplink.Used]bool{plain.registrar: true, r.knowledge().registrar: false} {
+		s := r.restoredState(backup, nil, kept)
+		r.expect(!slices.Contains(mayAnswer(s), "v1"), "it stands in before the confirmation")
+		s.Restoration.Voters, s.Restoration.Unconfirmed.Witnesses = []string{"r0"}, []string{"r0"}
+		d := store.NewDraft(&s.Config)
+		s.HearWitnesses(d, nil)
+		r.must(s.SaveDraft(d))
+		r.expect(slices.Contains(mayAnswer(s), "v1") == answers, "%v may answer", mayAnswer(s))
+	}
+}

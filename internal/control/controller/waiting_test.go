@@ -89,3 +89,18 @@ func TestALatePriceUndoesNoFileThatListsItsModels(t *testing.T) {
 	_, err := r.try(late, false)
 	r.expect(errors.Is(err, edits.ErrConflict), "it gave %v", err)
 }
+
+func TestTheBackupsOwnPriceDuringTheWaitDropsNoRaise(t *testing.T) {
+	t.Parallel()
+	r := onEC2(t, quick(100, 100))
+	backup := r.leader().Snapshot()
+	r.change(priceOf("dear", 16))
+	keepsake := r.leader().state.Keepsake()
+	r.unconfirmed = true
+	r.restoreWith(noInformant, backup)
+	r.RunFor(10 * time.Second)
+	r.change(priceOf("dear", 8))
+	r.leader().leader.vetKeepsake("r0", keepsake)
+	r.RunFor(10 * time.Second)
+	r.expect(r.saved().Catalog.Type("dear").Price == 16*catalog.Dollar, "the types are %+v", r.saved().Catalog.Types)
+}

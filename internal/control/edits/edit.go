@@ -131,7 +131,11 @@ func (ed Editor) Write(d *store.Draft, e Edit) error {
 	if err := cmp.Or(ed.checkOrder(d, &e), ed.checkWait(d, &e)); err != nil {
 		return err
 	}
-	ed.saved.NoteRepriced(d, e.Prices)
+	for _, name := range sets.Sorted(e.Prices) {
+		if t, err := offerNamed(s, name); err == nil {
+			ed.saved.NoteRepriced(d, t)
+		}
+	}
 	return nil
 }
 

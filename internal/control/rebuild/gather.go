@@ -20,7 +20,7 @@ import (
 func Gather(d *store.Draft, saved *store.State, serving *presence.Tracker, copies *holdings.Tracker) {
 	settled := serving.Watched(serving.Began()) >= AdoptWithin
 	awaited := func(m *store.Model) bool {
-		if m == nil || m.Heaviest().Retired || saved.SetIn[store.ModelSetting+m.Name] > saved.Restored {
+		if m == nil || m.Heaviest().Retired || saved.OverrulesInformants(m) {
 			return false
 		}
 		return !settled || d.Base.ModelRating(m) == 0

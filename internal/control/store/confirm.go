@@ -163,7 +163,7 @@ func (s *State) HearWitnesses(d *Draft, kept map[string]*uplink.Used) {
 	confirming := slices.DeleteFunc(slices.Clone(voters), func(addr string) bool { return !slices.Contains(u.Witnesses, addr) })
 	if len(confirming) == len(voters) && len(voters) > 0 && !s.restorationIn(d).lacksWhatCloudShows() {
 		s.EditRestoration(d).Unconfirmed = nil
-		d.reopen()
+		s.endDoubts(d)
 		d.Note("the restore is confirmed by registrars %s", strings.Join(confirming, ", "))
 	} else if len(added) > 0 {
 		s.EditRestoration(d).Unconfirmed = &u

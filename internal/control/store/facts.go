@@ -162,13 +162,12 @@ func (d *Draft) rememberPrices(prices map[string]catalog.Money) {
 	}
 }
 
-// NoteRepriced records in a draft the types that the operator has given a price by name since a restore. A file or a catalog is no
-// such word, since it may have been written before the price rose.
-func (s *State) NoteRepriced(d *Draft, prices map[string]catalog.Money) {
-	for _, name := range sets.Sorted(prices) {
-		if s.Restored > 0 {
-			d.Change.Set = append(d.Change.Set, repricedSetting+PlainType(name))
-		}
+// NoteRepriced records in a draft that the operator has given a type's offer a price by name since a restore. A file or a catalog is no
+// such word, since it may have been written before the price rose. Nor is the backup's own price, while the restore waits.
+func (s *State) NoteRepriced(d *Draft, t *catalog.Type) {
+	isRepeat := s.Unconfirmed() && uncappedPrices(d.Base.Settings.Catalog.Types)[t.Offer()] == t.Price
+	if s.Restored > 0 && !isRepeat {
+		d.Change.Set = append(d.Change.Set, repricedSetting+t.Offer())
 	}
 }
 
@@ -177,7 +176,7 @@ func (s *State) NoteRepriced(d *Draft, prices map[string]catalog.Money) {
 func (s *State) keepPrices(d *Draft, heard map[string]catalog.Money) {
 	own, raised := uncappedPrices(d.Settings().Catalog.Types), map[string]catalog.Money{}
 	for _, t := range d.Settings().Catalog.Types {
-		if s.SetIn[repricedSetting+PlainType(t.Name)] > s.Restored {
+		if s.SetIn[repricedSetting+t.Offer()] > s.Restored {
 			delete(own, t.Offer())
 		}
 	}

@@ -50,6 +50,8 @@ type restoration struct {
 	Fallback *fallback `json:"fallback,omitempty"`
 	// Commanded has, by model, the version of the source's last command on its versions. A restore overwrites that in SetIn.
 	Commanded map[string]uint64 `json:"commanded,omitempty"`
+	// Doubted has the proven versions that are apart only because they may have become shadows since the source (served.go).
+	Doubted []catalog.ModelID `json:"doubted,omitempty"`
 	// Unnamed says that none of those had a name for the default model.
 	Unnamed bool `json:"unnamed,omitempty"`
 	// Lineup and Voters are of the latest lineup of registrars that the source or an informant had. GivenRegistrars are those in the
@@ -109,7 +111,7 @@ func Open(snapshot []byte) (*State, error) {
 func (s *State) Renumber(version, id uint64) error {
 	mended := NewDraft(&s.Config)
 	s.DoubtFirstVersion(mended)
-	mended.doubtUnweighted()
+	doubted := mended.doubtUnweighted()
 	s.Settings, s.Membership = *mended.Settings(), *mended.Membership()
 	version = max(version, s.Version.Number+1)
 	ch := Change{
@@ -136,7 +138,7 @@ func (s *State) Renumber(version, id uint64) error {
 		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
 		SureUpTo: s.Restoration.SureUpTo, UnsureUpTo: s.Restoration.UnsureUpTo, Fallback: s.Restoration.Fallback,
 		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "", Unconfirmed: s.newUnconfirmed(),
-		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number), Commanded: s.commanded(),
+		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number), Commanded: s.commanded(), Doubted: doubted,
 	}
 	s.Debts = s.owed()
 	for i, r := range s.Requests {

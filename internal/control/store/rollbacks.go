@@ -60,7 +60,7 @@ func (s *State) commanded() map[string]uint64 {
 func (s *State) repeatRollbacks(d *Draft, told uint64, left *legacy, seen []Sighting) {
 	for _, id := range left.TakenBack {
 		m, to := d.Settings().Keeps(id.Model), left.Aims[id.Model]
-		if m == nil || m.Aims()[id.Version] <= to[id.Version] || s.changedSinceRestore(m) || s.Restoration.Commanded[m.Name] > told {
+		if m == nil || m.Aims()[id.Version] <= to[id.Version] || !s.mayTake(m, to) || s.Restoration.Commanded[m.Name] > told {
 			continue
 		}
 		if to == nil { // an earlier release doesn't say

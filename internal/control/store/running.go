@@ -193,13 +193,15 @@ func (s *Settings) differingFeatures() map[string]int {
 	return features
 }
 
-// apart returns the versions that are or were shadows, and that have machines or want some.
-func (c *Config) apart() (ids []catalog.ModelID) {
-	for i := range c.Settings.Models {
-		m := &c.Settings.Models[i]
+// apart returns the versions that are or were shadows, and that have machines, want some, or could otherwise stand in.
+func (s *State) apart() (ids []catalog.ModelID) {
+	for i := range s.Settings.Models {
+		m := &s.Settings.Models[i]
 		for j := range m.Versions {
-			if v := &m.Versions[j]; m.IsApart(v) && !c.Dormant(m, v) {
-				ids = append(ids, catalog.ModelID{Model: m.Name, Version: v.Version})
+			v, id := &m.Versions[j], catalog.ModelID{Model: m.Name, Version: m.Versions[j].Version}
+			matters := m.IsApart(v) && (!s.Dormant(m, v) || v.Before == config.WholeWeight || slices.Contains(m.Proven, v.Version))
+			if matters && (v.Shadow > 0 || !slices.Contains(s.Restoration.Doubted, id)) {
+				ids = append(ids, id)
 			}
 		}
 	}
@@ -217,7 +219,7 @@ func (s *State) startFrom(d *Draft, running []uplink.Running) {
 	}
 	for _, m := range d.Settings().Models {
 		// A later informant may know that one of those versions has lost its shoppers, and is a shadow.
-		if !s.changedSinceRestore(&m) && !slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return v.WasShadow && byModel[m.Name][v.Version] > 0 }) {
+		if s.mayTake(&m, byModel[m.Name]) && !slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return v.WasShadow && byModel[m.Name][v.Version] > 0 }) {
 			d.StartFrom(&m, byModel[m.Name])
 		}
 	}

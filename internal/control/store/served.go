@@ -5,11 +5,13 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/configs"
+	"larkspur/internal/control/rollout"
 	"larkspur/internal/serve/uplink"
 )
 
 // Any version to which a backup gives no shoppers may have been made a shadow since, and neither the cloud nor a worker can tell.
 // So after a restore, such a version answers callers only if the backup or an informant shows that it has done so before.
+// One that had proved itself in the backup also does once the registrars have confirmed the restore, and none has called it a shadow.
 //
 //   - A listed model keeps every other version apart, as it does a former shadow, until a command gives that version shoppers.
 //   - An open model takes no machine of any other. That ends if the registrars confirm that the cluster has never listed its versions.
@@ -53,8 +55,8 @@ func (d *Draft) NoteOpenVersions(running []string) {
 	}
 }
 
-// doubtUnweighted begins both rules in the draft of a restore.
-func (d *Draft) doubtUnweighted() {
+// doubtUnweighted begins both rules in the draft of a restore. It returns the versions that could stand in for others until now.
+func (d *Draft) doubtUnweighted() (proven []catalog.ModelID) {
 	s := d.Settings()
 	switch {
 	case len(s.Models) == 0 || s.SharesMachines:
@@ -68,19 +70,32 @@ func (d *Draft) doubtUnweighted() {
 		d.EditSettings().Served = served{}
 		for _, m := range s.Models {
 			for _, v := range m.Versions {
-				if v.Weight == 0 && m.Aims()[v.Version] == 0 {
-					d.EditModel(m.Name).Version(v.Version).WasShadow = true
+				if v.Weight > 0 || m.Aims()[v.Version] > 0 {
+					continue
 				}
+				if m.MayStandIn(&v) {
+					proven = append(proven, catalog.ModelID{Model: m.Name, Version: v.Version})
+				}
+				d.EditModel(m.Name).Version(v.Version).WasShadow = true
 			}
 		}
 	}
+	return proven
 }
 
-// reopen has an open model take any version again, in a draft that the registrars have confirmed, unless a shadow may still run.
-func (d *Draft) reopen() {
+// endDoubts is for a draft that the registrars have confirmed, so that every shadow is known. An open model takes any version again,
+// unless a shadow may still run. A proven version that nobody has called a shadow stands in again.
+func (s *State) endDoubts(d *Draft) {
 	if was := d.Settings().Served; was.MayReopen {
 		d.EditSettings().Served = served{Versions: was.Versions}
 	}
+	r := s.EditRestoration(d)
+	for _, id := range r.Doubted {
+		if m := d.Settings().Keeps(id.Model); m != nil && m.Version(id.Version) != nil {
+			d.EditModel(m.Name).Version(id.Version).WasShadow = false
+		}
+	}
+	r.Doubted = nil
 }
 
 // mayHaveShadows reports whether the cluster lists its versions, or may have done so before a restore.
@@ -123,13 +138,17 @@ func (s *State) keepServed(d *Draft, running []uplink.Running, left *legacy) {
 		}
 	}
 	for _, id := range left.Apart {
+		if i := slices.Index(s.restorationIn(d).Doubted, id); i >= 0 {
+			s.EditRestoration(d).Doubted = slices.Delete(slices.Clone(s.restorationIn(d).Doubted), i, i+1)
+			d.Note("%v has been a shadow since the backup", id)
+		}
 		s.setServed(d, d.Settings().Keeps(id.Model), id.Version, false)
 	}
 }
 
 // setServed writes into a draft whether a version may answer callers, though the backup gives it no weight. The model may be nil.
 func (s *State) setServed(d *Draft, m *Model, version string, may bool) {
-	if m == nil || s.changedSinceRestore(m) {
+	if m == nil || s.OverrulesInformants(m) {
 		return
 	}
 	switch v, known := m.Version(version), d.Settings().Served.Versions; {
@@ -155,5 +174,15 @@ func (s *State) setServed(d *Draft, m *Model, version string, may bool) {
 	}
 }
 
-// changedSinceRestore reports whether a command has changed a model's versions since the restore. That is the later word on them.
+// changedSinceRestore reports whether a command has changed a model's versions since the restore.
 func (s *State) changedSinceRestore(m *Model) bool { return s.SetIn[ModelSetting+m.Name] > s.Restored }
+
+// OverrulesInformants reports whether such a command has said which versions are to serve. A rollback says only which one is not to.
+func (s *State) OverrulesInformants(m *Model) bool {
+	return s.changedSinceRestore(m) && m.Rollout.Phase != rollout.RollingBack && m.Rollout.Phase != rollout.RolledBack
+}
+
+// mayTake reports whether a model may take an informant's weights, and undo no command that was given since the restore.
+func (s *State) mayTake(m *Model, weights map[string]int) bool {
+	return !s.changedSinceRestore(m) || (!s.OverrulesInformants(m) && !m.Revives(weights))
+}
