@@ -39,7 +39,18 @@ func (a *applier) run() error {
 		}
 	}
 	a.d.FeedModels()
-	return a.checkDelays()
+	return cmp.Or(a.checkPrices(), a.checkDelays())
+}
+
+// checkPrices fails if the edits have moved an offer's price to any but the target's. An edit of one model prices an offer for all.
+func (a *applier) checkPrices() error {
+	was, is, want := catalog.Prices(a.d.Base.Settings.Catalog.Types), catalog.Prices(a.d.Settings().Catalog.Types), a.target.Prices()
+	for _, offer := range sets.Sorted(want) {
+		if price, listed := is[offer]; listed && price != want[offer] && price != was[offer] {
+			return fmt.Errorf("%s would cost both $%.4f and $%.4f an hour: give it the same instance_types and price in every catalog", offer, want[offer].USD(), price.USD())
+		}
+	}
+	return nil
 }
 
 // do writes one edit, unless an earlier one has failed.

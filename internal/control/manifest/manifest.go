@@ -3,7 +3,7 @@
 // Its invariant is that Merge changes a field only if the file gives it another value than the file that was applied last, and the
 // cluster still has that last value. So a file undoes nothing that was done by other means, however often it is applied.
 //
-// A price is merged with its offer (offers.go), and a size and settings with their version (versions.go).
+// A price is merged with its offer (offers.go, prices.go), and a size and settings with their version (versions.go).
 //
 // The package has no list of the other fields. It finds them in the types, by their JSON names, so a key that a catalog gains is
 // compared, merged and written with no change here. It sees no saved state, and makes no edit. journal/apply.md has the design.

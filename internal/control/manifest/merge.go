@@ -47,7 +47,9 @@ func Merge(last Fields, live, file *Cluster, overwrite []string) (*Cluster, Repo
 		last, liveFields, fileFields = markedReal(last), markedReal(liveFields), markedReal(fileFields)
 	}
 	taken := m.merge(nil, last, liveFields, fileFields)
+	prices := m.mergePrices(last, liveFields, fileFields, live.Prices(), file.Prices())
 	take(reflect.ValueOf(live).Elem(), reflect.ValueOf(file).Elem(), taken)
+	live.setPrices(prices)
 	for i := range live.Models {
 		if o, inBoth := owners[live.Models[i].Name]; inBoth {
 			m.mergeOwn(&live.Models[i], o)

@@ -5,7 +5,7 @@ import "slices"
 // A price holds only for the instance types and the market that it was given for. Merged one by one, a command's cap on spot machines
 // could become the price of a file's on-demand ones, and the bill would pass the budget. So a type's offer is merged as a whole.
 
-var offerKeys = []string{"instance_types", "preemptible", "usd_per_hour"}
+var offerKeys = []string{"instance_types", "preemptible", priceKey}
 
 const offerChangedSince = "a type's instance_types, preemptible and usd_per_hour change together, and someone has changed one of them since"
 
@@ -17,16 +17,19 @@ func isOfOffer(path []string) bool {
 
 // mergeOffer is merge for one such field, given all of its type's. To overwrite one part of an offer is to overwrite them all.
 func (m *merger) mergeOffer(path []string, last, live, file Fields) *selection {
-	typePath, key := slices.Clip(path[:len(path)-1]), path[len(path)-1]
+	typePath, key := path[:len(path)-1], path[len(path)-1]
 	if equal(live[key], file[key]) {
 		return nil
 	}
-	overwritten := slices.ContainsFunc(offerKeys, func(part string) bool { return Covers(m.overwrite, append(typePath, part)...) })
-	v, d := judge(offerOf(last), offerOf(live), offerOf(file), overwritten), differenceAt(path, last[key], live[key], file[key])
+	v, d := judge(offerOf(last), offerOf(live), offerOf(file), m.overwritesOffer(typePath)), differenceAt(path, last[key], live[key], file[key])
 	if v == refuse && judge(last[key], live[key], file[key], false) != refuse {
 		d.Why = offerChangedSince
 	}
 	return m.record(v, d)
+}
+
+func (m *merger) overwritesOffer(typePath []string) bool {
+	return slices.ContainsFunc(offerKeys, func(part string) bool { return Covers(m.overwrite, append(slices.Clip(typePath), part)...) })
 }
 
 func offerOf(machineType Fields) (offer []any) {
