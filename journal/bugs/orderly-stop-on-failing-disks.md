@@ -16,7 +16,10 @@ lost its backlog at the stop with no mark at all. The next run took the folder f
 
 The same two causes made a registrar lose its identity in a restart on a full or slow disk.
 
-**Cost.** Two small writes for each spell of slowness. A kill in such a spell counts as a loss of power does.
+A second tester found two more cases. On read-only disks the mark failed too, and the ID was answered twice. A registrar that knows that now grants no new ID to gateways and proxies
+(`TestRegistrarsThatCannotRecordALossGrantNothingNewToGateways`). And a mark caused waits at later restarts, though copies had long made up for it. It no longer does (`TestAFailureThatCopiesHaveMadeUpForCausesNoLaterWait`).
+
+**Cost.** With most disks read-only, stock callers' IDs are `unavailable`. Two small writes for each spell of slowness. A kill in such a spell counts as a loss of power does.
 
 **Left.** A disk that completes no write at all can't take the mark either. A mapped page would need no call, but a goroutine that blocks in a page fault stops the whole process at the next collection.
 

@@ -28,6 +28,25 @@ func (a *archive) isLate(lost time.Duration) bool {
 	return lost != 0 && (a.until == node.Never || a.until-(env.Now()-(env.WallClock()-lost)) < Keep)
 }
 
+// isStillMarked reports whether the disk's word of a failure is news. It is not once a run that had read all and caught up has written on for
+// long after it. The blocks then show any gap, and have any doubt that the failure has left.
+func (a *archive) isStillMarked() bool {
+	const markedWithin = 5 * time.Second
+	env, failed := a.server.env, a.server.opts.Disk.FailedUntil()
+	isPassedOn := a.proof != nil && len(a.proof.bookmarks) > 0 && a.proof.written > env.Now()-(env.WallClock()-failed)+markedWithin
+	return a.isLate(failed) && !isPassedOn
+}
+
+// losesUnseen reports whether the disk is losing blocks, and can't even record that. The next run would take it for whole.
+func (s *Server) losesUnseen(now time.Duration) bool {
+	disk, knows := s.opts.Disk.(interface{ LosesUnseen() bool })
+	if !knows || !disk.LosesUnseen() {
+		return false
+	}
+	s.warn(now, "this registrar's disk takes no write at all. Until it does, it grants no new ID to a gateway or proxy")
+	return true
+}
+
 // reviewTrust puts the disk's outlets in doubt once it is known to lack some grants. An old disk that has lost its identity needs no
 // doubt, since its registrar then waits for the others' IDs, or for the operator's word that no outlet is paused.
 func (a *archive) reviewTrust() {

@@ -306,3 +306,45 @@ func TestAnOrderlyStopThatOnlyTheListShowsLeavesItsGatewaysInDoubt(t *testing.T)
 		t.Errorf("the key is %v", v)
 	}
 }
+
+func TestAFailureThatCopiesHaveMadeUpForCausesNoLaterWait(t *testing.T) {
+	for _, hasCopied := range []bool{true, false} {
+		c := newDiskCluster(t, 1, 3, 2)
+		c.answer(1, 7)
+		c.nodes[1].Kill()
+		c.disks[0].isFull = true
+		c.RunFor(time.Second)
+		c.disks[0].isFull = false
+		if !hasCopied {
+			c.registrars[2].Kill()
+		}
+		c.restart(0)
+		c.RunFor(3 * LookBack)
+		c.registrars[2].Kill()
+		c.restart(0)
+		c.RunFor(2 * LookBack)
+		if v := c.stockVerdict(0, 8, 0); (v == Won) != hasCopied {
+			t.Errorf("copied: %v; a new key is %v", hasCopied, v)
+		}
+	}
+}
+
+type readOnlyDisk struct{ Disk }
+
+func (readOnlyDisk) LosesUnseen() bool { return true }
+
+func TestRegistrarsThatCannotRecordALossGrantNothingNewToGateways(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	hold := c.stock()
+	for i, want := range []Verdict{Won, Unknown} {
+		c.servers[i].opts.Disk = readOnlyDisk{c.disks[i]}
+		if v := c.stockVerdict(0, uint64(10+i), 0); v != want {
+			t.Errorf("with %d such disks, a gateway gets %v", i+1, v)
+		}
+	}
+	c.expect(0, 20, Won, ms) // for the Go client
+	c.RunFor(2 * Window)
+	if !hold.Stands(c.nodes[0].Now()) {
+		t.Error("an open query has lost its ID")
+	}
+}

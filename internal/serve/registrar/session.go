@@ -151,13 +151,14 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 	s.takeReport(n, r, now)
 	n.hearGateway(now-waited, now)
 	refusals, span := s.scratch[:0], spanReader{outlets: &s.outlets, spans: spans}
-	latest := birthAt(s.env.WallClock() + maxLead)
+	latest, losesUnseen := birthAt(s.env.WallClock()+maxLead), s.losesUnseen(now)
 	s.keys.each(reservations, reservationBytes, func(i int, key Key, rest []byte) {
 		span.advance()
 		v, rival, sender, h := passed, holder(0), le.Uint32(rest), holder(le.Uint32(rest[numberBytes:]))
 		switch born := birth(le.Uint32(rest[2*numberBytes:])); {
 		case waited > Patience:
 			// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
+		case losesUnseen && span.outlet != nil && h&renewed == 0:
 		case born > latest:
 			v = untimely
 		default:

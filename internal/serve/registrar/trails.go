@@ -135,7 +135,7 @@ func (a *archive) restoreMark(mark Key, kind holder, before []byte, stamp time.D
 func (a *archive) resumeTrails() {
 	s := a.server
 	a.restoreList()
-	a.isLacking, s.outlets.listChanged = a.isLacking || a.isLate(s.opts.Disk.FailedUntil()), true
+	a.isLacking, s.outlets.listChanged = a.isLacking || a.isStillMarked(), true
 	for _, id := range slices.Sorted(maps.Keys(a.outlets)) {
 		stored := a.outlets[id]
 		o := s.outlets.merge(id, stored.outletState)

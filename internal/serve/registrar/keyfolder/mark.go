@@ -30,6 +30,8 @@ const (
 // mark is what a shelf's file says, or is about to.
 type mark struct {
 	wanted atomic.Int64 // a wall clock, or 0
+	// isUnwritten says that it should be set, and that writing it has failed.
+	isUnwritten atomic.Bool
 
 	mu      sync.Mutex // held while the file is written
 	isOwn   bool       // the shelf is locked
@@ -57,6 +59,9 @@ func (s *shelf) reviewMark() {
 	default:
 	}
 }
+
+// LosesUnseen reports whether blocks are lost or overdue, and the mark has failed to say so.
+func (f *Folder) LosesUnseen() bool { return f.shelf != nil && f.shelf.mark.isUnwritten.Load() }
 
 // keepMarks writes marks until the folder is closed.
 func (f *Folder) keepMarks() {
@@ -93,7 +98,7 @@ func (s *shelf) disownMark() {
 }
 
 // writeMark may be called from any goroutine.
-func (s *shelf) writeMark() error {
+func (s *shelf) writeMark() (err error) {
 	m := &s.mark
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -101,11 +106,13 @@ func (s *shelf) writeMark() error {
 	if !m.isOwn || wanted == m.written {
 		return nil
 	}
+	// A folder that has been deleted has no identity to vouch with.
+	defer func() { m.isUnwritten.Store(wanted != 0 && err != nil && !os.IsNotExist(err)) }()
+	m.written = -1
 	f, err := os.OpenFile(filepath.Join(s.path, markFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	m.written = -1
 	if err := errors.Join(binary.Write(f, binary.LittleEndian, wanted), f.Close()); err != nil {
 		return err
 	}

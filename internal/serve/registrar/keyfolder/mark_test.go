@@ -2,6 +2,7 @@ package keyfolder
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -111,5 +112,29 @@ func TestASlowDiskGetsItsWholeBacklogInOneJob(t *testing.T) {
 		resume()
 		f.Close()
 		run(t, dir, "last", "me", want, "one")
+	})
+}
+
+func TestAFolderSaysForHowLongItCannotRecordALoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		f, resume := stuckFolder(t, dir)
+		defer f.Close()
+		resume()
+		path := filepath.Join(f.shelf.path, markFile)
+		check(t, os.Remove(path))
+		check(t, os.Mkdir(path, 0o700))
+		f.do(func() { _ = f.shelf.open.Close() })
+		f.Append([]byte("lost"))
+		synctest.Wait()
+		if !f.LosesUnseen() {
+			t.Error("it doesn't say so")
+		}
+		check(t, os.Remove(path))
+		time.Sleep(syncEvery)
+		f.Append([]byte("two"))
+		if !nextRunFindsAFailure(t, dir) || f.LosesUnseen() {
+			t.Error("the loss isn't recorded once the disk is mended")
+		}
 	})
 }

@@ -215,6 +215,9 @@ func (s *shelf) append(blocks []byte) (err error) {
 		s.noteLoss()
 		return errors.Join(err, s.syncMark())
 	}
+	if s.mark.isUnwritten.Load() {
+		s.folder.warn(s.syncMark())
+	}
 	s.size, s.files[len(s.files)-1].written = s.size+len(blocks), now
 	if now.Sub(s.synced) >= syncEvery {
 		s.synced = now
