@@ -172,3 +172,17 @@ func TestKnownIssueAClientThatPosesAsAProxyAndLeavesStopsNoOtherProxy(t *testing
 		t.Errorf("a real proxy's new ID gets %v", v)
 	}
 }
+
+// A slow disk keeps its mark set, even while no block is overdue.
+func TestKnownIssueARegistrarThatIsKilledOnASlowDiskServesWhileAnotherAndAGatewayAreDead(t *testing.T) {
+	known.Issue(t, "its last grants may be lost, and the gateway may only be paused")
+	c := newDiskCluster(t, 1, 3, 2)
+	c.answer(1, 7)
+	c.nodes[1].Kill()
+	c.registrars[2].Kill()
+	c.RunFor(time.Second)
+	c.disks[0].failed = c.registrars[0].WallClock()
+	c.restart(0)
+	c.RunFor(time.Minute)
+	c.answer(0, 8)
+}
