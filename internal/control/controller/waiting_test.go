@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/sets"
 	"larkspur/internal/control/edits"
 )
 
@@ -103,4 +104,23 @@ func TestTheBackupsOwnPriceDuringTheWaitDropsNoRaise(t *testing.T) {
 	r.leader().leader.vetKeepsake("r0", keepsake)
 	r.RunFor(10 * time.Second)
 	r.expect(r.saved().Catalog.Type("dear").Price == 16*catalog.Dollar, "the types are %+v", r.saved().Catalog.Types)
+}
+
+func TestALateRaisedPriceTakesItsMoneyFromQueuedMachinesFirst(t *testing.T) {
+	t.Parallel()
+	s := quick(10, 0)
+	s.Catalog.Types = s.Catalog.Types[1:]
+	s.Catalog.Types[0].Preemptible = false
+	r := onEC2(t, s)
+	backup := r.leader().Snapshot()
+	r.change(edits.Edit{DemandQPS: new(10.0)})
+	r.RunFor(time.Minute)
+	r.change(priceOf("cheap", 2))
+	keepsake, ran := r.leader().state.Keepsake(), sets.Sorted(r.live)
+	r.unconfirmed = true
+	r.restoreWith(noInformant, backup)
+	r.RunFor(20 * time.Second)
+	r.leader().leader.vetKeepsake("r0", keepsake)
+	r.RunFor(20 * time.Second)
+	r.expect(len(ran) > 0 && r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))
 }

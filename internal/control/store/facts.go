@@ -193,15 +193,20 @@ func (s *State) keepPrices(d *Draft, heard map[string]catalog.Money) {
 	d.rememberPrices(heard)
 }
 
-// repriceMachines is for a witness that comes after machines have been rented at the old prices. It evicts those that no longer fit.
+// repriceMachines is for a witness that comes after machines have been rented at the old prices. Queued machines give way to them, and
+// then it evicts those that no longer fit.
 func (d *Draft) repriceMachines(prices map[string]catalog.Money) {
-	free := d.Free()
+	free, queued := d.Free(), d.Find(func(m Machine) bool { return m.InPool() && d.Base.Queued(m) })
 	for _, m := range d.Find(func(m Machine) bool { return m.InPool() && m.Stage != Requested }) {
 		t := d.Settings().Catalog.Find(m.Type)
 		if t == nil || prices[t.Offer()] <= m.Price {
 			continue
 		}
 		free, m.Price = free+m.Price, prices[t.Offer()]
+		for ; free < m.Price && len(queued) > 0; queued = queued[1:] {
+			d.Move(queued[0], Evicted, "gave way to machines that run")
+			free += queued[0].Price
+		}
 		if m.Price <= free {
 			free -= m.Price
 			d.Move(m, m.Stage, "counted at the raised price")
