@@ -5,4 +5,4 @@
 - **Cause:** The merge went by path, and took a new model or type whole. A cluster has one price for each offer, so the file's stale price spread to all its versions.
 - **Fix:** Each offer's price gets one verdict, from the last file, the cluster and the new file, wherever they list it. Every catalog of the result has that price. An apply whose edits move a price anywhere else is refused.
 - **Cost:** A file that lists an offer in a new place, at a price that neither the last file nor the cluster has, is refused if a command has priced that offer.
-- **Tests:** `TestAFileThatListsAnOfferOnceMoreKeepsItsPrice`, `TestAFileThatGivesAnOfferAThirdPriceElsewhereIsRefused`.
+- **Tests:** `TestAFileThatListsAnOfferOnceMoreKeepsItsPrice`, `TestAFileThatGivesAnOfferAThirdPriceElsewhereIsRefused`, `TestAFileKeepsThePriceOfAnOfferThatOnlyAFormerVersionHas`.

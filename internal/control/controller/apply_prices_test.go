@@ -64,3 +64,14 @@ func TestALateCatalogUndoesNoPriceOrQuotaOfAFile(t *testing.T) {
 		r.expect(errors.Is(err, edits.ErrConflict), "after %s, it gave %v", dear, err)
 	}
 }
+
+func TestAFileKeepsThePriceOfAnOfferThatOnlyAFormerVersionHas(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, searchFile+bigAds)
+	r.change(priceOf("big", 3))
+	next := canaryOf("ads/2", 0, 0)
+	next.Rollout.Catalog = &r.described().Catalog
+	r.change(next)
+	r.change(r.applying(searchFile + bigAds + bigNews))
+	r.expectBigAt(3)
+}

@@ -50,7 +50,7 @@ func (ed Editor) apply(d *store.Draft, e *ApplyEdit, base *uint64) error {
 	}
 	aims := askedAims(last.Fields, file, e.Overwrite)
 	live := s.DescribeWith(aims).At(now)
-	target, report := manifest.Merge(manifest.FieldsAt(last.Fields, now), live, file, e.Overwrite)
+	target, report := manifest.MergePriced(manifest.FieldsAt(last.Fields, now), live, file, e.Overwrite, catalog.Prices(s.Catalog.Types))
 	conflicts := len(report.Refused)
 	refuseReturns(ed.saved, &report, e)
 	if last.Version == 0 {

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"larkspur/internal/base/catalog"
 )
 
 // Difference is a field in which a cluster differs from a file. A value is empty where the field isn't there.
@@ -39,6 +41,11 @@ type Report struct {
 // Merge returns what a cluster becomes if it takes what a file changes from the last one. A field that overwrite names, or that is
 // inside one that it names, takes the file's value whatever the last file said.
 func Merge(last Fields, live, file *Cluster, overwrite []string) (*Cluster, Report) {
+	return MergePriced(last, live, file, overwrite, live.Prices())
+}
+
+// MergePriced is Merge given all of the cluster's prices. Those include offers that live doesn't show, such as a former version's.
+func MergePriced(last Fields, live, file *Cluster, overwrite []string, livePrices map[string]catalog.Money) (*Cluster, Report) {
 	last, live, file = spellOut(last, *live, *file)
 	m := merger{overwrite: overwrite}
 	last, owners := setOwnAside(last, live, file)
@@ -47,7 +54,7 @@ func Merge(last Fields, live, file *Cluster, overwrite []string) (*Cluster, Repo
 		last, liveFields, fileFields = markedReal(last), markedReal(liveFields), markedReal(fileFields)
 	}
 	taken := m.merge(nil, last, liveFields, fileFields)
-	prices := m.mergePrices(last, liveFields, fileFields, live.Prices(), file.Prices())
+	prices := m.mergePrices(last, liveFields, fileFields, livePrices, file.Prices())
 	take(reflect.ValueOf(live).Elem(), reflect.ValueOf(file).Elem(), taken)
 	live.setPrices(prices)
 	for i := range live.Models {

@@ -59,10 +59,12 @@ func priceIn(list []listing) any {
 func (m *merger) mergePrices(last, live, file Fields, livePrices, filePrices map[string]catalog.Money) map[string]catalog.Money {
 	prices, inLast, inLive, inFile := map[string]catalog.Money{}, listings(last), listings(live), listings(file)
 	for _, offer := range sets.Sorted(inFile) {
-		if inLive[offer] == nil || livePrices[offer] == filePrices[offer] {
+		price, inCluster := livePrices[offer]
+		isNew := inLive[offer] == nil && inLast[offer] == nil
+		if !inCluster || isNew || price == filePrices[offer] {
 			continue
 		}
-		was, is := priceIn(inLast[offer]), priceIn(inLive[offer])
+		was, is := priceIn(inLast[offer]), fieldsOf(price)
 		overwritten := slices.ContainsFunc(inFile[offer], func(l listing) bool { return m.overwritesOffer(l.path) })
 		v := judge(was, is, priceIn(inFile[offer]), overwritten)
 		if v == change {
@@ -70,7 +72,7 @@ func (m *merger) mergePrices(last, live, file Fields, livePrices, filePrices map
 			m.reportTaken(inLive[offer])
 			continue
 		}
-		prices[offer] = livePrices[offer]
+		prices[offer] = price
 		for _, l := range inFile[offer] {
 			if d := differenceAt(append(slices.Clip(l.path), priceKey), was, is, l.price); m.writesOffer(l.path) {
 				m.Changed = slices.DeleteFunc(m.Changed, func(c Difference) bool { return c.Field == d.Field })
