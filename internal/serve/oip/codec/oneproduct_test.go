@@ -45,3 +45,25 @@ func TestQueriesOfOneProductAreNotMergedUnderOneShopper(t *testing.T) {
 		}
 	}
 }
+
+func TestAModelWhoseRowsFollowTheirShoppersSharesCallsThoughItTakesASingleOne(t *testing.T) {
+	m := oip.Metadata{Inputs: []tensor.Spec{spec("shopper", tensor.Int64, -1), spec("products", tensor.Int64, -1), spec("category", tensor.Int64, -1)}}
+	for _, follows := range []bool{true, false} {
+		c, err := New(m, Options{PerRow: []string{tensor.Every}})
+		if err == nil {
+			c, err = c.Probe(20, c.anyTrial(), func(r *oip.Request) (*oip.Response, error) {
+				shoppers, y := &r.Inputs[0], oip.Tensor{Name: "y", Datatype: oip.Float32, Shape: r.Inputs[1].Shape}
+				for row := range r.Inputs[1].Rows() {
+					if !follows || shoppers.Len() == 1 {
+						row = 0
+					}
+					y.Raw = wire.FP32.Append(y.Raw, 1+shoppers.Number(row))
+				}
+				return &oip.Response{Outputs: []oip.Tensor{y}}, nil
+			})
+		}
+		if err != nil || c.Whole() == follows {
+			t.Errorf("if its rows follow their shoppers is %t, it goes whole or fails: %v", follows, err)
+		}
+	}
+}

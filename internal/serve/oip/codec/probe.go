@@ -49,7 +49,7 @@ func (c *Codec) Probe(largest int, trial wire.Rows, infer Infer) (*Codec, error)
 		}
 		ranked = e.run(ranking, largest)
 		if ranked == nil && c.mayReadOneShopper() {
-			c.followsShoppers = e.followsLaterShoppers(ranking, largest)
+			c.followsShoppers = e.followsLaterShoppers(ranking, c.signature.Ranking.Roles[shopper], largest)
 		}
 	}
 	// A ranking query needs only a score for each product, in any shape. Any other disproof holds for every query.

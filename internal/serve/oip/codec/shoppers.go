@@ -31,7 +31,8 @@ func (c *Codec) mayHaveShopperRow(p *tensor.Part) bool {
 
 const shopperName = "shopper"
 
-// needsShopperRows reports whether a model that takes no ranking query scores two rows with a shopper each, and not with a single one.
+// needsShopperRows reports whether a model that takes no ranking query has shown that it takes a shopper for each row: it scores two rows
+// with a shopper each and not with a single one, or its scores follow the shoppers of later rows.
 func (c *Codec) needsShopperRows(largest int, infer Infer) bool {
 	named := c.signature
 	if c.ranker != nil || largest < 2 || len(named.Inputs) == 0 || !named.HasRows(shopperName) || slices.Contains(named.RowInputs, shopperName) {
@@ -52,13 +53,19 @@ func (c *Codec) needsShopperRows(largest int, infer Infer) bool {
 		r, err := infer(request(p))
 		return err == nil && slices.ContainsFunc(r.Outputs, func(t oip.Tensor) bool { return t.Rows() == p.Rows })
 	}
-	return !scores(single) && scores(each) && !scores(single)
+	if !scores(single) {
+		return scores(each) && !scores(single)
+	}
+	e := experiment{Codec: c, infer: infer, take: func(r *oip.Response, rows int) ([]oip.Tensor, error) {
+		return slices.DeleteFunc(r.Outputs, func(t oip.Tensor) bool { return t.Rows() != rows }), nil
+	}}
+	return e.followsLaterShoppers(p, shopperName, largest)
 }
 
-// followsLaterShoppers reports whether the scores of a ranking query change when every row is given the first one's shopper.
-func (e *experiment) followsLaterShoppers(ranking tensor.Part, largest int) bool {
+// followsLaterShoppers reports whether the scores of a query change when every row is given the first one's shopper.
+func (e *experiment) followsLaterShoppers(ranking tensor.Part, name string, largest int) bool {
 	rows := min(probeRows, cmp.Or(e.fixed, min(largest, cmp.Or(e.options.MaxRows, largest)))) &^ 1
-	i := slices.IndexFunc(ranking.Inputs, func(t oip.Tensor) bool { return t.Name == e.signature.Ranking.Roles[shopper] })
+	i := slices.IndexFunc(ranking.Inputs, func(t oip.Tensor) bool { return t.Name == name })
 	if rows == 0 || i < 0 || !ranking.ByRow[i] {
 		return false
 	}
