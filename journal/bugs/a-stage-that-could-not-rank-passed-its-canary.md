@@ -10,5 +10,5 @@
 
 **Tests.** `TestScoresThatCannotRankAreTheModelsFailure` in `pipeline`, and the case "can't rank" in the controller's `canary_test.go`.
 
-A second tester found the same with a first stage that goes whole and gives one score too few. Its count was taken for the list's length, and the next stage called the query `invalid`. If no input has that many rows, it is now the first stage's failure: `TestAFirstStageThatLacksAScoreHasFailed`.
+A second tester found the same with a first stage that goes whole and gives one score too few. Its count was taken for the list's length, and the next stage called the query `invalid`. A first fix waited for the next stage to trip on it, and a third tester got wrong products from a pipeline of one stage. The count must now be that of an input which the stage was given: `TestAFirstStageThatLacksAScoreHasFailed`.
 So is a last stage's other output that lacks a row: `TestALastStageWhoseOtherOutputLacksARowHasFailed`.

@@ -11,3 +11,16 @@
 **What failed.** The first fix converted the whole request if any stage read by place. A second tester showed that one more input or output still sent that stage unconverted tensors. And giving one model the flag then broke the other, unseen by the canary. The form has to be chosen for each call.
 
 **Tests.** `TestACanaryThatTakesOtherInputsChangesHowNoRequestToItsPipelineIsRead` in `gateway`, and `TestAStageThatReadsByPlaceGetsNoRankingQueryUnconverted` in `pipeline`.
+
+## A third tester
+
+The conversion for each call was still too narrow in three ways, and too wide in one.
+
+| what went wrong | now |
+| --- | --- |
+| A stage with `--features-input x` got another stage's `features`, though the caller had sent `x`. That was new | A version that is sent an input of its own name gets its tensors as they were sent |
+| One more input ended the conversion for a stage that declares a shopper for each row, which then scored one product | Any version that doesn't take the tensors as sent gets the ranking query |
+| A `score_input` for the next version made every ranking query `invalid` for the serving one | It counts only for a version that declares it |
+| A canary with a second output made every query of the Go client `invalid` | That version is passed over |
+
+`TestAStageGetsItsRankingQueryWhateverIsSentOrNamedForOthers` shows the first three. The last has only the tester's script, on real processes.

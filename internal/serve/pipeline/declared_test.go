@@ -23,7 +23,7 @@ import (
 func startCluster(t *testing.T, p config.Pipeline, models ...*model) *tiny.Cluster {
 	c := tiny.Start(t, tiny.Options{RealModel: true, Features: 2, Deadline: longDeadline, Pipelines: []config.Pipeline{p}})
 	for _, m := range models {
-		c.AddServer(mockmodel.Serve(t, m).URL + "/v2/models/" + m.name + "?" + m.settings)
+		c.AddServerWith(mockmodel.Serve(t, m).URL+"/v2/models/"+m.name+"?"+m.settings, oipbackend.Names{Version: "1", Features: m.featuresInput})
 	}
 	return c
 }
@@ -161,6 +161,46 @@ func TestAStageThatReadsByPlaceGetsNoRankingQueryUnconverted(t *testing.T) {
 	}
 }
 
+// byShopper declares its inputs, and needs a shopper for each row.
+func byShopper(name string) *model {
+	return &model{
+		name: name, inputs: []tensor.Spec{spec("shopper", tensor.Int64, -1), spec("products", tensor.Int64, -1)}, outputs: []tensor.Spec{spec("scores", tensor.Float32, -1)},
+		infer: func(in []oip.Tensor) []oip.Tensor {
+			shoppers, products := values[int64](in, "shopper"), values[int64](in, "products")
+			return []oip.Tensor{rowsOf("scores", min(len(shoppers), len(products)), func(i int) float32 { return float32(shoppers[i] + products[i]) })}
+		},
+	}
+}
+
+func TestAStageGetsItsRankingQueryWhateverIsSentOrNamedForOthers(t *testing.T) {
+	l := list{cheap: []float32{0, 3, 6, 9}, dear: []float32{1, 9, 4, 1, 2, 9, 3, 2}}
+	named := byPlace("named", "")
+	named.featuresInput = "x"
+	x := client.NewTensor("x", []float32{9, 0, 1, 0, 8, 0, 2, 0}, 4, 2)
+	named.infer = func(in []oip.Tensor) []oip.Tensor {
+		x := values[float32](in, "x")
+		return []oip.Tensor{rowsOf("scores", len(x)/2, func(i int) float32 { return x[2*i] })}
+	}
+	for name, c := range map[string]struct {
+		first  *model
+		fed    string
+		inputs []oip.Tensor
+		want   []scored
+	}{
+		"an input that no stage declares":    {newModels()["small"], "", append(l.ranking(), l.own()[0]), []scored{{3, 10}, {1, 8}}},
+		"a score_input for the next version": {newModels()["small"], "prior", l.ranking(), []scored{{3, 10}, {1, 8}}},
+		"the first stage's own name":         {named, "", append(l.ranking(), x), []scored{{2, 9}, {0, 7}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withModelServers(t, func(t *testing.T) {
+				p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: c.first.name}, {Model: "last", Best: 2, ScoreInput: c.fed}}}
+				e := expected{oip.Request{Model: "p", Inputs: c.inputs}, "scores", c.first.name + "/1:4,last/1:2", c.want, false}
+				e.check(t, "REST", startOne(t, p, c.first, byShopper("last"))["REST"])
+			})
+		})
+	}
+}
+
 func TestALastStageWhoseOtherOutputLacksARowHasFailed(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
@@ -178,19 +218,25 @@ func TestALastStageWhoseOtherOutputLacksARowHasFailed(t *testing.T) {
 }
 
 func TestAFirstStageThatLacksAScoreHasFailed(t *testing.T) {
-	withModelServers(t, func(t *testing.T) {
-		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
-		m["light"].settings = ""
-		m["light"].infer = func([]oip.Tensor) []oip.Tensor {
-			return []oip.Tensor{client.NewTensor("logit", make([]float64, 29), 29, 1)}
-		}
-		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9}}, Fallback: "light"}
-		for by, call := range startOne(t, p, m["light"], m["listwise"]) {
-			if _, err := call(oip.Request{Model: "p", Inputs: l.own()[:2]}); !strings.Contains(fmt.Sprint(err), "model error") || !strings.Contains(err.Error(), "stage 1 (light): it gave 29 scores") {
-				t.Errorf("by %s: got %v", by, err)
-			}
-		}
-	})
+	for _, later := range [][]config.Stage{nil, {{Model: "listwise", Best: 9}}} {
+		t.Run(fmt.Sprint(len(later), " later stages"), func(t *testing.T) {
+			withModelServers(t, func(t *testing.T) {
+				m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
+				m["light"].settings = ""
+				m["light"].infer = func([]oip.Tensor) []oip.Tensor {
+					return []oip.Tensor{client.NewTensor("logit", make([]float64, 29), 29, 1)}
+				}
+				l.history = make([]int64, 29)
+				p := config.Pipeline{Name: "p", Stages: append([]config.Stage{{Model: "light"}}, later...), TopK: 5, Fallback: "light"}
+				for by, call := range startOne(t, p, m["light"], m["listwise"]) {
+					_, err := call(oip.Request{Model: "p", Inputs: l.own()})
+					if text := fmt.Sprint(err); !strings.Contains(text, "model error") || !strings.Contains(text, "stage 1 (light): it gave 29 scores") {
+						t.Errorf("by %s: got %v", by, err)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestAnOutputOfTheWholeQueryIsNotCutOnceItsVersionHasLeft(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/ranking"
 	"larkspur/internal/serve/route"
 )
 
@@ -16,30 +17,25 @@ import (
 func (q *run) pack() (route.Query, error) {
 	r := q.runner
 	choice := r.served.Choice(r.router, q.calledModel(), "")
-	q.goesWhole, q.servedThen = false, choice.Served
+	q.goesWhole, q.servedThen, q.lengths = false, choice.Served, nil
 	if q.asked.Rows.Format.IsColumnar() {
 		return q.packTensors(&choice)
 	}
 	if q.asked.Unpacked {
 		return route.Query{}, route.ErrNotServing
 	}
-	step, rows := q.step(), q.asked.Rows
+	rows := q.asked.Rows
 	for i := range choice.Served {
 		s := tensor.SignatureOf(&choice.Served[i])
-		if s == nil {
-			continue
-		}
-		if namesOthers(step, s) {
-			return route.Query{}, errors.New("it names tensors that a ranking query doesn't have; send the models' own tensors")
-		}
-		q.goesWhole = q.goesWhole || s.Ranking.Whole
+		q.goesWhole = q.goesWhole || (s != nil && s.Ranking.Whole)
 	}
 	if q.stage > 0 {
 		r.ids = tensor.TakeRows(r.ids[:0], rows.IDs, int(rows.Format.IDBytes), q.givenPositions())
 		r.features = tensor.TakeRows(r.features[:0], rows.Features, rows.Format.FeatureBytes(), q.givenPositions())
 		rows.Count, rows.IDs, rows.Features = q.given, r.ids, r.features
 	}
-	return route.Query{Rows: rows, ModelVersion: choice.RankingTarget(&rows)}, nil
+	target, err := q.rankingTarget(&choice, &rows)
+	return route.Query{Rows: rows, ModelVersion: target}, err
 }
 
 // givenPositions returns the places in the list of the open call's rows, or nil if it has the whole list.
@@ -74,10 +70,12 @@ func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
 		t := route.Tensors{Options: tensor.Options{Parameters: sent.Parameters}, Deadline: q.asked.Deadline, Buffer: q.asked.Rows.Buffer}
 		s := cmp.Or(tensor.SignatureOf(&served[0]), new(tensor.Signature))
 		chosen = served[0]
-		if readsByPlace(chosen) && hasRankingQuery(sent.Inputs) {
+		if q.converts(s, &sent) {
 			call, err = q.packRanking(s, &sent)
 			q.goesWhole = s.Ranking.Whole
-			return err
+			if err == nil || readsByPlace(chosen) { // any other may take values that no ranking query has
+				return err
+			}
 		}
 		t.Inputs, err = q.inputsFor(s, sent.Inputs)
 		if err == nil {
@@ -88,6 +86,7 @@ func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
 		}
 		if err == nil {
 			q.markLeftOut(&call.Rows, choice, t.Inputs, sent.Inputs)
+			q.lengths = lengthsOf(s, t.Inputs)
 			q.goesWhole, call.Rows.Shopper = !call.Rows.HasRowColumns(), q.asked.Rows.Shopper
 		}
 		return err
@@ -167,14 +166,18 @@ func hasRows(t *tensor.Tensor, products int) (bool, error) {
 	return t.Rows() == products, nil
 }
 
-// firstMiscounted reports whether the first stage has given a number of scores that no input has rows for. Its query goes whole, so only
-// the next stage's need of those rows shows that.
-func (q *run) firstMiscounted(packing error) bool {
-	if q.stage != 1 || q.isFallback || !errors.Is(packing, errOtherRows) {
-		return false
+// lengthsOf returns the rows of those inputs that may have one for each product. It is nil if they are all single, since the list may then
+// run along another dimension.
+func lengthsOf(s *tensor.Signature, inputs []tensor.Tensor) (lengths []int) {
+	for i := range inputs {
+		if t := &inputs[i]; t.Rows() > 0 && t.Name != ranking.Shopper && s.MayHaveRows(s.Inputs, t.Name) {
+			lengths = append(lengths, t.Rows())
+		}
 	}
-	sent, err := tensor.ReadPart(&q.asked.Rows)
-	return err == nil && !slices.ContainsFunc(sent.Inputs, func(t tensor.Tensor) bool { return t.Rows() == q.listed })
+	if len(lengths) == 0 || slices.Max(lengths) == 1 {
+		return nil
+	}
+	return lengths
 }
 
 // previousScores returns the previous stage's scores as an input. They take the precision and the rank of its spec, which may be nil.

@@ -28,6 +28,7 @@ type model struct {
 	name, settings  string
 	inputs, outputs []tensor.Spec
 	infer           func(inputs []oip.Tensor) []oip.Tensor
+	featuresInput   string      // as its worker is told
 	broken          atomic.Bool // it fails on every query that has a feature of brokenBy
 }
 

@@ -64,6 +64,8 @@ type progress struct {
 	others []string
 	// servedThen are the versions of its model as it was packed.
 	servedThen []wire.Model
+	// lengths are those of the inputs that may be its list, if it has the model's own tensors.
+	lengths []int
 
 	// first is the first stage's call, in this dispatcher's cell, until its reply has been taken.
 	first      ingress.ConnCall
@@ -213,9 +215,6 @@ func (q *run) call(now time.Duration, products int) {
 	switch {
 	case errors.Is(err, route.ErrNotServing):
 		q.recover(now, &wire.Reply{Outcome: wire.Overloaded, Body: causeNoMachine})
-	case q.firstMiscounted(err):
-		q.stage = 0
-		q.fail(now, q.runner.noteUnusable(q.ranked.Stages[0].Model, fmt.Errorf("it gave %d scores, and no input has as many rows", q.listed)))
 	case err != nil && q.isFallback: // nothing is wrong with a query that only the fallback can't take
 		q.fail(now, &wire.Reply{Outcome: q.outcome, Model: q.model, Body: []byte("it can't stand in for the stage: " + err.Error())})
 	case err != nil:

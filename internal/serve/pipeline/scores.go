@@ -38,6 +38,8 @@ func (q *run) readScores(reply *wire.Reply) (result, error) {
 	all, err := q.read(reply)
 	if want := reply.Rows(q.given); err == nil && q.stage > 0 && all.rows != want {
 		err = fmt.Errorf("it gave %d scores for %d products", all.rows, want)
+	} else if err == nil && q.stage == 0 && q.goesWhole && q.lengths != nil && !slices.Contains(q.lengths, all.rows) {
+		err = fmt.Errorf("it gave %d scores, and its inputs have %v rows", all.rows, q.lengths)
 	}
 	return all, err
 }
