@@ -14,13 +14,14 @@
 
 ## A third tester
 
-The conversion for each call was still too narrow in three ways, and too wide in one.
+The conversion for each call was still too narrow in several ways, and too wide in one.
 
 | what went wrong | now |
 | --- | --- |
 | A stage with `--features-input x` got another stage's `features`, though the caller had sent `x`. That was new | A version that is sent an input of its own name gets its tensors as they were sent |
-| One more input ended the conversion for a stage that declares a shopper for each row, which then scored one product | Any version that doesn't take the tensors as sent gets the ranking query |
+| One more input ended the conversion for a stage that declares a shopper for each row, which then scored one product | Any version that takes ranking queries gets that one, as it would without the other input |
 | A `score_input` for the next version made every ranking query `invalid` for the serving one | It counts only for a version that declares it |
 | A canary with a second output made every query of the Go client `invalid` | That version is passed over |
+| A canary that reads by place, and turned callers away, passed. Calls named their version, to keep it from standing in, and so weren't counted as diverted. That was new | They are marked as any call that lacks an input, and counted |
 
-`TestAStageGetsItsRankingQueryWhateverIsSentOrNamedForOthers` shows the first three. The last has only the tester's script, on real processes.
+`TestAStageGetsItsRankingQueryWhateverIsSentOrNamedForOthers` shows the first three. The others have only the tester's scripts, on real processes.

@@ -31,13 +31,8 @@ func (q *run) converts(s *tensor.Signature, sent *tensor.Part) bool {
 		isNamed := tensor.Lookup(s.Inputs, t.Name) != nil || slices.Contains(s.Ranking.Roles[:len(s.Ranking.Roles)-1], t.Name)
 		return isNamed && !slices.Contains(rankingInputs, t.Name)
 	}
-	if slices.ContainsFunc(sent.Inputs, isOwn) {
-		return false
-	} else if len(s.Inputs) == 0 {
-		return true
-	}
-	taken := slices.DeleteFunc(slices.Clone(sent.Inputs), func(t tensor.Tensor) bool { return !takes(s, t.Name) })
-	return !s.TakesAsSent(taken, nil) && !namesOthers(q.step(), s) && len(q.otherOutputs(sent)) == 0
+	needsOwn := len(s.Inputs) > 0 && (namesOthers(q.step(), s) || len(q.otherOutputs(sent)) > 0)
+	return !needsOwn && !slices.ContainsFunc(sent.Inputs, isOwn)
 }
 
 func readsByPlace(m wire.Model) bool {

@@ -65,15 +65,13 @@ func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
 	} else if choice.Listed == nil {
 		return call, route.ErrNotServing
 	}
-	var chosen wire.Model
 	target, err := choice.Prefer(q.asked.Rows.Shopper, func(served []wire.Model) (err error) {
 		t := route.Tensors{Options: tensor.Options{Parameters: sent.Parameters}, Deadline: q.asked.Deadline, Buffer: q.asked.Rows.Buffer}
 		s := cmp.Or(tensor.SignatureOf(&served[0]), new(tensor.Signature))
-		chosen = served[0]
 		if q.converts(s, &sent) {
 			call, err = q.packRanking(s, &sent)
 			q.goesWhole = s.Ranking.Whole
-			if err == nil || readsByPlace(chosen) { // any other may take values that no ranking query has
+			if err == nil || readsByPlace(served[0]) { // any other may take values that no ranking query has
 				return err
 			}
 		}
@@ -94,9 +92,6 @@ func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
 	if err != nil {
 		return route.Query{}, err
 	}
-	if call.Rows.Format.IsColumnar() && hasRankingQuery(sent.Inputs) && slices.ContainsFunc(choice.Served, readsByPlace) {
-		target = wire.Target(choice.Model, chosen.Version) // no version that reads by place may stand in
-	}
 	return route.Query{Rows: call.Rows, ModelVersion: target}, nil
 }
 
@@ -113,7 +108,8 @@ func (q *run) markLeftOut(rows *wire.Rows, choice *route.Choice, given, sent []t
 	hasOthers := len(choice.Listed.Versions) > 1 || slices.ContainsFunc(choice.Served, differs) // one that is listed may join at any moment
 	isLeftOut := func(t tensor.Tensor) bool { return tensor.Find(given, t.Name) == nil }
 	fed := tensor.Tensor{Name: q.step().ScoreInput}
-	if len(carried) > 0 || (hasOthers && (slices.ContainsFunc(sent, isLeftOut) || (fed.Name != "" && isLeftOut(fed)))) {
+	isConvertedForOthers := hasRankingQuery(sent) && slices.ContainsFunc(choice.Served, readsByPlace)
+	if len(carried) > 0 || isConvertedForOthers || (hasOthers && (slices.ContainsFunc(sent, isLeftOut) || (fed.Name != "" && isLeftOut(fed)))) {
 		tensor.MarkLeftOut(rows, carried)
 	}
 }
