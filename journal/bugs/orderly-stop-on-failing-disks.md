@@ -19,7 +19,13 @@ The same two causes made a registrar lose its identity in a restart on a full or
 A second tester found two more cases. On read-only disks the mark failed too, and the ID was answered twice. A registrar that knows that now grants no new ID to gateways and proxies
 (`TestRegistrarsThatCannotRecordALossGrantNothingNewToGateways`). And a mark caused waits at later restarts, though copies had long made up for it. It no longer does (`TestAFailureThatCopiesHaveMadeUpForCausesNoLaterWait`).
 
-**Cost.** With most disks read-only, stock callers' IDs are `unavailable`. Two small writes for each spell of slowness. A kill in such a spell counts as a loss of power does.
+That fix had a fault of its own, which a third tester found. Such a registrar still said that it was voting and ready, so an operator or a StatefulSet would restart another, and
+stock callers' IDs were `unavailable` for as long as that took. Only the vote had asked the disk. Now `Server.Voting` does too, so the registrar isn't ready, `status` shows it as `recovering`, and
+one that starts on such a disk prints `{"voting":true}` only once the disk is mended (`TestARegistrarThatCannotRecordALossHoldsUpARollingRestart`). Only its log names the disk.
+The same tester showed that copies make up only for a loss at the end of a folder. A gap in the middle still counts at each restart for 30 minutes, which errs on the safe side
+(`TestKnownIssueAGapThatCopiesHaveMadeUpForCausesNoLaterWait`).
+
+**Cost.** One read-only disk holds up a rolling restart. With most disks read-only, stock callers' IDs are `unavailable`. Two small writes for each spell of slowness. A kill in such a spell counts as a loss of power does.
 
 **Left.** A disk that completes no write at all can't take the mark either. A mapped page would need no call, but a goroutine that blocks in a page fault stops the whole process at the next collection.
 

@@ -16,7 +16,7 @@ import (
 // Server.Voting while a peer is down, and Reserver.Deep. See journal/keys-on-disk.md.
 
 // Disk keeps a registrar's keys, identity and keepsake, apart for each cluster. It may lose anything. No method waits for long.
-// One that can fail to record its failures also has the method that Server.losesUnseen asks.
+// One that can fail to record its failures is a FallibleDisk.
 type Disk interface {
 	// Use has what follows kept for that cluster. It returns the identity that was kept, and a function that lists the files of
 	// blocks, newest first. That function may be slow, and is called once, off the node's goroutine.

@@ -37,14 +37,19 @@ func (a *archive) isStillMarked() bool {
 	return a.isLate(failed) && !isPassedOn
 }
 
+// FallibleDisk is a Disk that can fail to record its failures.
+type FallibleDisk interface {
+	Disk
+	// LosesUnseen reports whether blocks are lost or overdue, and the disk has failed to record that.
+	LosesUnseen() bool
+}
+
+const isUnwritable = "disk takes no write at all. Until it does, it grants no new ID to a gateway or proxy"
+
 // losesUnseen reports whether the disk is losing blocks, and can't even record that. The next run would take it for whole.
-func (s *Server) losesUnseen(now time.Duration) bool {
-	disk, knows := s.opts.Disk.(interface{ LosesUnseen() bool })
-	if !knows || !disk.LosesUnseen() {
-		return false
-	}
-	s.warn(now, "this registrar's disk takes no write at all. Until it does, it grants no new ID to a gateway or proxy")
-	return true
+func (s *Server) losesUnseen() bool {
+	disk, knows := s.opts.Disk.(FallibleDisk)
+	return knows && disk.LosesUnseen()
 }
 
 // reviewTrust puts the disk's outlets in doubt once it is known to lack some grants. An old disk that has lost its identity needs no

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -346,5 +347,35 @@ func TestRegistrarsThatCannotRecordALossGrantNothingNewToGateways(t *testing.T) 
 	c.RunFor(2 * Window)
 	if !hold.Stands(c.nodes[0].Now()) {
 		t.Error("an open query has lost its ID")
+	}
+}
+
+func TestARegistrarThatCannotRecordALossHoldsUpARollingRestart(t *testing.T) {
+	c := newDiskCluster(t, 1, 3, 1)
+	expect := func(when string, want bool) {
+		t.Helper()
+		c.RunFor(2 * LookBack)
+		obstacle, reports := c.servers[0].Obstacle(), c.reservers[0].Reports()
+		if (obstacle == "") != want || strings.Contains(obstacle, "disk") == want || reports[0].Voting != want || !reports[1].Voting {
+			t.Errorf("%s, its obstacle is %q, and the reports are %+v", when, obstacle, reports)
+		}
+	}
+	expect("on a sound disk", true)
+	c.servers[0].opts.Disk = readOnlyDisk{c.disks[0]}
+	expect("on a read-only disk", false)
+	c.servers[0].opts.Disk = c.disks[0]
+	expect("once the disk is mended", true)
+
+	c.restart(0)
+	hasSaid := false
+	c.servers[0].opts.Disk, c.servers[0].opts.OnVoting = readOnlyDisk{c.disks[0]}, func() { hasSaid = true }
+	expect("after a start on a read-only disk", false)
+	if hasSaid {
+		t.Error("it has announced that it votes")
+	}
+	c.servers[0].opts.Disk = c.disks[0]
+	expect("once that is mended", true)
+	if !hasSaid {
+		t.Error("it never announces that it votes")
 	}
 }

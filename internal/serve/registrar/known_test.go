@@ -186,3 +186,38 @@ func TestKnownIssueARegistrarThatIsKilledOnASlowDiskServesWhileAnotherAndAGatewa
 	c.RunFor(time.Minute)
 	c.answer(0, 8)
 }
+
+func TestKnownIssueAGapThatCopiesHaveMadeUpForCausesNoLaterWait(t *testing.T) {
+	known.Issue(t, "a folder doesn't record that a copy has filled a gap in its blocks")
+	c := newDiskCluster(t, 1, 3, 2)
+	c.answer(1, 7)
+	c.disks[0].isFull = true
+	c.RunFor(3 * time.Second)
+	c.disks[0].isFull = false
+	c.RunFor(LookBack)
+	c.restart(0)
+	c.RunFor(3 * LookBack)
+	c.nodes[1].Kill()
+	c.registrars[2].Kill()
+	c.restart(0)
+	c.RunFor(2 * LookBack)
+	if v := c.stockVerdict(0, 8, 0); v != Won {
+		t.Errorf("a new key is %v", v)
+	}
+}
+
+func TestKnownIssueTimedIDsAreServedWhileMostDisksAreReadOnly(t *testing.T) {
+	known.Issue(t, "such a registrar refuses gateways every new ID, though a lost folder alone lets no timed one win again")
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(2 * LookBack)
+	for i := range 3 {
+		r := c.timed(uint64(10 + i))
+		r.Stock = true
+		a := c.request(0, r, 0, 100*ms)
+		c.RunFor(150 * ms)
+		if a.verdicts[0] != Won {
+			t.Errorf("with %d such disks, a gateway gets %v", i, a.verdicts[0])
+		}
+		c.servers[i].opts.Disk = readOnlyDisk{c.disks[i]}
+	}
+}

@@ -137,8 +137,9 @@ func New(env node.Env, o Options) (*Server, error) {
 func (s *Server) Addr() string { return s.addr }
 
 // Voting reports whether a rolling restart may go on: the registrar is briefed, is accepted, reaches the others, and has all that they can give it.
+// It is false while the disk keeps it from granting IDs to gateways.
 // It turns true a few heartbeats late: were the next registrar stopped before the reservers knew, they would see no majority.
-func (s *Server) Voting() bool { return s.voting && s.apartFor < apartAfter }
+func (s *Server) Voting() bool { return s.voting && s.apartFor < apartAfter && !s.losesUnseen() }
 
 // whyNoTenure is for a registrar that awaitsIdentity.
 const whyNoTenure = "may have replaced one that still runs. It waits for the other registrars to accept it, or for 'larkspur members forget'"
@@ -148,6 +149,8 @@ func (s *Server) Obstacle() string {
 	switch {
 	case s.Voting():
 		return ""
+	case s.losesUnseen():
+		return "its " + isUnwritable
 	case s.voting:
 		return "it " + isApart
 	case len(s.briefing.lineup.Awaited) > 0:
@@ -189,7 +192,9 @@ func (s *Server) review() {
 			s.votingAt = now
 		}
 	}
-	if !s.voting && !s.retired && now >= s.votingAt {
+	if s.losesUnseen() {
+		s.warn(now, "this registrar's "+isUnwritable)
+	} else if !s.voting && !s.retired && now >= s.votingAt {
 		s.voting = true
 		s.env.Log().Info("voting")
 		if s.opts.OnVoting != nil {

@@ -151,7 +151,7 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 	s.takeReport(n, r, now)
 	n.hearGateway(now-waited, now)
 	refusals, span := s.scratch[:0], spanReader{outlets: &s.outlets, spans: spans}
-	latest, losesUnseen := birthAt(s.env.WallClock()+maxLead), s.losesUnseen(now)
+	latest, losesUnseen := birthAt(s.env.WallClock()+maxLead), s.losesUnseen()
 	s.keys.each(reservations, reservationBytes, func(i int, key Key, rest []byte) {
 		span.advance()
 		v, rival, sender, h := passed, holder(0), le.Uint32(rest), holder(le.Uint32(rest[numberBytes:]))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/durable"
+	"larkspur/internal/serve/registrar"
 )
 
 // A registrar's votes don't wait for a disk that is full or slow. So a shelf has a mark, which tells the next run when the blocks last lacked
@@ -59,6 +60,8 @@ func (s *shelf) reviewMark() {
 	default:
 	}
 }
+
+var _ registrar.FallibleDisk = (*Folder)(nil)
 
 // LosesUnseen reports whether blocks are lost or overdue, and the mark has failed to say so.
 func (f *Folder) LosesUnseen() bool { return f.shelf != nil && f.shelf.mark.isUnwritten.Load() }
