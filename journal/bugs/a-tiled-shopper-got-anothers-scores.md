@@ -15,3 +15,4 @@
 The same tester found the opposite, which the rule for wildcards had brought in. One shopper's queries of one product each were merged with a single shopper beside several rows, and a model that takes one for each row gave 58 wrong answers of 300, or rejected the calls. Such a part now has a call to itself: `TestQueriesOfOneProductAreNotMergedUnderOneShopper` in `codec`. That alone cost such a model nearly all of its capacity, so the probe now asks it too whether it refuses a single shopper, as it does a ranker. Making the query whole failed, since the last row of a split query looks the same.
 
 A third tester found that a model which takes either form, as numpy does, now went whole, and refused 59% of a load that the last release held. The probe now also asks any model whether its scores follow later shoppers: `TestAModelWhoseRowsFollowTheirShoppersSharesCallsThoughItTakesASingleOne`.
+A model that only echoed the shoppers in a second output passed that probe, so every output must now follow them.

@@ -59,7 +59,9 @@ func TestAModelWhoseRowsFollowTheirShoppersSharesCallsThoughItTakesASingleOne(t 
 					}
 					y.Raw = wire.FP32.Append(y.Raw, 1+shoppers.Number(row))
 				}
-				return &oip.Response{Outputs: []oip.Tensor{y}}, nil
+				echo := *shoppers
+				echo.Name = "echo"
+				return &oip.Response{Outputs: []oip.Tensor{y, echo.Pad(r.Inputs[1].Rows())}}, nil
 			})
 		}
 		if err != nil || c.Whole() == follows {

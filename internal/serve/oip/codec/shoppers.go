@@ -62,7 +62,7 @@ func (c *Codec) needsShopperRows(largest int, infer Infer) bool {
 	return e.followsLaterShoppers(p, shopperName, largest)
 }
 
-// followsLaterShoppers reports whether the scores of a query change when every row is given the first one's shopper.
+// followsLaterShoppers reports whether the outputs of a query all change when every row is given the first one's shopper.
 func (e *experiment) followsLaterShoppers(ranking tensor.Part, name string, largest int) bool {
 	rows := min(probeRows, cmp.Or(e.fixed, min(largest, cmp.Or(e.options.MaxRows, largest)))) &^ 1
 	i := slices.IndexFunc(ranking.Inputs, func(t oip.Tensor) bool { return t.Name == name })
@@ -75,5 +75,10 @@ func (e *experiment) followsLaterShoppers(ranking tensor.Part, name string, larg
 	one.Inputs[i] = pick(&several.Inputs[i], make([]int, rows))
 	first, other, again := e.ask(several), e.ask(one), e.ask(several)
 	e.unsure = e.unsure || again == nil
-	return again != nil && alike(first, again) && !alike(first, other)
+	for i := 0; again != nil && i < len(first); i++ {
+		if i >= len(other) || alike(first[i:i+1], other[i:i+1]) { // one output alone may only echo the shoppers
+			return false
+		}
+	}
+	return len(again) > 0 && alike(first, again)
 }
