@@ -74,7 +74,8 @@ func divertedQueries(u *config.VersionUsage) (bad, of uint64) {
 }
 
 func unansweredQueries(u *config.VersionUsage) (bad, of uint64) {
-	return u.Queries + u.Diverted - u.InTime, u.Queries + u.Diverted
+	of = u.Queries + u.Diverted
+	return min(of, of-u.InTime+u.Unusable), of
 }
 
 // Hear adds one version's counts from a summary to those of the canary that is being judged.
