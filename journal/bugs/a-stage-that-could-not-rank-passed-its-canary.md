@@ -12,3 +12,7 @@
 
 A second tester found the same with a first stage that goes whole and gives one score too few. Its count was taken for the list's length, and the next stage called the query `invalid`. A first fix waited for the next stage to trip on it, and a third tester got wrong products from a pipeline of one stage. The count must now be that of an input which the stage was given: `TestAFirstStageThatLacksAScoreHasFailed`.
 So is a last stage's other output that lacks a row: `TestALastStageWhoseOtherOutputLacksARowHasFailed`.
+
+That check then failed sound stages whose list has a fixed length, runs along a later dimension or is flattened. It now takes any count that some input could be for. What that lets through is a known issue.
+
+On a crowded host such a canary still passed once. By reading, the count of unusable answers could roll it back, but didn't keep it from passing before there were 20. It now does: `TestAnswersThatCannotRankAreNoGoodNewsOfACanary` in `rollout`.

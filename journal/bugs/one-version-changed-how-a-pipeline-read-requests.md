@@ -25,3 +25,11 @@ The conversion for each call was still too narrow in several ways, and too wide 
 | A canary that reads by place, and turned callers away, passed. Calls named their version, to keep it from standing in, and so weren't counted as diverted. That was new | They are marked as any call that lacks an input, and counted |
 
 `TestAStageGetsItsRankingQueryWhateverIsSentOrNamedForOthers` shows the first three. The others have only the tester's scripts, on real processes.
+
+## A fourth tester
+
+Converting for every version that takes ranking queries was wrong. It repeated a shopper that a model sums, cut a `per_query` input, demanded features that no stage had declared, and dropped a shadow's new input. A version that takes the tensors as they were sent now gets just those: `TestAStageGetsTheTensorsThatItDeclaresAsTheyWereSent`.
+
+So the third tester's model, which takes a single shopper and pads its scores with zeros, again gets the single one when another input is sent. Its answer is the one that a direct call gives. A model that refuses a single shopper still gets the ranking query.
+
+A converted call could also go to a version that stood in, and that took `features` for its own `x`. Such a call now names its version. Only the tester's script shows that.

@@ -27,12 +27,21 @@ func (q *run) converts(s *tensor.Signature, sent *tensor.Part) bool {
 	if !s.Ranker || s.TakesAnyInputs() || !hasRankingQuery(sent.Inputs) {
 		return false
 	}
-	isOwn := func(t tensor.Tensor) bool {
+	if isSentItsOwn(s, sent.Inputs) {
+		return false
+	} else if len(s.Inputs) == 0 {
+		return true
+	}
+	taken, _ := s.Declared(sent.Inputs)
+	return !s.TakesAsSent(taken, nil) && !namesOthers(q.step(), s) && len(q.otherOutputs(sent)) == 0
+}
+
+// isSentItsOwn reports whether the caller has sent a version an input that no ranking query has. The signature may be nil.
+func isSentItsOwn(s *tensor.Signature, sent []tensor.Tensor) bool {
+	return s != nil && slices.ContainsFunc(sent, func(t tensor.Tensor) bool {
 		isNamed := tensor.Lookup(s.Inputs, t.Name) != nil || slices.Contains(s.Ranking.Roles[:len(s.Ranking.Roles)-1], t.Name)
 		return isNamed && !slices.Contains(rankingInputs, t.Name)
-	}
-	needsOwn := len(s.Inputs) > 0 && (namesOthers(q.step(), s) || len(q.otherOutputs(sent)) > 0)
-	return !needsOwn && !slices.ContainsFunc(sent.Inputs, isOwn)
+	})
 }
 
 func readsByPlace(m wire.Model) bool {

@@ -201,6 +201,51 @@ func TestAStageGetsItsRankingQueryWhateverIsSentOrNamedForOthers(t *testing.T) {
 	}
 }
 
+// summing scores each of its products by the sum of its other input.
+func summing(products tensor.Spec, other string) *model {
+	return &model{
+		name: "summing", inputs: []tensor.Spec{spec(other, tensor.Int64, -1), products}, outputs: []tensor.Spec{spec("scores", tensor.Float32, -1)},
+		infer: func(in []oip.Tensor) []oip.Tensor {
+			ids, sum := values[int64](in, "products"), int64(0)
+			for _, n := range values[int64](in, other) {
+				sum += n
+			}
+			return []oip.Tensor{rowsOf("scores", len(ids), func(i int) float32 { return float32(sum + ids[i]) })}
+		},
+	}
+}
+
+func TestAStageGetsTheTensorsThatItDeclaresAsTheyWereSent(t *testing.T) {
+	ids, history := []int64{1, 3, 2}, client.NewTensor("history", []int64{20, 30, 40, 10}, 4)
+	for name, c := range map[string]struct {
+		*model
+		inputs []oip.Tensor
+	}{
+		"a single shopper": {summing(spec("products", tensor.Int64, -1), "shopper"), []oip.Tensor{client.NewTensor("shopper", []int64{100}, 1), client.NewTensor("products", ids, 3), history}},
+		"a list across":    {summing(spec("products", tensor.Int64, 1, -1), "history"), []oip.Tensor{client.NewTensor("products", ids, 1, 3), history}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withModelServers(t, func(t *testing.T) {
+				e := expected{oip.Request{Model: "p", Inputs: c.inputs}, "scores", "summing/1:3", []scored{{1, 103}, {2, 102}}, false}
+				e.check(t, "REST", startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "summing"}}, TopK: 2}, c.model)["REST"])
+			})
+		})
+	}
+}
+
+func TestKnownIssueAFirstStageThatGivesOneScoreForTheListHasFailed(t *testing.T) {
+	known.Issue(t, "an input with a single row may be a list of one product, so the count passes")
+	withModelServers(t, func(t *testing.T) {
+		m := summing(spec("products", tensor.Int64, -1), "device")
+		m.infer = func([]oip.Tensor) []oip.Tensor { return []oip.Tensor{client.NewTensor("scores", []float32{1}, 1)} }
+		inputs := []oip.Tensor{client.NewTensor("device", []int64{2}, 1), client.NewTensor("products", []int64{1, 3, 2}, 3)}
+		callers := startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "summing"}}, TopK: 2}, m)
+		if r, err := callers["REST"](oip.Request{Model: "p", Inputs: inputs}); err == nil {
+			t.Errorf("the best products are %v", read(r, "scores"))
+		}
+	})
+}
+
 func TestALastStageWhoseOtherOutputLacksARowHasFailed(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)

@@ -17,7 +17,7 @@ import (
 func (q *run) pack() (route.Query, error) {
 	r := q.runner
 	choice := r.served.Choice(r.router, q.calledModel(), "")
-	q.goesWhole, q.servedThen, q.lengths = false, choice.Served, nil
+	q.goesWhole, q.servedThen, q.shapes = false, choice.Served, nil
 	if q.asked.Rows.Format.IsColumnar() {
 		return q.packTensors(&choice)
 	}
@@ -65,7 +65,9 @@ func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
 	} else if choice.Listed == nil {
 		return call, route.ErrNotServing
 	}
+	var version string
 	target, err := choice.Prefer(q.asked.Rows.Shopper, func(served []wire.Model) (err error) {
+		version = served[0].Version
 		t := route.Tensors{Options: tensor.Options{Parameters: sent.Parameters}, Deadline: q.asked.Deadline, Buffer: q.asked.Rows.Buffer}
 		s := cmp.Or(tensor.SignatureOf(&served[0]), new(tensor.Signature))
 		if q.converts(s, &sent) {
@@ -84,13 +86,18 @@ func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
 		}
 		if err == nil {
 			q.markLeftOut(&call.Rows, choice, t.Inputs, sent.Inputs)
-			q.lengths = lengthsOf(s, t.Inputs)
+			q.shapes = shapesOf(s, t.Inputs)
 			q.goesWhole, call.Rows.Shopper = !call.Rows.HasRowColumns(), q.asked.Rows.Shopper
 		}
 		return err
 	})
 	if err != nil {
 		return route.Query{}, err
+	}
+	needsOwn := func(m wire.Model) bool { return isSentItsOwn(tensor.SignatureOf(&m), sent.Inputs) }
+	if !call.Rows.Format.IsColumnar() && slices.ContainsFunc(choice.Served, needsOwn) {
+		// a version that stood in would lack its input, and might take another for it
+		target = wire.Target(choice.Model, version)
 	}
 	return route.Query{Rows: call.Rows, ModelVersion: target}, nil
 }
@@ -162,18 +169,24 @@ func hasRows(t *tensor.Tensor, products int) (bool, error) {
 	return t.Rows() == products, nil
 }
 
-// lengthsOf returns the rows of those inputs that may have one for each product. It is nil if they are all single, since the list may then
-// run along another dimension.
-func lengthsOf(s *tensor.Signature, inputs []tensor.Tensor) (lengths []int) {
+// shapesOf returns those of the inputs that may hold the list.
+func shapesOf(s *tensor.Signature, inputs []tensor.Tensor) (shapes [][]int64) {
 	for i := range inputs {
-		if t := &inputs[i]; t.Rows() > 0 && t.Name != ranking.Shopper && s.MayHaveRows(s.Inputs, t.Name) {
-			lengths = append(lengths, t.Rows())
+		t := &inputs[i]
+		isSingle := t.Name == ranking.Shopper || (t.Len() == 1 && !s.MayHaveRows(s.Inputs, t.Name))
+		if t.Rows() > 0 && !isSingle {
+			shapes = append(shapes, slices.Clone(t.Shape))
 		}
 	}
-	if len(lengths) == 0 || slices.Max(lengths) == 1 {
-		return nil
+	return shapes
+}
+
+// mayHoldList reports whether an input of that shape may be for so many products: in its rows, along another dimension, or flattened.
+func mayHoldList(shape []int64, products int64) bool {
+	if products == 1 {
+		return shape[0] == 1
 	}
-	return lengths
+	return slices.Contains(shape, products) || (len(shape) == 1 && shape[0]%products == 0)
 }
 
 // previousScores returns the previous stage's scores as an input. They take the precision and the rank of its spec, which may be nil.

@@ -64,8 +64,8 @@ type progress struct {
 	others []string
 	// servedThen are the versions of its model as it was packed.
 	servedThen []wire.Model
-	// lengths are those of the inputs that may be its list, if it has the model's own tensors.
-	lengths []int
+	// shapes are those of the inputs that may hold its list, if it has the model's own tensors.
+	shapes [][]int64
 
 	// first is the first stage's call, in this dispatcher's cell, until its reply has been taken.
 	first      ingress.ConnCall

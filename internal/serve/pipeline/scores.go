@@ -36,10 +36,11 @@ func scoreOutput(outputs []string) (string, error) {
 // readScores returns the open call's prediction, or why the products can't be ranked by it.
 func (q *run) readScores(reply *wire.Reply) (result, error) {
 	all, err := q.read(reply)
+	fits := func(shape []int64) bool { return mayHoldList(shape, int64(all.rows)) }
 	if want := reply.Rows(q.given); err == nil && q.stage > 0 && all.rows != want {
 		err = fmt.Errorf("it gave %d scores for %d products", all.rows, want)
-	} else if err == nil && q.stage == 0 && q.goesWhole && q.lengths != nil && !slices.Contains(q.lengths, all.rows) {
-		err = fmt.Errorf("it gave %d scores, and its inputs have %v rows", all.rows, q.lengths)
+	} else if err == nil && q.stage == 0 && q.goesWhole && q.shapes != nil && !slices.ContainsFunc(q.shapes, fits) {
+		err = fmt.Errorf("it gave %d scores, and its inputs have the shapes %v", all.rows, q.shapes)
 	}
 	return all, err
 }
