@@ -9,3 +9,7 @@
 | A rollback during the wait turned off the later version that had all the machines | Any command since the restore overruled all that informants said of that model | A rollback overrules only weights that would bring its version back | `TestARollbackDuringTheWaitStillHearsWhichVersionServes` |
 
 **Cost.** After a restore that the operator confirms, the backup's earlier version stands in for no other until it has had shoppers again.
+
+**A later rollback erased a rollout's standing.** A second tester rolled a version out after a restore, and then rolled another one back. A late registrar then undid the first rollout, because only the model's present phase was asked whether a command overrules informants. Each command that is no rollback is now recorded, and overrules them for good. The cost is that a late informant's rollback isn't repeated after such a command, even if that command was rolled back itself. The test is `TestALateRegistrarUndoesNoRolloutThoughALaterOneWasRolledBack`.
+
+**A second restore forgot the proven versions.** The same tester restored again during the wait, and the proven version never stood in. The first restore had put it apart already, so the second one listed nothing as doubted. A restore of an unconfirmed state now keeps the earlier list. The test is `TestAProvenVersionStandsInAgainAfterASecondRestoreDuringTheWait`.

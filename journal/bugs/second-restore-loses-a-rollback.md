@@ -12,3 +12,5 @@ An arm that was ended after the backup also returned, if the backup had a rollba
 **Cost.** None.
 
 **Tests.** `TestASecondRestoreRepeatsARollbackUnlessACommandHasComeSince`, `TestAnEndedArmStaysEndedThoughTheBackupHasARollbackOfIt`.
+
+**The fix went too far.** A second tester rolled back a step of an arm before the backup, and rolled a new version out after it. The restore took the arm's loss of shoppers for a rollback, and kept the new version for good. Nothing dates a rollback, so a version that the backup has as taken back now counts only if it has lost all its shoppers and an earlier version has gained. The test is `TestARestoreTakesNoLaterRolloutForARollbackThatItsBackupHas`. Such an arm still returns if it was ended and a later version has then taken its shoppers: `TestKnownIssueAnArmThatWasTakenBackTwiceStaysEndedAfterALaterRollout`.

@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/edits"
 	"larkspur/lab/cloud"
+	"larkspur/lab/known"
 )
 
 // takenBackSinceBackup returns a cluster that has gone from v2 to an earlier version, and a backup from while v2 had every shopper.
@@ -120,19 +121,9 @@ func TestASecondRestoreRepeatsARollbackUnlessACommandHasComeSince(t *testing.T) 
 
 func TestAnEndedArmStaysEndedThoughTheBackupHasARollbackOfIt(t *testing.T) {
 	t.Parallel()
-	r := foundedFrom(t, modelsFile)
-	step := func(weight int) {
-		arm := canaryOf("search/v2", 0, 0)
-		arm.Rollout.Weight = weight
-		r.change(arm)
-		r.RunFor(20 * time.Second)
-	}
-	step(20)
-	step(100)
-	rollBack(r)
-	r.RunFor(20 * time.Second)
+	r := armWithStepRolledBack(t)
 	backup := r.leader().Snapshot()
-	step(0)
+	r.stepArm(0)
 	aims := r.restoredState(backup, nil, r.knowledge().dispatcher).Settings.Model("search").Aims()
 	r.expect(aims["v2"] == 0, "it aims for %v", aims)
 }
@@ -160,4 +151,59 @@ func TestARollbackDuringTheWaitStillHearsWhichVersionServes(t *testing.T) {
 		r.expect(m.Aims()["v2"] == 0 && (m.Version(want).Weight == config.WholeWeight || m.Aims()[want] == config.WholeWeight), "the model is %+v", m)
 		r.expect(later == "" || r.leader().Config().ModelRating(m) > 0, "it isn't rated")
 	}
+}
+
+func TestALateRegistrarUndoesNoRolloutThoughALaterOneWasRolledBack(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, modelsFile)
+	backup := r.leader().Snapshot()
+	r.rollOut("search/v2")
+	rollBack(r)
+	r.RunFor(30 * time.Second)
+	keepsake := r.leader().state.Keepsake()
+	r.restoreWith(noInformant, backup)
+	r.RunFor(time.Minute)
+	r.rollOut("search/v2", "search/v3")
+	rollBack(r)
+	r.RunFor(30 * time.Second)
+	r.leader().leader.vetKeepsake("r0", keepsake)
+	r.RunFor(time.Minute)
+	r.expectOnly("v2")
+}
+
+// armWithStepRolledBack returns a cluster in which v2 has a weight of 20, after a step to more was rolled back.
+func armWithStepRolledBack(t *testing.T) *rig {
+	r := foundedFrom(t, modelsFile)
+	r.stepArm(20)
+	r.stepArm(100)
+	rollBack(r)
+	r.RunFor(20 * time.Second)
+	return r
+}
+
+func (r *rig) stepArm(weight int) {
+	arm := canaryOf("search/v2", 0, 0)
+	arm.Rollout.Weight = weight
+	r.change(arm)
+	r.RunFor(20 * time.Second)
+}
+
+func TestARestoreTakesNoLaterRolloutForARollbackThatItsBackupHas(t *testing.T) {
+	t.Parallel()
+	r := armWithStepRolledBack(t)
+	backup := r.leader().Snapshot()
+	r.rollOut("search/v3")
+	aims := r.restoredState(backup, nil, r.knowledge().dispatcher).Settings.Model("search").Aims()
+	r.expect(aims["v2"] == 20 && aims["v3"] == 0, "it aims for %v", aims)
+}
+
+func TestKnownIssueAnArmThatWasTakenBackTwiceStaysEndedAfterALaterRollout(t *testing.T) {
+	known.Issue(t, "nothing dates a rollback, so the arm's end looks like the rollback that the backup has")
+	t.Parallel()
+	r := armWithStepRolledBack(t)
+	backup := r.leader().Snapshot()
+	r.stepArm(0)
+	r.rollOut("search/v3")
+	aims := r.restoredState(backup, nil, r.knowledge().dispatcher).Settings.Model("search").Aims()
+	r.expect(aims["v2"] == 0, "it aims for %v", aims)
 }

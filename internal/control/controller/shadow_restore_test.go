@@ -203,3 +203,16 @@ func TestAProvenVersionStandsInAgainOnceTheRegistrarsKnowItIsNoShadow(t *testing
 		r.expect(slices.Contains(mayAnswer(s), "v1") == answers, "%v may answer", mayAnswer(s))
 	}
 }
+
+func TestAProvenVersionStandsInAgainAfterASecondRestoreDuringTheWait(t *testing.T) {
+	t.Parallel()
+	r := foundedFrom(t, modelsFile)
+	r.apply(modelsFile.with("v1", "v2"))
+	r.RunFor(30 * time.Second)
+	s := r.restoredState(r.restoredState(r.leader().Snapshot(), nil).Snapshot(), nil, r.knowledge().registrar)
+	s.Restoration.Voters, s.Restoration.Unconfirmed.Witnesses = []string{"r0"}, []string{"r0"}
+	d := store.NewDraft(&s.Config)
+	s.HearWitnesses(d, nil)
+	r.must(s.SaveDraft(d))
+	r.expect(slices.Contains(mayAnswer(s), "v1"), "%v may answer", mayAnswer(s))
+}

@@ -136,6 +136,9 @@ func (ed Editor) Write(d *store.Draft, e Edit) error {
 			ed.saved.NoteRepriced(d, t)
 		}
 	}
+	if e.Rollback == nil {
+		ed.saved.NoteChosen(d)
+	}
 	return nil
 }
 

@@ -21,11 +21,23 @@ func (m *merger) mergeOffer(path []string, last, live, file Fields) *selection {
 	if equal(live[key], file[key]) {
 		return nil
 	}
+	if raisesOnly(last, live, file) && !m.overwritesOffer(typePath) {
+		return m.record(judge(last[key], live[key], file[key], false), differenceAt(path, last[key], live[key], file[key]))
+	}
 	v, d := judge(offerOf(last), offerOf(live), offerOf(file), m.overwritesOffer(typePath)), differenceAt(path, last[key], live[key], file[key])
 	if v == refuse && judge(last[key], live[key], file[key], false) != refuse {
 		d.Why = offerChangedSince
 	}
 	return m.record(v, d)
+}
+
+// raisesOnly reports whether a file leaves a type's instance types to the cluster, as the last one did, and raises a price that nobody
+// has changed. The cluster fills those in by itself, and a higher price keeps the budget whichever they are.
+func raisesOnly(last, live, file Fields) bool {
+	was, _ := last[priceKey].(float64)
+	is, _ := file[priceKey].(float64)
+	namesNone := last["instance_types"] == nil && file["instance_types"] == nil
+	return namesNone && equal(last["preemptible"], file["preemptible"]) && equal(last[priceKey], live[priceKey]) && is > was
 }
 
 func (m *merger) overwritesOffer(typePath []string) bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/lab/known"
 )
 
 // Every offer of the last file, the cluster and the new file, in the cluster's catalog and in a model's.
@@ -39,5 +40,30 @@ func TestAMergeNeverGivesAPriceToAnotherOffer(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The cluster fills in the instance types of a catalog that names none.
+func TestAFileRaisesThePriceOfATypeWhoseInstanceTypesItLeavesOut(t *testing.T) {
+	with := func(price catalog.Money, instanceTypes ...string) *Cluster {
+		own := catalog.Catalog{Types: []catalog.Type{{Name: "box", InstanceTypes: instanceTypes, Price: price}}}
+		return &Cluster{Models: []Model{{Name: "m", Weights: Weights{"1": 1}, Catalog: &own}}}
+	}
+	target, report := Merge(with(2).Fields(), with(2, "a"), with(4), nil)
+	if len(report.Refused) > 0 || !reflect.DeepEqual(target.Fields(), with(4, "a").Fields()) {
+		t.Errorf("it gave %s, with %+v", show(target.Fields()), report)
+	}
+	if _, report = Merge(with(2).Fields(), with(3, "a"), with(4), nil); len(report.Refused) == 0 {
+		t.Errorf("it overwrites a command's price: %+v", report)
+	}
+}
+
+func TestKnownIssueAFileLowersThePriceOfATypeWhoseInstanceTypesItLeavesOut(t *testing.T) {
+	known.Issue(t, "the instance types that the cluster filled in look like a command's")
+	with := func(price catalog.Money, instanceTypes ...string) *Cluster {
+		return &Cluster{Catalog: catalog.Catalog{Types: []catalog.Type{{Name: "box", InstanceTypes: instanceTypes, Price: price}}}}
+	}
+	if _, report := Merge(with(2).Fields(), with(2, "a"), with(1), nil); len(report.Refused) > 0 {
+		t.Errorf("it is refused: %+v", report)
 	}
 }

@@ -57,6 +57,14 @@ func (m *Model) Revives(weights map[string]int) bool {
 	return maps.Equal(weights, m.Abandoned()) || slices.ContainsFunc(m.AllTakenBack(), func(v string) bool { return weights[v] > aims[v] })
 }
 
+// GoesBackFrom reports whether some weights leave a version no shoppers, and give an earlier one more than it aims for.
+func (m *Model) GoesBackFrom(version string, weights map[string]int) bool {
+	aims := m.Aims()
+	return weights[version] == 0 && slices.ContainsFunc(m.Versions, func(v Version) bool {
+		return weights[v.Version] > aims[v.Version] && m.isEarlier(v.Version, version)
+	})
+}
+
 // isEarlier reports whether moving weight from version b to version a is going back. Proven gives the order where it has a.
 // The list of versions doesn't, since one that returns is listed last. One that was taken back, and has no shoppers, starts anew.
 func (m *Model) isEarlier(a, b string) bool {

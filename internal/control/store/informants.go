@@ -229,8 +229,9 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 	}
 	if isNews {
 		s.keepServed(d, used.Limits.Running, left)
+		rolledBack := d.Settings().laterRollbacks(left)
 		d.keepTakenBack(left.TakenBack)
-		s.repeatRollbacks(d, used.Version, left, seen)
+		s.repeatRollbacks(d, used.Version, rolledBack, left.Aims, seen)
 	}
 	if isKeepsake { // which has no types, so another informant may yet tell more of this version
 		if isNews && isFinding && !left.Uninformed && !billed.passes(used.Epoch) {

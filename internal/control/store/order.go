@@ -22,6 +22,7 @@ const (
 	FloorSetting      = "floor "
 	PriceSetting      = "price of "
 	repricedSetting   = "stated price of "
+	chosenSetting     = "choice of versions of "
 	WorkerSetting     = "state of worker "
 	DispatcherSetting = "membership of dispatcher "
 	// ForModel and a model's or a version's name follow the name of a setting that is not the default model's.

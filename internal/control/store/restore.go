@@ -112,6 +112,9 @@ func (s *State) Renumber(version, id uint64) error {
 	mended := NewDraft(&s.Config)
 	s.DoubtFirstVersion(mended)
 	doubted := mended.doubtUnweighted()
+	if s.Unconfirmed() { // the earlier restore's are apart already, and no command has made a shadow since
+		doubted = append(doubted, s.Restoration.Doubted...)
+	}
 	s.Settings, s.Membership = *mended.Settings(), *mended.Membership()
 	version = max(version, s.Version.Number+1)
 	ch := Change{

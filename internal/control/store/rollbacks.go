@@ -55,11 +55,20 @@ func (s *State) commanded() map[string]uint64 {
 	return in
 }
 
+// laterRollbacks returns the versions that an informant has taken back since the backup. Nothing dates a rollback, and an arm keeps its
+// shoppers if only one of its steps is rolled back. So one that is taken back already counts only if it has given way to an earlier version.
+func (s *Settings) laterRollbacks(left *legacy) []catalog.ModelID {
+	return slices.DeleteFunc(slices.Clone(left.TakenBack), func(id catalog.ModelID) bool {
+		m := s.Keeps(id.Model)
+		return m != nil && slices.Contains(m.AllTakenBack(), id.Version) && !m.GoesBackFrom(id.Version, left.Aims[id.Model])
+	})
+}
+
 // repeatRollbacks has a restore aim for an informant's weights, in each model whose backup wants a version that was rolled back since.
 // A command that was given after the informant's version, told, is the later word. seen has what the informant knows of its versions' machines.
-func (s *State) repeatRollbacks(d *Draft, told uint64, left *legacy, seen []Sighting) {
-	for _, id := range left.TakenBack {
-		m, to := d.Settings().Keeps(id.Model), left.Aims[id.Model]
+func (s *State) repeatRollbacks(d *Draft, told uint64, ids []catalog.ModelID, aims map[string]map[string]int, seen []Sighting) {
+	for _, id := range ids {
+		m, to := d.Settings().Keeps(id.Model), aims[id.Model]
 		if m == nil || m.Aims()[id.Version] <= to[id.Version] || !s.mayTake(m, to) || s.Restoration.Commanded[m.Name] > told {
 			continue
 		}

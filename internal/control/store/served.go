@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/configs"
@@ -177,9 +178,20 @@ func (s *State) setServed(d *Draft, m *Model, version string, may bool) {
 // changedSinceRestore reports whether a command has changed a model's versions since the restore.
 func (s *State) changedSinceRestore(m *Model) bool { return s.SetIn[ModelSetting+m.Name] > s.Restored }
 
-// OverrulesInformants reports whether such a command has said which versions are to serve. A rollback says only which one is not to.
+// NoteChosen records that a command since a restore has said which versions are to serve, in each model whose versions a draft sets.
+// A later rollback then doesn't erase that word.
+func (s *State) NoteChosen(d *Draft) {
+	for _, setting := range d.Change.Set {
+		if model, isModel := strings.CutPrefix(setting, ModelSetting); isModel && s.Restored > 0 {
+			d.Change.Set = append(d.Change.Set, chosenSetting+model)
+		}
+	}
+}
+
+// OverrulesInformants reports whether a command since the restore has said which versions are to serve. A rollback says only which one is not to.
 func (s *State) OverrulesInformants(m *Model) bool {
-	return s.changedSinceRestore(m) && m.Rollout.Phase != rollout.RollingBack && m.Rollout.Phase != rollout.RolledBack
+	isRolledBack := m.Rollout.Phase == rollout.RollingBack || m.Rollout.Phase == rollout.RolledBack
+	return s.changedSinceRestore(m) && (!isRolledBack || s.SetIn[chosenSetting+m.Name] > s.Restored)
 }
 
 // mayTake reports whether a model may take an informant's weights, and undo no command that was given since the restore.
