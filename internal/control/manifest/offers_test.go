@@ -53,7 +53,8 @@ func TestAFileRaisesThePriceOfATypeWhoseInstanceTypesItLeavesOut(t *testing.T) {
 	if len(report.Refused) > 0 || !reflect.DeepEqual(target.Fields(), with(4, "a").Fields()) {
 		t.Errorf("it gave %s, with %+v", show(target.Fields()), report)
 	}
-	if _, report = Merge(with(2).Fields(), with(3, "a"), with(4), nil); len(report.Refused) == 0 {
+	_, report = Merge(with(2).Fields(), with(3, "a"), with(4), nil)
+	if len(report.Refused) == 0 {
 		t.Errorf("it overwrites a command's price: %+v", report)
 	}
 }
