@@ -270,6 +270,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [record-check-of-pipelines](record-check-of-pipelines.md) | An independent record of pipelines, top K and rations under faults | history |
 | [record-check-of-the-registrars](record-check-of-the-registrars.md) | An independent record of plain and timed IDs, which found two bugs from one wrong clock | history |
 | [record-check-of-shadows-and-the-log](record-check-of-shadows-and-the-log.md) | An independent record of shadows, new inputs and the prediction log, which found a panic and shadows that answered callers | history |
+| [record-checks-since-21d73ed4](record-checks-since-21d73ed4.md) | Independent records and reads of the code since then, and why pipelines haven't settled | history |
 | [tests-on-a-starved-host](tests-on-a-starved-host.md) | Tests with model servers run in virtual time | stands |
 | [process-tests-on-a-starved-host](process-tests-on-a-starved-host.md) | Real processes are judged by order and counts, and their twins by time | replaced by stall-witness |
 | [stall-witness](stall-witness.md) | A check of time keeps its limit, and is set aside only if a witness saw the host stall | stands |
