@@ -109,3 +109,18 @@ These are single runs at `1305b818`. The first three are `sim peak --scale 0.1 -
 At a million a second the three registrars' cores are full, and nearly every miss of the Go client's is for its ID. No fix was tried.
 
 Four runs were stopped after 9 minutes, side by side on the 32 cores, and gave no result. `sim market --duration 120s` had played 74 s. `sim market --scale 0.1` had played 165 to 167 s with each of seeds 701 to 703.
+
+## After the fixes
+
+`bench peak --duration 20s` on a 32-core virtual machine, three runs in turn with `21d73ed4`. The last column is how long its cores waited for the hypervisor's, in each run of 33 s or more.
+
+| build | kept every promise | in time, % | $ a billion | waited, core-seconds |
+| --- | --- | --- | --- | --- |
+| `9098d4f6` | 3 | 99.985, 99.980, 99.999 | 500.5, 499.7, 499.6 | under 1 |
+| `21d73ed4` beside it | 3 | 99.897, 99.990, 99.931 | 501.2, 499.7, 500.0 | 0.5 to 3 |
+| `422d91f7` | 0 | about 28, 33, 48 | not read | 306 to 457 |
+| `21d73ed4` beside it | 0 | about 4, 28, 50 | not read | 338 to 929 |
+| `422d91f7`, on another machine | 0 | 71.7, 75.6, 78.9 | 795, 749, 719 | 48 to 114 |
+| `21d73ed4` beside it | 0 | 58.2, 71.3, 69.0 | 972, 740, 821 | 67 to 118 |
+
+Only the first machine was quiet. The host's CPU for a run was the same for both builds there, at about 570 s. The later commit adds fixes to the registrars' handling of renewals and failing disks, to restores, and to pipelines.
