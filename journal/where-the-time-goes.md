@@ -124,3 +124,37 @@ The method is that of the first table, on another host of that kind. So small di
 | **why queries were missed** | 3,281 were refused for a backlog, and about 550 ended late |
 
 **What stands in the way** is the host: half of the load takes 18 of its 32 cores. The dispatchers have 56% of that, and nothing in their profile is over a fifth.
+
+## The peak and the flood on one host, at `ce96a12a`
+
+The host is an AMD EPYC virtual machine with 32 cores and no other work. The flood is `overload`'s three times the rating, played by itself:
+
+    larkspur bench overload --rated 3 --duration 10s
+
+Each ran three times. The flood's column has the second run, and the first and third in brackets. For `peak` the hypervisor withheld 0.94 cores in the first run, and 0.01 in the others. Only that first run's hops were kept, so the quiet ones are still those of `e1a26b6e`, whose latency and CPU they match.
+
+| | `peak`, quiet | `peak`, with 0.94 cores withheld | the flood |
+| --- | --- | --- | --- |
+| offered a second | 300,000 | 300,000 | 900,000 |
+| in time | 99.998%, 99.999% | 96.3% | **78% of the rating** (77, 97) |
+| $ a billion, all-in; its limit | 500.2; 469 | 527.1; 469 | 640.6 (650.1, 515.8); 469 |
+| latency in ms: median, p99, last | 50.3, 54.5, 66 | 50.2, 63.6, 107 | 50.5, 76.2, 116 |
+| **each hop in ms: median, p90, p99, last** | | | |
+| to the dispatcher | | 2.6, 3.9, 13, 52 | 3, 9, 23, 68 |
+| queue | | 0.5, 1.4, 7.5, 80 | 2.9, 9.5, 22, 88 |
+| ID | | 0, 0, 2.8, 58 | 3.4, 17, 58, 88 |
+| trip to the machine and back | | 2, 3, 20, 168 | 3.2, 13, 31, 84 |
+| model | | 44, 46, 48, 76 | 38, 44, 46, 58 |
+| way back | | 3, 4.5, 8, 38 | 2.9, 5.8, 11.5, 42 |
+| machines computing: steady; burstable | | 97%; 73% | 94%; 67% |
+| **cores: computing; in the kernel; awaiting a core** | | | |
+| nine dispatchers | 3.9 to 4.1 in all | 2.7; 2.3; 0.6 | 5.3; 3.5; **4.6** |
+| three registrars | 0.8 in all | 0.6; 0.4; 0.3 | 1.3; 0.5; **1.6** |
+| the bench's generators | 2.3 in all | 1.9; 0.8; 0.1 | 4.3; 1.8; **3.2** |
+| the bench's workers | 7.5 to 7.8 in all | 4.3; 4.4; not read | 3.5; 3.9; not read |
+| the host's busy cores | 14.5 | 16.8 | 23.8 |
+| loops at work: dispatchers'; registrars' | | 50%; 20% | 78%; 57% |
+| the registrars' disk, which no query waits for | | 16 MB/s | 51 MB/s |
+| **why the slowest were slowest** | | 13 ms more on the trip than the mean, and 8 more on the way back | 21 ms more on the trip. Beside 5.7 million refusals, 298,000 missed on the trip, 278,000 for their ID, and 274,000 were ended by their clients |
+
+The flood's limit is the rating, since the machines are the same. **No role is full on average, and yet all three wait for cores,** 9.4 between them, while 8 are idle. So the work comes in bursts, which a host that is three quarters full can't absorb. The flood adds 4.7 cores to the dispatchers, 3.8 to the generators and 1 to the registrars, for 600,000 refusals a second: 16 µs each, where an answer takes 48.
