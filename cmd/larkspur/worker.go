@@ -157,7 +157,13 @@ func (c *workerCmd) startPack(_ context.Context, loop *netloop.Loop) (running, e
 	// Machines with features take their first batches at once, and on one thread each would wait for the others' new pages.
 	const warmBytes = 64 << 20
 	warm := sync.OnceFunc(func() { warmHeap(warmBytes, warmBytes) })
-	p := machine.NewPack(netloop.Options{Credentials: loop.Credentials(), AlwaysTLS: c.AlwaysTLS, Log: loop.Log(), NewMeter: c.counters.Meters(node.Worker)})
+	runtime.GOMAXPROCS(2) // a loop that has the only one pays several system calls for each rest
+	p, err := machine.NewPack(netloop.Options{
+		Self: loop.Self(), Credentials: loop.Credentials(), AlwaysTLS: c.AlwaysTLS, Log: loop.Log(), NewMeter: c.counters.Meters(node.Worker),
+	})
+	if err != nil {
+		return running{}, err
+	}
 	return running{Stop: func(done func()) { loop.Go(p.Stop, done) }, Control: func(line []byte) {
 		if o, err := machine.ReadOrder(line); err != nil {
 			loop.Log().Error("ignoring an order", "error", err)

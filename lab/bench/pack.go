@@ -14,7 +14,7 @@ const (
 	// A load of over floodFactor times the rating is a flood.
 	floodFactor = 2
 	// A pack has one thread, which is left half idle so that one machine's batch seldom waits for another's.
-	packMachines, packCores = 100, 0.5
+	packMachines, packCores = 250, 0.5
 )
 
 // choosePacks puts several machines in each worker process, if nobody has said how many, and they would crowd this host.

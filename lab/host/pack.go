@@ -22,11 +22,11 @@ type pack struct {
 
 // coresFor estimates what a simulated machine takes of a pack's thread when it works flat out:
 //
-//	cores = 0.005 + bytes of features a second / 10⁹
+//	cores = 0.002 + bytes of features a second / 10⁹
 //
 // The first term is for its batches' reads, writes and timers. See journal/a-lighter-bench.md.
 func coresFor(s *machine.Spec) float64 {
-	const forBatches, bytesPerCore, featureBytes = 0.005, 1e9, 4
+	const forBatches, bytesPerCore, featureBytes = 0.002, 1e9, 4
 	return forBatches + s.Type.Limit(time.Second, catalog.OneQuery)*float64(featureBytes*s.Features)/bytesPerCore
 }
 

@@ -21,7 +21,10 @@ func TestPackedMachinesServeUnderTheirOwnNames(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pack := machine.NewPack(netloop.Options{Log: slog.New(slog.DiscardHandler)})
+	pack, err := machine.NewPack(netloop.Options{Self: node.Peer{Role: node.Worker, Name: "pack"}, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer pack.Stop()
 	profile := catalog.Type{Name: "box", Slots: 1, Curve: catalog.Curve{{Products: 10, Time: time.Millisecond}}}
 	watches, left := map[string]*stopwatch{}, 5

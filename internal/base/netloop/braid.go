@@ -127,7 +127,7 @@ func (b *braid) dialStrands(token string) {
 	k := b.main.link
 	for i := range b.strands {
 		if s := &b.strands[i]; s.conn == nil {
-			s.conn = b.main.loop.dial(k.credentials, k.remote, k.peer.Role, token+string(rune('0'+i)), s)
+			s.conn = b.main.loop.dial(k.self, k.credentials, k.remote, k.peer.Role, token+string(rune('0'+i)), s)
 		}
 	}
 }

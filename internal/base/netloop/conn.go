@@ -35,6 +35,7 @@ type conn struct {
 	meter    func(peer node.Peer, bytes int) // likewise
 	braid    *braid                          // nil if it has no strands
 	mayBraid *inflowMeter                    // nil unless a worker has dialled it, and has yet to ask for strands
+	lodger   *Lodger                         // nil if it is the loop's own
 	raw      *rawTap                         // nil if it speaks our frames
 
 	// watching has the events that epoll is watching it for, or 0 if it isn't in the set.
@@ -277,6 +278,7 @@ func (c *conn) fail(err error) {
 	if !c.closed {
 		c.err = err
 		c.Close()
+		c.lodger.wake()
 		c.handler.Closed(c, err)
 	}
 }

@@ -51,7 +51,7 @@ func (l *Loop) Conns() (open, limit int64) { return l.accepted.Load(), int64(l.o
 func (l *Loop) admit(s *stranger, accept func(node.Conn) node.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	defer cancel()
-	k, err := l.shakeHands(ctx, s.socket, l.opts.Credentials, "", "")
+	k, err := l.shakeHands(ctx, s.socket, l.Self(), l.opts.Credentials, "", "")
 	l.strangers.remove(s)
 	if err != nil {
 		l.accepted.Add(-1)
@@ -83,15 +83,20 @@ func (l *Loop) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 
 // DialAs is Dial with other credentials than the loop's.
 func (l *Loop) DialAs(creds *auth.Credentials, addr string, role node.Role, h node.Handler) node.Conn {
-	c := l.dial(creds, addr, role, "", h)
-	if l.Self().Role == node.Worker {
+	return l.dialMain(l.Self(), creds, addr, role, h)
+}
+
+// dialMain opens a connection that is no strand.
+func (l *Loop) dialMain(self node.Peer, creds *auth.Credentials, addr string, role node.Role, h node.Handler) *conn {
+	c := l.dial(self, creds, addr, role, "", h)
+	if self.Role == node.Worker {
 		c.mayBraid = &inflowMeter{}
 	}
 	return c
 }
 
 // dial opens a connection, or a strand if it has a ticket.
-func (l *Loop) dial(creds *auth.Credentials, addr string, role node.Role, ticket string, h node.Handler) *conn {
+func (l *Loop) dial(self node.Peer, creds *auth.Credentials, addr string, role node.Role, ticket string, h node.Handler) *conn {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	c := l.newConn()
 	c.handler, c.abort = h, cancel
@@ -101,7 +106,7 @@ func (l *Loop) dial(creds *auth.Credentials, addr string, role node.Role, ticket
 		began := time.Now()
 		socket, err := reach.Dial(ctx, l.opts.Resolver, addr, role)
 		if err == nil {
-			k, err = l.shakeHands(ctx, socket, creds, role, ticket)
+			k, err = l.shakeHands(ctx, socket, self, creds, role, ticket)
 		}
 		if hasOwnName(l.Self().Role) && l.ctx.Err() == nil { // a client's errors go to its caller
 			l.outages.note(l.Log(), node.Peer{Role: role, Name: addr}, began, err)
@@ -159,6 +164,7 @@ func (l *Loop) adopt(c *conn, k *link) {
 // open tells the handler, and delivers the frames that came in behind the handshake.
 func (c *conn) open() {
 	if !c.closed {
+		c.lodger.wake()
 		c.handler.Opened(c)
 		c.decrypt(&c.loop.space, c.link.early)
 		c.reportUnfinished()

@@ -16,6 +16,10 @@ const (
 
 // Doze implements node.Dozer.
 func (c *conn) Doze(on bool) {
+	if c.loop.opts.Doze > 0 { // the whole loop dozes, so the connection stays in the epoll set
+		c.dozer = c.dozer || (c.link != nil && !c.closed && c.askForStamps())
+		return
+	}
 	on = on && c.readAt >= c.wakefulUntil && c.braid == nil
 	unchanged := c.dozer && on == c.dozing
 	noSocket := c.closed || c.link == nil || c.link.fd < 0
@@ -41,6 +45,7 @@ func (c *conn) Doze(on bool) {
 func (c *conn) stayAwakeIfHeavy(bytes int) {
 	if c.dozer && (bytes >= heavyBytes || c.in.frames.Held() >= heavyBytes) {
 		c.wakefulUntil = c.readAt + wakefulFor
+		c.loop.wakefulUntil = c.wakefulUntil
 		c.Doze(false)
 	}
 }
@@ -53,8 +58,18 @@ func (c *conn) askForStamps() bool {
 // noteWait notes how long the frames that come next have waited for a turn.
 func (c *conn) noteWait(d time.Duration) {
 	c.waited = 0
-	if c.dozing {
+	if c.isLeftWaiting() {
 		c.waited = d
+	}
+}
+
+// isLeftWaiting reports whether its frames may have waited for a turn by choice.
+func (c *conn) isLeftWaiting() bool { return c.dozing || (c.dozer && c.loop.opts.Doze > 0) }
+
+// doze is the rest between two turns of a loop with Options.Doze.
+func (l *Loop) doze(lastBegan time.Duration) {
+	if now := l.Now(); now >= l.wakefulUntil && len(l.lent) == 0 {
+		l.poller.nap(lastBegan + l.opts.Doze - now)
 	}
 }
 

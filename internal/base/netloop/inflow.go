@@ -137,7 +137,7 @@ func (c *conn) landing() []byte {
 // read fills landing, which may be empty, and then beyond. On a dozing or tapped connection it also notes how long the last of
 // the bytes has waited.
 func (c *conn) read(w *workspace, landing, beyond []byte) (n int, errno unix.Errno) {
-	stamped := c.dozing || c.tap != nil
+	stamped := c.isLeftWaiting() || c.tap != nil
 	switch {
 	case len(landing) > 0:
 		w.point(0, landing)
@@ -256,6 +256,7 @@ func (c *conn) hand(kind byte, body []byte, buffer payload.Ref) {
 	case kind == kindLink && len(body) == 0 && c.hearPresence():
 	case kind == kindLink && len(body) > 0 && c.hearOfStrands(body):
 	default:
+		c.lodger.wake()
 		c.handler.Frame(c, kind, body)
 	}
 }

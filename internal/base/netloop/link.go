@@ -36,18 +36,19 @@ type link struct {
 	// The listener's end of a strand has its ticket. The dialer's end of any link has what it would dial strands with.
 	ticket      string
 	remote      string
+	self        node.Peer
 	credentials *auth.Credentials
 }
 
 // shakeHands turns a socket into a link, and closes the socket. A dialer names the role that it wants; a listener none.
 // It runs on a goroutine of its own, so neither name look-ups nor signatures hold up the loop.
-func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role, ticket string) (_ *link, err error) {
+func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, self node.Peer, creds *auth.Credentials, want node.Role, ticket string) (_ *link, err error) {
 	p := l.newPass(ctx, socket)
 	defer p.end()
 	p.take()
 	defer func() { _ = socket.Close() }()
 	// A token is shown only under TLS, and a tenant's counts on loopback too.
-	end := handshake.End{Self: l.Self(), Credentials: creds, AlwaysTLS: l.opts.AlwaysTLS || auth.IsTenantToken(creds.Token())}
+	end := handshake.End{Self: self, Credentials: creds, AlwaysTLS: l.opts.AlwaysTLS || auth.IsTenantToken(creds.Token())}
 	end.Ticket = ticket
 	if l.interceptor != nil {
 		end.Admit = func(ctx context.Context, peer node.Peer) (err error) {
@@ -72,7 +73,7 @@ func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Cred
 	k.peer, k.tls, k.named = agreed.Peer, agreed.TLS, want != "" && end.Process != nil
 	k.ticket = agreed.Ticket
 	if want != "" {
-		k.remote, k.credentials = socket.RemoteAddr().String(), creds
+		k.remote, k.self, k.credentials = socket.RemoteAddr().String(), self, creds
 	}
 	k.fd, k.early, err = k.stream.detach()
 	return k, err

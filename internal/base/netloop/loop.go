@@ -52,6 +52,9 @@ type Options struct {
 	// Pace is the least time from the start of one turn to the next, while the loop is busy. It then handles many frames for
 	// each wake-up and system call. A quiet loop doesn't wait. See turns.Load.
 	Pace time.Duration
+	// Doze, if set, takes the place of Pace, for a loop of many lodgers that each could doze. It holds at any load, and every
+	// connection says how long its frames have waited. See node.Dozer.
+	Doze time.Duration
 	// MaxPending is how many unwritten bytes a connection may hold. Past it, one whose socket takes nothing for stuckAfter is
 	// closed, and so is one that holds burstFactor times as many.
 	MaxPending int
@@ -102,11 +105,13 @@ type Loop struct {
 	lent   []*conn           // those whose outflow may still be lent
 	braids map[string]*braid // by their tokens, at the listener's end
 	dozers []*conn           // those that have ever dozed
-	stats  Stats
-	space  workspace // for the reads and writes that aren't chores
-	strain turns.Strain
-	crew   crew
-	walker frame.Walker
+	// lodgers are those whose hooks are due at the end of this turn.
+	lodgers []*Lodger
+	stats   Stats
+	space   workspace // for the reads and writes that aren't chores
+	strain  turns.Strain
+	crew    crew
+	walker  frame.Walker
 	// unfinished counts the bytes of the frames that have only begun to arrive. See partial.go.
 	unfinished  frame.Budget
 	host        *Loop // whose guest it is, or is about to be; see guest.go
@@ -114,13 +119,14 @@ type Loop struct {
 	forGuests   time.Duration // the sum of their turns
 	interceptor Interceptor   // nil in a serving process
 
-	polled     time.Duration // before the last turn's wait: a socket that the wait didn't report had no bytes then
-	pace       time.Duration // as the role has set it
-	load       turns.Load
-	hurried    bool        // the next turn doesn't wait for the pace
-	spare      int         // what is left of this turn's spareBytes
-	delivering payload.Ref // the buffer of the frame that a handler has, if it has one of its own
-	stopping   bool
+	polled       time.Duration // before the last turn's wait: a socket that the wait didn't report had no bytes then
+	pace         time.Duration // as the role has set it
+	wakefulUntil time.Duration // Options.Doze doesn't apply until then
+	load         turns.Load
+	hurried      bool        // the next turn doesn't wait for the pace
+	spare        int         // what is left of this turn's spareBytes
+	delivering   payload.Ref // the buffer of the frame that a handler has, if it has one of its own
+	stopping     bool
 	// stalled says that the last turn was so long that it left its timers to this one.
 	stalled bool
 	running []func() // the posted functions of this turn; kept for its capacity
@@ -317,6 +323,7 @@ func (l *Loop) finishTurn(began time.Duration, idle bool) {
 	for hook := range l.hooks.All {
 		hook()
 	}
+	l.hookLodgers()
 	for _, c := range l.dirty {
 		c.Flush()
 	}

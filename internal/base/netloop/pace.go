@@ -13,6 +13,10 @@ func (l *Loop) Hurry() { l.hurried = true }
 
 // rest waits until the pace allows another turn.
 func (l *Loop) rest(lastBegan time.Duration) {
+	if l.opts.Doze > 0 {
+		l.doze(lastBegan)
+		return
+	}
 	pace, due := max(l.opts.Pace, l.pace), lastBegan
 	if gap := l.load.Gap(l.Now(), pace); !l.hurried {
 		due += gap
