@@ -30,6 +30,9 @@ const (
 	// sparePingGap is for a link outside the subset. It keeps the connection open, which a dispatcher closes after 10 s
 	// of silence.
 	sparePingGap = 4 * time.Second
+	// sidePingGap is for a side whose main link is heard, and is every third tick. The main link shows whether the dispatcher is
+	// well. A ping costs that as much CPU as a query, so hundreds of sides that pinged in every tick would take a fifth of its loop.
+	sidePingGap = wire.PingEvery * 5 / 2
 	// minSamples is how many round trips are measured before the dispatcher is told the quickest. A lone one may have met
 	// a stall, which the dispatcher would take for the path's length, and find every query late.
 	minSamples = 2
@@ -104,6 +107,7 @@ type link struct {
 	neededUntil  time.Duration // of a side or a spare
 
 	shortest, longest time.Duration   // of the deadlines on a main link, since it last had no query open
+	admitted          time.Duration   // when a main link last took a query
 	receiving         time.Duration   // when part of a frame last came on a main link or its sides
 	longBytes         int             // in the rows of the queries open on a main link whose deadlines are bulkDeadline or more
 	clock             *node.PeerClock // nil until it first opens
@@ -239,6 +243,8 @@ func (l *link) needsPing() bool {
 		gap = sparePingGap
 	case r.idleGateway():
 		gap = idlePingGap
+	case l.main != l && l.main.live && l.main.quiet <= 1:
+		gap = sidePingGap
 	case len(r.links) > fewDispatchers:
 		gap = pingGap
 	}

@@ -326,7 +326,7 @@ func (r *Router) place(q *Query, now time.Duration) placing {
 		return placing{}
 	}
 	l.probe(q.Deadline, now, p.hold)
-	if !q.Reserved && (l.isBulk(q) || !l.admits(q.Deadline)) {
+	if !q.Reserved && (l.isBulk(q) || !l.admits(q.Deadline, now)) {
 		p.link = r.sideFor(l, q, now)
 	}
 	return p

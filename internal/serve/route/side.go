@@ -32,22 +32,35 @@ func (l *link) isBulk(q *Query) bool {
 }
 
 // admits reports whether a query with that deadline may go on the main connection, and if so takes it that it will.
-func (l *link) admits(deadline time.Duration) bool {
+//
+// While the query's band has a side, the main connection stays with the deadlines that it has, even between their queries. Two bands
+// that took turns on it would each need a side.
+func (l *link) admits(deadline, now time.Duration) bool {
 	shortest, longest := deadline, deadline
-	if l.open > 0 {
+	if l.open > 0 || (now < l.admitted+forgetAfter && l.hasSideFor(deadline)) {
 		shortest, longest = min(shortest, l.shortest), max(longest, l.longest)
 	}
 	if float64(shortest)*bandRatio <= float64(longest) {
 		return false
 	}
-	l.shortest, l.longest = shortest, longest
+	l.shortest, l.longest, l.admitted = shortest, longest, now
 	return true
 }
+
+func (l *link) hasSideFor(deadline time.Duration) bool {
+	if len(l.sides) == 0 {
+		return false
+	}
+	s := l.side(band{deadlines: bandOf(deadline)})
+	return s != nil && s.live
+}
+
+func bandOf(deadline time.Duration) int { return int(math.Log(float64(deadline)) / math.Log(bandRatio)) }
 
 // sideFor returns a side connection for the query, or nil. It takes the chosen dispatcher's if that is ready, or else
 // another's that is, or else one that is being made, for which the query must wait.
 func (r *Router) sideFor(chosen *link, q *Query, now time.Duration) *link {
-	band := band{int(math.Log(float64(q.Deadline)) / math.Log(bandRatio)), chosen.isBulk(q)}
+	band := band{bandOf(q.Deadline), chosen.isBulk(q)}
 	side := chosen.sideFor(band, q.Deadline, now)
 	spread := r.spreaderFor(q)
 	live := func(l *link) bool { return l != nil && l.live }

@@ -161,3 +161,36 @@ func TestAConnectionIsKeptWhileBytesComeOnAnotherToItsDispatcher(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoDeadlinesInTurnNeedOneSideWhichPingsSeldom(t *testing.T) {
+	r := newRig(Options{}, 1)
+	s := r.stubs[0]
+	s.tellsWon, s.delay = true, func() time.Duration { return 20 * ms }
+	play := func() {
+		for range 10 {
+			for _, deadlines := range [][]time.Duration{{70 * ms, 50 * ms}, {50 * ms, 70 * ms}} {
+				for _, deadline := range deadlines {
+					r.send(Query{Deadline: deadline})
+				}
+				r.RunFor(75 * ms)
+			}
+		}
+	}
+	play()
+	s.pinged = 0
+	play()
+	if sides, ticks := len(r.linkTo("addr0").sides), int(1500*ms/wire.PingEvery); sides != 1 || s.pinged > ticks+ticks/3 {
+		t.Errorf("the main connection and %d sides made %d pings in %d ticks", sides, s.pinged, ticks)
+	}
+}
+
+func TestABandReturnsToTheMainConnectionOnceItIsTheOnlyOne(t *testing.T) {
+	r, _ := withALongQuery()
+	for range 50 {
+		r.expect(t, r.send(Query{}), wire.Predicted, false)
+		r.RunFor(forgetAfter / 20)
+	}
+	if sides := r.linkTo("addr0").sides; len(sides) > 0 {
+		t.Errorf("it still has %d sides", len(sides))
+	}
+}
