@@ -101,3 +101,24 @@ func TestAStockFloodOnASlowHostLeavesAQuietTenantItsAnswers(t *testing.T) {
 		t.Errorf("%.3f of the quiet tenant's queries were in time", web.InTimeShare)
 	}
 }
+
+// Its 250 clients have two deadlines, so most of its time goes on reading and writing their connections.
+func TestADispatcherOfLargeListsAnswersNoFewerPastItsLimit(t *testing.T) {
+	t.Parallel()
+	options := play.Options{Scenario: readScaled(t, "testdata/past-the-cpu.yaml", 1), Policy: policy.Default, Dispatchers: 1}
+	hosts := sim.Hosts{Costs: cost.Fitted(), DispatcherCores: 1, Speed: 1}
+	result := must(sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: options, Hosts: hosts, ScoreEvery: 1000, Threads: 1}))
+	series := report.New(result.Run, result.Tally, result.Facts).Series
+	inTime := func(from, until float64) float64 {
+		sum, n := 0.0, 0.0
+		for _, p := range series {
+			if p.At > from && p.At <= until {
+				sum, n = sum+p.InTimeQPS, n+1
+			}
+		}
+		return sum / n
+	}
+	if under, past := inTime(0, 1.5), inTime(3.5, 5.5); past < under {
+		t.Errorf("%.0f queries a second were in time under its limit, and %.0f past it", under, past)
+	}
+}

@@ -4,12 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"larkspur/internal/serve/policy"
-	"larkspur/lab/cost"
 	"larkspur/lab/known"
-	"larkspur/lab/play"
-	"larkspur/lab/report"
-	"larkspur/lab/sim"
 )
 
 func TestKnownIssueWideQueriesOfASlowModelAreAnsweredAtTheRating(t *testing.T) {
@@ -42,27 +37,6 @@ events:
 `, 1)
 	if r.PeakUSDPerHour > 1.6*r.USDPerHour {
 		t.Errorf("the flood took the pool from $%.2f to $%.2f an hour", r.USDPerHour, r.PeakUSDPerHour)
-	}
-}
-
-func TestKnownIssueADispatcherOfLargeListsAnswersMostOfItsLimitPastIt(t *testing.T) {
-	known.Issue(t, "once its core is full, it answers about a third of what it did just before")
-	t.Parallel()
-	options := play.Options{Scenario: readScaled(t, "testdata/known/past-the-cpu.yaml", 1), Policy: policy.Default, Dispatchers: 1}
-	hosts := sim.Hosts{Costs: cost.Fitted(), DispatcherCores: 1, Speed: 1}
-	result := must(sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: options, Hosts: hosts, ScoreEvery: 1000, Threads: 1}))
-	series := report.New(result.Run, result.Tally, result.Facts).Series
-	inTime := func(from, until float64) float64 {
-		sum, n := 0.0, 0.0
-		for _, p := range series {
-			if p.At > from && p.At <= until {
-				sum, n = sum+p.InTimeQPS, n+1
-			}
-		}
-		return sum / n
-	}
-	if under, past := inTime(0, 1.5), inTime(3.5, 5.5); past < 0.7*under {
-		t.Errorf("%.0f queries a second were in time under its limit, and %.0f past it", under, past)
 	}
 }
 

@@ -69,8 +69,9 @@ type Holder struct {
 
 type told struct {
 	*account
-	heard int // edition
-	work  weight
+	heard  int // edition
+	untold int // queries since then
+	work   weight
 }
 
 // ownGap is the account's gap, shortened for a connection whose queries are far lighter than those that are refused.
@@ -98,8 +99,10 @@ func (s *Issuer) Arrive(scope Scope, work float64, keptBack wire.Shortage, h *Ho
 		t.whole++
 		t.work.add(work)
 	}
-	if t.heard != t.edition {
-		t.heard = t.edition
+	// Telling costs a write, which is more than a query does. So it waits for as many queries as a client may send in a row anyway.
+	t.untold++
+	if t.heard != t.edition && (t.untold >= burstQueries || (t.closed && t.heard > 0)) {
+		t.heard, t.untold = t.edition, 0
 		(&wire.Ration{Of: scope.Of, Target: scope.Target, Gap: t.ownGap()}).Send(c)
 	}
 	if t.closed || t.Scope != scope {

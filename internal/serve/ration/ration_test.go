@@ -42,9 +42,10 @@ type letter struct {
 	body []byte
 }
 
-type counts struct{ admitted, refused, kept float64 }
+type counts struct{ admitted, refused, kept, told float64 }
 
 func (c *client) Reserve(_ byte, size int, _ time.Duration) []byte {
+	c.told++
 	c.mail = append(c.mail, letter{c.now + c.lag, make([]byte, size)})
 	return c.mail[len(c.mail)-1].body
 }
@@ -75,7 +76,7 @@ func (f *flood) play(span time.Duration, load float64, target uint64) (sum count
 		f.issuer.Review(f.now)
 	}
 	for _, c := range f.clients {
-		sum = counts{sum.admitted + c.admitted, sum.refused + c.refused, sum.kept + c.kept}
+		sum = counts{sum.admitted + c.admitted, sum.refused + c.refused, sum.kept + c.kept, sum.told + c.told}
 	}
 	return sum
 }
@@ -125,6 +126,15 @@ func TestAFloodIsKeptBackAndTheServerStaysFull(t *testing.T) {
 		if later := f.play(200*ms, 0.9, 1); later.kept > 0 {
 			t.Errorf("seed %d, a second after the flood: %+v", seed, later)
 		}
+	}
+}
+
+// Each telling is a write, which costs the server more than the rows that it saves from a light client.
+func TestHundredsOfClientsAreSeldomTold(t *testing.T) {
+	f := newFlood(t, 0, 500)
+	f.capacity = 20_000
+	if got := f.play(time.Second, 1.5, 1); got.kept < 0.2*f.capacity || got.told > 0.1*f.capacity {
+		t.Errorf("%+v", got)
 	}
 }
 

@@ -55,7 +55,9 @@ func (l *link) hasSideFor(deadline time.Duration) bool {
 	return s != nil && s.live
 }
 
-func bandOf(deadline time.Duration) int { return int(math.Log(float64(deadline)) / math.Log(bandRatio)) }
+func bandOf(deadline time.Duration) int {
+	return int(math.Log(float64(deadline)) / math.Log(bandRatio))
+}
 
 // sideFor returns a side connection for the query, or nil. It takes the chosen dispatcher's if that is ready, or else
 // another's that is, or else one that is being made, for which the query must wait.
