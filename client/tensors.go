@@ -80,7 +80,7 @@ func (q *Query) own(id string, deadline time.Duration) (*route.Tensors, error) {
 	if err != nil {
 		return nil, err
 	}
-	own := &route.Tensors{ID: id, Inputs: slices.Clone(q.Inputs), Outputs: slices.Clone(q.Outputs), Options: options, Deadline: deadline}
+	own := &route.Tensors{ID: id, Inputs: slices.Clone(q.Inputs), Outputs: slices.Clone(q.Outputs), Options: options, Deadline: deadline, HasTop: q.TopK > 0}
 	if q.Shopper != 0 || q.HasShopper {
 		own.Shopper = strconv.FormatUint(q.Shopper, 10)
 	}

@@ -65,10 +65,8 @@ func (s *Scenario) checkPipeline(file input.Value) {
 	if s.Pipeline().Classes != nil {
 		item[0].Failf("is sent the scenario's classes, so it can't have its own")
 	}
-	for i, stage := range item[0].Get("stages").List(1, len(s.Pipeline().Stages), "stages") {
-		if given := s.Pipeline().Stages[i]; given.ScoreInput != "" || (given.Score != "" && given.Score != "scores") {
-			stage.Failf("a simulated model has the one output scores, and takes no earlier score")
-		}
+	if s.Pipeline().PerRow != nil {
+		item[0].Failf("is sent ranking queries, so it can't have per_row")
 	}
 	models := file.Get("models")
 	if s.DemandQPS > 0 {

@@ -7,7 +7,7 @@ import (
 
 // The gateways then know of a version of the stage's model, and of none that callers may have.
 func TestAPipelineWhoseStageHasOnlyItsShadowServingBringsNoGatewayDown(t *testing.T) {
-	models := "{name: search, demand_qps: 0, versions: [{name: '2', shadow: 1}]}\npipelines: [{name: both, stages: [{model: search}], top_k: 5}]"
+	models := "{name: search, demand_qps: 0, versions: [{name: '2', shadow: 1}]}\npipelines: [{name: both, per_row: price, stages: [{model: search}], top_k: 5}]"
 	play(t, models, func(c *cluster) {
 		c.run(&model{version: "2", inputs: []string{"price"}}, 1)
 		for _, call := range c.callers {

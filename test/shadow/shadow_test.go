@@ -162,7 +162,7 @@ func TestCallersWhoNameAShadowVersionGoBeforeItsCopies(t *testing.T) {
 }
 
 func TestAPipelinesStageIsShadowedWithTheRowsThatItScored(t *testing.T) {
-	const models = "{name: light}\n  - {name: search, versions: [{name: '2', shadow: 1}]}\npipelines: [{name: both, stages: [{model: light}, {model: search, best: 8}]}]"
+	const models = "{name: light}\n  - {name: search, versions: [{name: '2', shadow: 1}]}\npipelines: [{name: both, per_row: [age, price, cost], stages: [{model: light}, {model: search, best: 8}]}]"
 	play(t, models, func(c *cluster) {
 		c.run(&model{name: "light", version: "1", inputs: []string{"age"}}, 2)
 		c.run(&model{version: "1", inputs: []string{"price"}}, 2)
@@ -178,6 +178,35 @@ func TestAPipelinesStageIsShadowedWithTheRowsThatItScored(t *testing.T) {
 		if u := c.counted("search/2").Shadow; u.Ranked != 30 || u.Agreement != 30 || u.Difference != 0 {
 			c.t.Errorf("the shadow has %+v", u)
 		}
+	})
+}
+
+func TestAShadowThatCouldNotBeAStageIsComparedWithNothing(t *testing.T) {
+	const models = "{name: light}\n  - {name: search, versions: [{name: '2', shadow: 1}]}\npipelines: [{name: both, per_row: [age, price], stages: [{model: light}, {model: search, best: 8}]}]"
+	play(t, models, func(c *cluster) {
+		c.run(&model{name: "light", version: "1", inputs: []string{"age"}}, 2)
+		c.run(&model{version: "1", inputs: []string{"price"}}, 2)
+		c.run(&model{version: "2"}, 1) // which declares no inputs, and may read them by place
+		stop := c.load("both", c.callers, "age", "price")
+		time.Sleep(time.Second)
+		c.expectAnswers(stop(), "search/1")
+		if u := c.counted("search/2").Shadow; u.Answered > 0 || u.Rejected == 0 || !strings.Contains(u.Error, "declares no inputs") {
+			c.t.Errorf("the shadow has %+v", u)
+		}
+	})
+}
+
+func TestACanaryThatDoesNotFitItsPipelineIsRolledBackUnseenByCallers(t *testing.T) {
+	const pipelines = "\npipelines: [{name: best, per_row: price, top_k: 3, stages: [{model: search}]}]"
+	play(t, "{name: search}"+pipelines, func(c *cluster) {
+		c.run(&model{version: "1", inputs: []string{"price"}}, 2)
+		stop := c.load("best", c.callers, "price")
+		c.apply("{name: search, version: '2', canary: 0.5, bake: 3s}" + pipelines)
+		c.run(&model{version: "2", inputs: []string{"price", "stock"}}, 2)
+		if r := c.awaitEnd(); !strings.Contains(r.Cause, "doesn't take their inputs") {
+			c.t.Errorf("the rollout is %+v", r)
+		}
+		c.expectAnswers(stop(), "search/1")
 	})
 }
 

@@ -35,7 +35,12 @@ dispatchers: 2
 classes: [{name: ranking, share: 1, deadline: 60ms, sizes: [[800, 1]]}]
 models: [{name: light, version: "1"}, {name: dlrm, version: "1", catalog: dlrm.yaml}]
 pipelines:
-  - {name: search, stages: [{model: light}, {model: dlrm, best: 100, score: click}], top_k: 20, demand_qps: 50}
+  - name: search
+    stages: [{model: light}, {model: dlrm, best: 100, score: click}]
+    per_row: [features, dense, sparse, category]
+    per_query: user
+    top_k: 20
+    demand_qps: 50
 END
 announce cluster.json ./larkspur up shop.yaml --no-cloud --json
 for model in light dlrm; do

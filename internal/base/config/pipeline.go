@@ -1,11 +1,13 @@
 package config
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 )
 
@@ -23,6 +25,34 @@ type Pipeline struct {
 	Fallback string `json:"fallback,omitempty"`
 	// TopK is how many of the best products an answer has, unless the caller asks for a number. 0 stands for all that are scored last.
 	TopK int `json:"top_k,omitempty"`
+	// PerRow names its tensors that have a row for each product, and PerQuery all the others. With no PerRow, it takes only ranking queries.
+	PerRow   []string `json:"per_row,omitempty"`
+	PerQuery []string `json:"per_query,omitempty"`
+}
+
+// TakesTensors reports whether callers send it the tensors that it lists, and no ranking query.
+func (p *Pipeline) TakesTensors() bool { return len(p.PerRow) > 0 }
+
+// Products returns the length of the list in a query with those inputs, or why they are no query for the pipeline.
+func (p *Pipeline) Products(inputs []tensor.Tensor) (int, error) {
+	var first *tensor.Tensor
+	for i := range inputs {
+		switch t := &inputs[i]; {
+		case slices.Contains(p.PerQuery, t.Name):
+		case !slices.Contains(p.PerRow, t.Name):
+			return 0, fmt.Errorf("there is no input %.64q; the pipeline's per_row has %q, and its per_query %q", t.Name, p.PerRow, p.PerQuery)
+		case t.Rows() < 1 || t.Rows() > wire.MaxProducts:
+			return 0, fmt.Errorf("input %q is in the pipeline's per_row, so it needs 1 to %d rows, and has shape %v", t.Name, wire.MaxProducts, t.Shape)
+		case first == nil:
+			first = t
+		case t.Rows() != first.Rows():
+			return 0, fmt.Errorf("inputs %q and %q are in the pipeline's per_row, and have %d and %d rows", first.Name, t.Name, first.Rows(), t.Rows())
+		}
+	}
+	if first == nil {
+		return 0, fmt.Errorf("the query has none of the inputs in the pipeline's per_row, %q", p.PerRow)
+	}
+	return first.Rows(), nil
 }
 
 // Stage is one step of a Pipeline. The version that scores it is the shopper's, as for a query that names the model.
@@ -32,7 +62,7 @@ type Stage struct {
 	Best int `json:"best,omitempty"`
 	// Least is how far Best may shrink in an overload. 0 stands for Best.
 	Least int `json:"least,omitempty"`
-	// Score names the output that ranks the products. It may be empty if the model has only one, or one named "scores".
+	// Score names the output that ranks the products. Like ScoreInput, it needs the pipeline's PerRow. It may be empty if the model has only one, or one named "scores".
 	Score string `json:"score,omitempty"`
 	// ScoreInput, if it is set, names an input that gets the previous stage's scores, and that callers don't send.
 	ScoreInput string `json:"score_input,omitempty"`

@@ -5,19 +5,14 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-
-	"larkspur/internal/base/wire"
 )
 
 // Positions is the name of the output that says where an answer's rows were in the query's list.
 const Positions = "positions"
 
-// AsSent returns a query for a pipeline, whose dispatcher finds each stage's inputs among these. Its Rows are those of the longest.
-func AsSent(inputs []Tensor, outputs []string, o Options) (Part, error) {
-	p := Part{Rows: 1, Inputs: inputs, ByRow: make([]bool, len(inputs)), Outputs: outputs}
-	for i := range inputs {
-		p.Rows = max(p.Rows, min(inputs[i].Rows(), wire.MaxProducts))
-	}
+// AsSent returns a query of so many products for a pipeline, whose dispatcher finds each stage's inputs among these.
+func AsSent(products int, inputs []Tensor, outputs []string, o Options) (Part, error) {
+	p := Part{Rows: products, Inputs: inputs, ByRow: make([]bool, len(inputs)), Outputs: outputs}
 	return p, cmp.Or(new(Signature).Check(inputs, outputs), p.SetOptions(o))
 }
 

@@ -43,6 +43,8 @@ type Query struct {
 	// IsStage says that it is a pipeline's first call, whose ModelVersion its client has never named. Futile says that a later
 	// stage has no room for it, so that it is only to be refused. Neither is sent.
 	IsStage, Futile bool
+	// Grace is for how long after its deadline a stage's scores are still of use, if that is longer than usual. It isn't sent either.
+	Grace time.Duration
 	// Trace may be set only for a dispatcher that has sent KindTrace.
 	Trace Trace
 }

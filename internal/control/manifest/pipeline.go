@@ -11,6 +11,8 @@ type Pipeline struct {
 	Stages   []config.Stage `json:"stages"`
 	Fallback string         `json:"fallback,omitempty"`
 	TopK     int            `json:"top_k,omitempty"`
+	PerRow   []string       `json:"per_row,omitempty"`
+	PerQuery []string       `json:"per_query,omitempty"`
 	// Demand is never 0, which for a cluster would be the most that the budget buys.
 	Demand Demand  `json:"demand_qps"`
 	Floors []Floor `json:"floors"`

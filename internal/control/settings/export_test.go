@@ -100,6 +100,8 @@ models: #as
 pipelines: #as
   - name: feed #as
     stages: [{model: light, score: logit}, {model: light, best: 50, least: 5, score_input: prior}] #as
+    per_row: price #as
+    per_query: history #as
     fallback: ads #s?
     top_k: 7 #as?
     demand_qps: 30 #s

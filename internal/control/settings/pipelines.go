@@ -6,6 +6,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/input"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/manifest"
 	"larkspur/internal/control/store"
@@ -17,7 +18,7 @@ func (s *Cluster) readPipelines(v, models input.Value) {
 		return
 	}
 	for _, item := range v.List(0, store.MaxPipelines, "{name, stages} pipelines") {
-		item.Keys("name", "stages", "fallback", "top_k", "demand_qps", "first_demand_qps", "floors", "classes", "deadline")
+		item.Keys("name", "stages", "fallback", "top_k", "per_row", "per_query", "demand_qps", "first_demand_qps", "floors", "classes", "deadline")
 		p := manifest.Pipeline{Name: item.Get("name").Text(), Stages: readStages(item.Get("stages"))}
 		switch err := (catalog.ModelID{Model: p.Name, Version: "VERSION"}).Check(); {
 		case err != nil:
@@ -36,6 +37,7 @@ func (s *Cluster) readPipelines(v, models input.Value) {
 		if top := item.Get("top_k"); top.Given() {
 			p.TopK = top.Int(1, wire.MaxProducts)
 		}
+		readPipelineTensors(item, &p)
 		s.readPipelineTraffic(item, &p)
 		s.Pipelines = append(s.Pipelines, p)
 	}
@@ -69,6 +71,32 @@ func readStages(v input.Value) (stages []config.Stage) {
 		stages = append(stages, stage)
 	}
 	return stages
+}
+
+// readPipelineTensors reads which tensors callers send and ask for, and checks the stages' against those.
+func readPipelineTensors(v input.Value, p *manifest.Pipeline) {
+	p.PerRow, p.PerQuery = readTensorNames(v.Get("per_row"), 1), readTensorNames(v.Get("per_query"), 1)
+	listed := slices.Concat(p.PerRow, p.PerQuery)
+	for _, name := range listed {
+		switch {
+		case name == tensor.Every:
+			v.Failf("can't have %s in per_row or per_query: name each tensor", tensor.Every)
+		case len(name) > tensor.MaxNameBytes || len(listed) > 2*tensor.MaxTensors:
+			v.Failf("may name %d tensors, each in %d bytes", 2*tensor.MaxTensors, tensor.MaxNameBytes)
+		case len(p.PerRow) == 0:
+			v.Get("per_query").Failf("needs per_row beside it, with the inputs that have a row for each product")
+		case slices.Contains(p.PerRow, name) && slices.Contains(p.PerQuery, name):
+			v.Failf("per_query names %q, so per_row mustn't", name)
+		}
+	}
+	for i, item := range v.Get("stages").List(1, config.MaxStages, "{model, best} stages") {
+		switch stage := p.Stages[i]; {
+		case len(p.PerRow) == 0 && (stage.Score != "" || stage.ScoreInput != ""):
+			item.Failf("score and score_input need the pipeline's per_row. Without that it takes ranking queries, whose workers have --scores-output")
+		case slices.Contains(listed, stage.ScoreInput):
+			item.Get("score_input").Failf("gets the scores of the stage before, so per_row and per_query mustn't name it")
+		}
+	}
 }
 
 // readPipelineTraffic reads the keys that a model has too. It leaves the demand at 0 if the file gives none.

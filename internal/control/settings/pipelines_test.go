@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,6 +25,8 @@ pipelines:
       - {model: heavy, best: 100, least: 20, score_input: prior}
     fallback: spare
     top_k: 10
+    per_row: [price, age]
+    per_query: history
 `
 
 func TestAPipelineIsWrittenAsItWasRead(t *testing.T) {
@@ -36,6 +39,7 @@ func TestAPipelineIsWrittenAsItWasRead(t *testing.T) {
 		p := expectRoundTrip(t, c).Pipelines[0]
 		stage := p.Stages[1]
 		whole := p.Stages[0].Score == "logit" && stage.Best == 100 && stage.Least == 20 && stage.ScoreInput == "prior" && p.Fallback == "spare" && p.TopK == 10
+		whole = whole && slices.Equal(p.PerRow, []string{"age", "price"}) && slices.Equal(p.PerQuery, []string{"history"})
 		if !whole || p.Demand.QPS != 500 || p.Demand.Auto != (file != pipelineFile) || (len(p.Floors) == 1) != p.Demand.Auto {
 			t.Errorf("it was read as %+v", p)
 		}
@@ -69,11 +73,16 @@ func TestABadPipelineIsRefusedWithItsLine(t *testing.T) {
 		{"name: search", "name: spare", `:11: pipelines[0].name: spare is also a name of a model`},
 		{"name: search", "name: ranker", `:11: pipelines[0].name: ranker is also a name of a model`},
 		{"name: search", "name: a/b", `:11: pipelines[0].name: is used like a model's`},
-		{"top_k: 10", "top_k: 10\n  - {name: search, stages: [{model: light}]}", `:17: pipelines[1].name: search is listed twice`},
-		{"top_k: 10", "top_k: 10\n  - {name: other, stages: [{model: light}]}", `:17: pipelines[1]: needs demand_qps`},
+		{"history", "history\n  - {name: search, stages: [{model: light}]}", `:19: pipelines[1].name: search is listed twice`},
+		{"history", "history\n  - {name: other, stages: [{model: light}]}", `:19: pipelines[1]: needs demand_qps`},
 		{"top_k: 10", "top_k: 0", `:16: pipelines[0].top_k: must be from 1 to 10000`},
 		{"top_k: 10", "deadline: 20ms", `:13: pipelines[0].stages[0].model: 20ms is too short to divide among its stages`},
 		{"score: logit", "score_input: prior", `:13: pipelines[0].stages[0].score_input: nothing gives that input`},
+		{"[price, age]", "'*'", `:11: pipelines[0]: can't have * in per_row`},
+		{"[price, age]", "history", `:11: pipelines[0]: per_query names "history", so per_row mustn't`},
+		{"[price, age]", "prior", `:14: pipelines[0].stages[1].score_input: gets the scores of the stage before`},
+		{"    per_row: [price, age]\n", "", `:17: pipelines[0].per_query: needs per_row`},
+		{"    per_row: [price, age]\n    per_query: history\n", "", `:13: pipelines[0].stages[0]: score and score_input need the pipeline's per_row`},
 		{"score: logit", "best: 5", `:13: pipelines[0].stages[0]: the first stage scores the whole list`},
 		{"best: 100, ", "", `:14: pipelines[0].stages[1].best: missing`},
 		{"least: 20", "least: 200", `:14: pipelines[0].stages[1].least: must be from 1 to 100`},

@@ -33,14 +33,17 @@ func pipelineName(p *Pipeline) string { return p.Name }
 func NewPipeline(given *manifest.Pipeline, classes []catalog.Class) Pipeline {
 	t := Traffic{Workload: catalog.Workload{Classes: classes}, DemandQPS: given.Demand.QPS, Auto: given.Demand.Auto, Floors: manifest.Scheduled(given.Floors)}
 	return Pipeline{
-		config.Pipeline{Name: given.Name, Deadline: config.DefaultDeadline(&t.Workload), Stages: given.Stages, Fallback: given.Fallback, TopK: given.TopK}, t,
+		config.Pipeline{
+			Name: given.Name, Deadline: config.DefaultDeadline(&t.Workload), Stages: given.Stages, Fallback: given.Fallback, TopK: given.TopK,
+			PerRow: given.PerRow, PerQuery: given.PerQuery,
+		}, t,
 	}
 }
 
 // Describe is the inverse of NewPipeline, given the cluster's classes.
 func (p *Pipeline) Describe(inherited []catalog.Class) manifest.Pipeline {
 	out := manifest.Pipeline{
-		Name: p.Name, Stages: slices.Clone(p.Stages), Fallback: p.Fallback, TopK: p.TopK,
+		Name: p.Name, Stages: slices.Clone(p.Stages), Fallback: p.Fallback, TopK: p.TopK, PerRow: p.PerRow, PerQuery: p.PerQuery,
 		Demand: manifest.Demand{QPS: p.Traffic.DemandQPS, Auto: p.Traffic.Auto}, Floors: floorsInForce(&p.Traffic),
 	}
 	for i := range out.Stages {

@@ -140,7 +140,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	d.tally = tally.New(env.Now())
 	d.matchDue = env.NewTimer(func() { d.matchAt, d.rematch = node.Never, true })
 	d.ingress = ingress.New(env)
-	d.pipelines = pipeline.New(env, pipeline.Host{Addr: d.addr, Zone: opts.Zone, Accept: d.accept, Stage: d.ingress, Models: d.knownModels})
+	d.pipelines = pipeline.New(env, pipeline.Host{Addr: d.addr, Zone: opts.Zone, Accept: d.accept, Stage: d.ingress})
 	d.shadows = shadow.New(env, shadow.Host{Addr: d.addr, Zone: opts.Zone, Accept: d.accept, Stage: d.ingress})
 	env.EachTurn(d.turn)
 	d.gate = hostgate.New()

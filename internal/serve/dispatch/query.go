@@ -64,13 +64,14 @@ type query struct {
 	owesMiss bool
 	// hedged says that some of its products have been sent twice, so that scores may come twice too.
 	hedged   bool
-	guest    bool // another zone or cell has spilled it here
-	isStage  bool // as in wire.Query. No ration can hold it back, so it would take the part of the model's own callers
-	apart    bool // its tenant was confined when it was last to be sent. See confine.go.
-	surplus  bool // its tenant was over its share
-	retried  bool // after a failed batch
-	unplaced bool // it waits for a machine. See place.go.
-	passedOn bool // it was sent on to another cell, which counts it in its summary
+	guest    bool          // another zone or cell has spilled it here
+	isStage  bool          // as in wire.Query. No ration can hold it back, so it would take the part of the model's own callers
+	grace    time.Duration // as in wire.Query
+	apart    bool          // its tenant was confined when it was last to be sent. See confine.go.
+	surplus  bool          // its tenant was over its share
+	retried  bool          // after a failed batch
+	unplaced bool          // it waits for a machine. See place.go.
+	passedOn bool          // it was sent on to another cell, which counts it in its summary
 
 	scanned bool         // some of its outputs have been looked at
 	flaws   tensor.Flaws // of those
@@ -131,7 +132,7 @@ func (d *Dispatcher) open(now time.Duration, c *client, party *share.Party, in *
 	q.cause, q.retried, q.unscored = undecided, false, q.Size
 	q.passedOn = in.Unpacked // so that it counts in no summary, whose sizes it would falsify
 	q.wanted, q.assignment = in.ModelVersion, a
-	q.guest, q.isStage = in.Spill == wire.Guest, in.IsStage
+	q.guest, q.isStage, q.grace = in.Spill == wire.Guest, in.IsStage, in.Grace
 	q.lent, q.awaited, q.deferred, q.form = in, true, false, form{}
 	q.beginRecord(in, now-due)
 	return q
@@ -142,7 +143,7 @@ func (q *query) by(span time.Duration) time.Duration { return q.Arrived + span -
 
 // setExpiry sets when the query is given up: just after its deadline, or sooner if it is still waiting for a machine.
 func (q *query) setExpiry() {
-	at := q.Deadline + q.limit/8 // a grace period lets a result that is barely late still be used
+	at := q.Deadline + max(q.limit/8, q.grace) // a grace period lets a result that is barely late still be used
 	if q.unplaced {
 		at = q.placeBy()
 	}

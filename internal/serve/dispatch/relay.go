@@ -81,6 +81,9 @@ func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.
 		q.end(q.d.env.Now(), notRetried)
 		return
 	}
+	if q.named && !q.passedOn && q.owed != nil && q.owed != q.track { // the other cell will see only a query that names its version
+		q.owed.usage.Diverted++
+	}
 	q.held, q.passedOn = q.held+1, true
 	if q.unplaced {
 		q.unplaced = false

@@ -44,8 +44,8 @@ type State struct {
 	listed *config.Model
 	key    string
 	// models has the parts of a pipeline's models, and is nil in any other part. See pipelines.go.
-	models           []*State
-	takesOnlyTensors bool // it is a pipeline that names some
+	models   []*State
+	pipeline *config.Pipeline // likewise, its definition
 }
 
 // Job is one query on its way through the loop.

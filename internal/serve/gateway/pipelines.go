@@ -27,12 +27,11 @@ func (s *State) isPipeline() bool { return s.models != nil }
 // addPipeline gives a pipeline a part like a model's. It is served while its first stage or its fallback is.
 func (s *State) addPipeline(p *config.Pipeline) {
 	part := &State{
-		Deadline: p.Deadline, Models: map[string][]wire.Model{}, key: p.Name,
+		Deadline: p.Deadline, Models: map[string][]wire.Model{}, key: p.Name, pipeline: p,
 		listed: &config.Model{Name: p.Name, Versions: []config.ModelVersion{{Version: pipelineVersion, Weight: config.WholeWeight}}},
 	}
 	for _, stage := range p.Stages {
 		part.models = append(part.models, s.of(stage.Model))
-		part.takesOnlyTensors = part.takesOnlyTensors || stage.Score != "" || stage.ScoreInput != ""
 	}
 	if p.Fallback != "" {
 		part.models = append(part.models, s.of(p.Fallback))
@@ -49,26 +48,29 @@ func (s *State) addPipeline(p *config.Pipeline) {
 	s.byName[p.Name] = part
 }
 
-// pipelineSignature lists the inputs of all of a pipeline's models, and the outputs that each of its answers has.
+// pipelineSignature lists a pipeline's inputs, as its models declare them, and the outputs that each of its answers has.
 func (s *State) pipelineSignature(p *config.Pipeline) *tensor.Signature {
 	all := &tensor.Signature{Platform: platform, Outputs: []tensor.Spec{{Name: Scores, Datatype: tensor.Float32, Shape: []int64{tensor.Any}}}}
 	for i, m := range s.models {
 		if len(m.candidates("")) == 0 {
 			continue
 		}
-		stage, own := config.Stage{}, tensor.SignatureOf(m.described(""))
+		stage, declared := config.Stage{}, cmp.Or(tensor.SignatureOf(m.described("")), new(tensor.Signature))
 		if i < len(p.Stages) {
 			stage = p.Stages[i]
 		}
-		own = cmp.Or(own, m.rankingSignature())
+		own := declared
+		if !p.TakesTensors() {
+			own = m.rankingSignature()
+		}
 		for _, in := range own.Inputs {
-			needed := !in.Optional || own.Platform != platform
-			if needed && in.Name != stage.ScoreInput && tensor.Lookup(all.Inputs, in.Name) == nil {
+			isSent := slices.Contains(p.PerRow, in.Name) || slices.Contains(p.PerQuery, in.Name) || (!p.TakesTensors() && !in.Optional)
+			if isSent && tensor.Lookup(all.Inputs, in.Name) == nil {
 				all.Inputs = append(all.Inputs, in)
 			}
 		}
 		if i == len(p.Stages)-1 && len(own.Outputs) > 0 {
-			all.Habits = own.Habits
+			all.Habits = declared.Habits
 			all.Outputs[0].Datatype = cmp.Or(tensor.Lookup(own.Outputs, cmp.Or(stage.Score, Scores)), &own.Outputs[0]).Datatype
 		}
 	}
@@ -78,32 +80,18 @@ func (s *State) pipelineSignature(p *config.Pipeline) *tensor.Signature {
 	return all
 }
 
-// takesRanking reports whether each of a pipeline's models has a version for the request's shopper that takes it as a ranking query,
-// and whether they take nothing else.
-func (s *State) takesRanking(r *oip.Request) (may, must bool) {
-	may, simulated := !s.takesOnlyTensors && isRanking(r), len(s.known) > 0
-	converts := func(m wire.Model) bool { return takesRanking(m) && !takesAnyInputs(m) }
-	asked := oip.Request{Model: Model, Inputs: r.Inputs, Outputs: r.Outputs}
-	for _, m := range s.models {
-		served := m.candidates(m.versionFor(&asked))
-		may = may && (len(served) == 0 || slices.ContainsFunc(served, converts))
-		simulated = simulated && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
-	}
-	return may || simulated, simulated
-}
-
-// readForPipeline is readQuery for a pipeline. A request with just a ranking query's tensors is one, if its models can take that.
-// Any other goes as it was sent, and the pipeline converts it for each stage that needs that.
+// readForPipeline is readQuery for a pipeline, whose definition alone says in which form it takes its requests.
 func (s *State) readForPipeline(ids []byte, r *oip.Request, deadline time.Duration) (q route.Query, f *failure) {
 	r.Outputs = slices.DeleteFunc(r.Outputs, func(name string) bool { return name == tensor.Positions })
-	converts, must := s.takesRanking(r)
 	var err error
-	if converts {
-		q, err = ranking.Read(ids, r, s.Features, deadline)
-	}
-	if !converts || (err != nil && !must) { // the models may take values that no ranking query has, such as negative IDs
+	if s.pipeline.TakesTensors() {
 		t := route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline}
-		q, err = (&route.Choice{Pipeline: true}).Pack(&t)
+		q, err = (&route.Choice{Pipeline: s.pipeline}).Pack(&t)
+	} else {
+		q, err = ranking.Read(ids, r, s.Features, deadline)
+		if err != nil {
+			err = fmt.Errorf("the pipeline has no per_row, so it takes only ranking queries: %w", err)
+		}
 	}
 	if err != nil {
 		return q, &failure{kind: invalid, cause: err.Error(), id: r.ID}

@@ -73,7 +73,7 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 	if !simulated && (!ranks || s.meantAsOwn(r, served)) {
 		askForScores(r, served)
 		choice.AllInputs = ranks && isRanking(r) // or else it is converted
-		q, err = choice.Pack(&route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline})
+		q, err = choice.Pack(&route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline, HasTop: r.Top > 0})
 		ranks = ranks && err != nil && resemblesRanking(r) && !slices.ContainsFunc(served, takesAnyInputs)
 	}
 	if ranks {

@@ -14,7 +14,6 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
-	"larkspur/lab/known"
 	"larkspur/lab/mockmodel"
 	"larkspur/lab/tiny"
 )
@@ -23,7 +22,7 @@ import (
 func startCluster(t *testing.T, p config.Pipeline, models ...*model) *tiny.Cluster {
 	c := tiny.Start(t, tiny.Options{RealModel: true, Features: 2, Deadline: longDeadline, Pipelines: []config.Pipeline{p}})
 	for _, m := range models {
-		c.AddServerWith(mockmodel.Serve(t, m).URL+"/v2/models/"+m.name+"?"+m.settings, oipbackend.Names{Version: "1", Features: m.featuresInput})
+		c.AddServerWith(mockmodel.Serve(t, m).URL+"/v2/models/"+m.name+"?"+m.settings, oipbackend.Names{Version: "1"})
 	}
 	return c
 }
@@ -46,21 +45,16 @@ func TestAnOutputOfTheWholeQueryIsNeverCutToTheBestRows(t *testing.T) {
 				last, rank := m["listwise"], m["listwise"].infer
 				last.settings, last.outputs = c.settings, append(last.outputs, spec("vector", tensor.Float32, c.rows))
 				last.infer = func(in []oip.Tensor) []oip.Tensor { return append(rank(in), vector) }
-				p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 8, Score: "rank"}}}
+				p := ofList(config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 8, Score: "rank"}}})
 				for by, call := range startOne(t, p, m["light"], last) {
 					for _, products := range []int{8, 9} {
 						l := draw(rand.New(rand.NewPCG(1, 1)), products)
-						for _, request := range []oip.Request{
-							{Model: "p", Inputs: l.own(), Outputs: []string{"vector"}},
-							{Model: "listwise", Inputs: l.own()[1:2], Outputs: []string{"rank", "vector"}, Top: 3},
-						} {
-							r, err := call(request)
-							if err != nil {
-								t.Fatalf("%s by %s: %v", request.Model, by, err)
-							}
-							if got := values[float32](r.Outputs, "vector"); !slices.Equal(got, values[float32]([]oip.Tensor{vector}, "vector")) {
-								t.Errorf("%s by %s, for %d products: the vector is %v", request.Model, by, products, got)
-							}
+						r, err := call(oip.Request{Model: "p", Inputs: l.own(), Outputs: []string{"vector"}})
+						if err != nil {
+							t.Fatalf("by %s: %v", by, err)
+						}
+						if got := values[float32](r.Outputs, "vector"); !slices.Equal(got, values[float32]([]oip.Tensor{vector}, "vector")) {
+							t.Errorf("by %s, for %d products: the vector is %v", by, products, got)
 						}
 					}
 				}
@@ -72,7 +66,7 @@ func TestAnOutputOfTheWholeQueryIsNeverCutToTheBestRows(t *testing.T) {
 func TestAVersionThatDeclaresNoScoreInputIsNotGivenOne(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
-		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9, ScoreInput: "prior"}}}
+		p := ofList(config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9, ScoreInput: "prior"}}})
 		e := expected{oip.Request{Model: "p", Inputs: l.own()}, "scores", "light/1:30,listwise/1:9", l.byHand(m["listwise"], l.byHand(m["light"], l.all(), 9), 9), false}
 		for by, call := range startOne(t, p, m["light"], m["listwise"]) {
 			e.check(t, by, call)
@@ -83,7 +77,7 @@ func TestAVersionThatDeclaresNoScoreInputIsNotGivenOne(t *testing.T) {
 func TestAFallbackThatCannotTakeAQueryLeavesItAsItsStageDid(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
-		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "absent"}, {Model: "heavy", Best: 9, Score: "click", ScoreInput: "prior"}}, Fallback: "heavy"}
+		p := ofList(config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "absent"}, {Model: "heavy", Best: 9, Score: "click", ScoreInput: "prior"}}, Fallback: "heavy"})
 		for by, call := range startOne(t, p, m["heavy"]) {
 			if _, err := call(oip.Request{Model: "p", Inputs: l.own()}); !strings.Contains(fmt.Sprint(err), "overloaded") {
 				t.Errorf("by %s: got %v", by, err)
@@ -98,7 +92,7 @@ func TestScoresThatCannotRankAreTheModelsFailure(t *testing.T) {
 			withModelServers(t, func(t *testing.T) {
 				m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
 				m["listwise"].infer = func([]oip.Tensor) []oip.Tensor { return []oip.Tensor{client.NewTensor("rank", make([]int64, 8), 8)} }
-				p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9}}, Fallback: fallback}
+				p := ofList(config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9}}, Fallback: fallback})
 				e := expected{oip.Request{Model: "p", Inputs: l.own()}, "scores", "light/1:30", l.byHand(m["light"], l.all(), 9), true}
 				for by, call := range startOne(t, p, m["light"], m["listwise"]) {
 					if fallback != "" {
@@ -122,11 +116,16 @@ func TestAPipelineTakesTheNegativeIDsThatItsModelsTake(t *testing.T) {
 			},
 		}
 		inputs := []oip.Tensor{client.NewTensor("shopper", []int64{5}, 1), client.NewTensor("products", []int64{1, -2, 3}, 3)}
-		e := expected{oip.Request{Model: "p", Inputs: inputs}, "scores", "byid/1:3", []scored{{2, 3}, {0, 1}, {1, -2}}, false}
-		for by, call := range startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "byid"}}, TopK: 3}, byID) {
+		e := expected{oip.Request{Model: "p", Inputs: inputs}, "scores", "byid/1:3", []scored{{2, 3}, {0, 1}}, false}
+		for by, call := range startOne(t, alone("byid", "shopper"), byID) {
 			e.check(t, by, call)
 		}
 	})
+}
+
+// alone is a pipeline that gives the best two of one model's products.
+func alone(model string, perQuery ...string) config.Pipeline {
+	return config.Pipeline{Name: "p", Stages: []config.Stage{{Model: model}}, TopK: 2, PerRow: []string{"products"}, PerQuery: perQuery}
 }
 
 // byPlace declares no inputs, and scores by its first, whatever its name.
@@ -136,28 +135,76 @@ func byPlace(name, settings string) *model {
 	}}
 }
 
-func TestAStageThatReadsByPlaceGetsNoRankingQueryUnconverted(t *testing.T) {
+func TestEachStageOfARankingQueryGetsTheInputsThatItsWorkersMake(t *testing.T) {
 	l := list{cheap: make([]float32, 4), dear: []float32{1, 9, 4, 1, 2, 9, 3, 2}}
 	for name, c := range map[string]struct {
 		first, second *model
-		inputs        []oip.Tensor
 		want          []scored
 	}{
-		"before one that takes any inputs": {byPlace("first", "ranking_inputs=features"), byPlace("second", ""), l.ranking(), []scored{{1, 7}, {3, 7}}},
-		"beside another input":             {byPlace("first", "ranking_inputs=features"), newModels()["large"], append(l.ranking(), l.own()[0]), []scored{{3, 2}, {1, 1}}},
-		"after one with its own tensors":   {newModels()["light"], byPlace("second", "ranking_inputs=features"), append(l.ranking(), l.own()[0]), []scored{{1, 4}, {0, 1}}},
+		"one that reads by place":         {byPlace("first", "ranking_inputs=features"), newModels()["large"], []scored{{3, 2}, {1, 1}}},
+		"one that pads a single shopper":  {newModels()["small"], byShopper("last"), []scored{{3, 10}, {1, 8}}},
+		"a later one that reads by place": {newModels()["large"], byPlace("second", "ranking_inputs=features"), []scored{{2, 2}, {0, 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withModelServers(t, func(t *testing.T) {
 				p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: c.first.name}, {Model: c.second.name, Best: 2}}}
-				e := expected{oip.Request{Model: "p", Inputs: c.inputs}, "scores", c.first.name + "/1:4," + c.second.name + "/1:2", c.want, false}
-				for by, call := range startOne(t, p, c.first, c.second) {
-					if by != "the Go client" { // which would send only the ranking query
-						e.check(t, by, call)
-					}
+				e := expected{oip.Request{Model: "p", Inputs: l.ranking()}, "scores", c.first.name + "/1:4," + c.second.name + "/1:2", c.want, false}
+				callers := startOne(t, p, c.first, c.second)
+				e.check(t, "REST", callers["REST"])
+				e.check(t, "gRPC", callers["gRPC"])
+				if _, err := callers["REST"](oip.Request{Model: "p", Inputs: append(l.ranking(), l.own()[0])}); !strings.Contains(fmt.Sprint(err), "no per_row") {
+					t.Errorf("with another input: got %v", err)
 				}
 			})
 		})
+	}
+}
+
+func TestAVersionThatDoesNotFitItsPipelineIsNeverCalled(t *testing.T) {
+	listwise := func(settings string, inputs ...tensor.Spec) *model {
+		m := newModels()["listwise"]
+		m.name, m.settings, m.inputs = "unfit", settings, append(m.inputs, inputs...)
+		return m
+	}
+	wholeQuery := listwise("")
+	wholeQuery.inputs = []tensor.Spec{spec("history", tensor.Int64, -1)}
+	for want, c := range map[string]struct {
+		*model
+		score string
+	}{
+		"its server declares no inputs":                  {byPlace("unfit", "ranking_inputs=features"), ""},
+		`it needs the input "stock"`:                     {listwise("", spec("stock", tensor.Float32, -1)), ""},
+		"it takes none of the inputs in the pipeline's":  {wholeQuery, ""},
+		`its per_query has "title"`:                      {listwise("per_query=title", spec("title", tensor.Bytes, -1)), ""},
+		`it has no output "click", which is the stage's`: {listwise(""), "click"},
+		`its per_row covers "history", which is in the pipe`: {&model{
+			name: "unfit", settings: "per_row=*", inputs: []tensor.Spec{spec("cheap", tensor.Float32, -1), spec("history", tensor.Int64, -1)},
+			outputs: newModels()["light"].outputs, infer: newModels()["light"].infer,
+		}, ""},
+	} {
+		for _, stages := range [][]config.Stage{{{Model: "unfit", Score: c.score}}, {{Model: "light"}, {Model: "unfit", Best: 9, Score: c.score}}} {
+			for _, fallback := range []string{"", "light"} {
+				t.Run(fmt.Sprint(want, len(stages), fallback), func(t *testing.T) {
+					withModelServers(t, func(t *testing.T) {
+						light, l := newModels()["light"], draw(rand.New(rand.NewPCG(1, 1)), 30)
+						l.history = make([]int64, 30)
+						p := ofList(config.Pipeline{Name: "p", Stages: stages, Fallback: fallback, TopK: 5})
+						models := []*model{c.model, light}
+						if len(stages) == 1 && fallback == "" {
+							models = models[:1]
+						}
+						cluster := startCluster(t, p, models...)
+						time.Sleep(3 * time.Second)
+						e, call := expected{oip.Request{Model: "p", Inputs: l.own()}, "scores", "light/1:30", l.byHand(light, l.all(), 5), true}, byREST(t, cluster.Dispatchers[0].HTTP)
+						if fallback != "" {
+							e.check(t, "REST", call)
+						} else if _, err := call(e.request); !strings.Contains(fmt.Sprint(err), "model error") || !strings.Contains(err.Error(), want) {
+							t.Errorf("got %v", err)
+						}
+					})
+				})
+			}
+		}
 	}
 }
 
@@ -169,35 +216,6 @@ func byShopper(name string) *model {
 			shoppers, products := values[int64](in, "shopper"), values[int64](in, "products")
 			return []oip.Tensor{rowsOf("scores", min(len(shoppers), len(products)), func(i int) float32 { return float32(shoppers[i] + products[i]) })}
 		},
-	}
-}
-
-func TestAStageGetsItsRankingQueryWhateverIsSentOrNamedForOthers(t *testing.T) {
-	l := list{cheap: []float32{0, 3, 6, 9}, dear: []float32{1, 9, 4, 1, 2, 9, 3, 2}}
-	named := byPlace("named", "")
-	named.featuresInput = "x"
-	x := client.NewTensor("x", []float32{9, 0, 1, 0, 8, 0, 2, 0}, 4, 2)
-	named.infer = func(in []oip.Tensor) []oip.Tensor {
-		x := values[float32](in, "x")
-		return []oip.Tensor{rowsOf("scores", len(x)/2, func(i int) float32 { return x[2*i] })}
-	}
-	for name, c := range map[string]struct {
-		first  *model
-		fed    string
-		inputs []oip.Tensor
-		want   []scored
-	}{
-		"an input that no stage declares":    {newModels()["small"], "", append(l.ranking(), l.own()[0]), []scored{{3, 10}, {1, 8}}},
-		"a score_input for the next version": {newModels()["small"], "prior", l.ranking(), []scored{{3, 10}, {1, 8}}},
-		"the first stage's own name":         {named, "", append(l.ranking(), x), []scored{{2, 9}, {0, 7}}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withModelServers(t, func(t *testing.T) {
-				p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: c.first.name}, {Model: "last", Best: 2, ScoreInput: c.fed}}}
-				e := expected{oip.Request{Model: "p", Inputs: c.inputs}, "scores", c.first.name + "/1:4,last/1:2", c.want, false}
-				e.check(t, "REST", startOne(t, p, c.first, byShopper("last"))["REST"])
-			})
-		})
 	}
 }
 
@@ -216,32 +234,24 @@ func summing(products tensor.Spec, other string) *model {
 }
 
 func TestAStageGetsTheTensorsThatItDeclaresAsTheyWereSent(t *testing.T) {
-	ids, history := []int64{1, 3, 2}, client.NewTensor("history", []int64{20, 30, 40, 10}, 4)
-	for name, c := range map[string]struct {
-		*model
-		inputs []oip.Tensor
-	}{
-		"a single shopper": {summing(spec("products", tensor.Int64, -1), "shopper"), []oip.Tensor{client.NewTensor("shopper", []int64{100}, 1), client.NewTensor("products", ids, 3), history}},
-		"a list across":    {summing(spec("products", tensor.Int64, 1, -1), "history"), []oip.Tensor{client.NewTensor("products", ids, 1, 3), history}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withModelServers(t, func(t *testing.T) {
-				e := expected{oip.Request{Model: "p", Inputs: c.inputs}, "scores", "summing/1:3", []scored{{1, 103}, {2, 102}}, false}
-				e.check(t, "REST", startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "summing"}}, TopK: 2}, c.model)["REST"])
-			})
-		})
-	}
+	withModelServers(t, func(t *testing.T) {
+		inputs := []oip.Tensor{client.NewTensor("shopper", []int64{100}, 1), client.NewTensor("products", []int64{1, 3, 2}, 3), client.NewTensor("history", []int64{20, 30, 40}, 3)}
+		e := expected{oip.Request{Model: "p", Inputs: inputs}, "scores", "summing/1:3", []scored{{1, 103}, {2, 102}}, false}
+		e.check(t, "REST", startOne(t, alone("summing", "shopper", "history"), summing(spec("products", tensor.Int64, -1), "shopper"))["REST"])
+	})
 }
 
-func TestKnownIssueAFirstStageThatGivesOneScoreForTheListHasFailed(t *testing.T) {
-	known.Issue(t, "an input with a single row may be a list of one product, so the count passes")
+func TestAFirstStageThatGivesOneScoreForTheListHasFailed(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m := summing(spec("products", tensor.Int64, -1), "device")
 		m.infer = func([]oip.Tensor) []oip.Tensor { return []oip.Tensor{client.NewTensor("scores", []float32{1}, 1)} }
 		inputs := []oip.Tensor{client.NewTensor("device", []int64{2}, 1), client.NewTensor("products", []int64{1, 3, 2}, 3)}
-		callers := startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "summing"}}, TopK: 2}, m)
-		if r, err := callers["REST"](oip.Request{Model: "p", Inputs: inputs}); err == nil {
-			t.Errorf("the best products are %v", read(r, "scores"))
+		for by, call := range startOne(t, alone("summing", "device"), m) {
+			for model, want := range map[string]string{"p": "it gave 1 scores for 3 products", "summing": "top K needs to know"} {
+				if r, err := call(oip.Request{Model: model, Inputs: inputs, Top: 2}); !strings.Contains(fmt.Sprint(err), want) {
+					t.Errorf("%s by %s: got %+v, %v", model, by, r, err)
+				}
+			}
 		}
 	})
 }
@@ -254,7 +264,7 @@ func TestALastStageWhoseOtherOutputLacksARowHasFailed(t *testing.T) {
 		last.infer = func(in []oip.Tensor) []oip.Tensor {
 			return append(rank(in), client.NewTensor("other", make([]float32, 8), 8))
 		}
-		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9, Score: "rank"}}, Fallback: "light"}
+		p := ofList(config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9, Score: "rank"}}, Fallback: "light"})
 		e := expected{oip.Request{Model: "p", Inputs: l.own(), Outputs: []string{"other"}}, "scores", "light/1:30", l.byHand(m["light"], l.all(), 9), true}
 		for by, call := range startOne(t, p, m["light"], last) {
 			e.check(t, by, call)
@@ -272,7 +282,7 @@ func TestAFirstStageThatLacksAScoreHasFailed(t *testing.T) {
 					return []oip.Tensor{client.NewTensor("logit", make([]float64, 29), 29, 1)}
 				}
 				l.history = make([]int64, 29)
-				p := config.Pipeline{Name: "p", Stages: append([]config.Stage{{Model: "light"}}, later...), TopK: 5, Fallback: "light"}
+				p := ofList(config.Pipeline{Name: "p", Stages: append([]config.Stage{{Model: "light"}}, later...), TopK: 5, Fallback: "light"})
 				for by, call := range startOne(t, p, m["light"], m["listwise"]) {
 					_, err := call(oip.Request{Model: "p", Inputs: l.own()})
 					if text := fmt.Sprint(err); !strings.Contains(text, "model error") || !strings.Contains(text, "stage 1 (light): it gave 29 scores") {
@@ -287,7 +297,7 @@ func TestAFirstStageThatLacksAScoreHasFailed(t *testing.T) {
 func TestAnOutputOfTheWholeQueryIsNotCutOnceItsVersionHasLeft(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m, vector := newModels(), rowsOf("vector", 8, func(i int) float32 { return float32(i) })
-		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 8, Score: "rank"}}}
+		p := ofList(config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 8, Score: "rank"}}})
 		c, last, rank := startCluster(t, p, m["light"]), m["listwise"], m["listwise"].infer
 		var stop atomic.Pointer[func()]
 		last.outputs = append(last.outputs, spec("vector", tensor.Float32, 8))
@@ -323,8 +333,7 @@ func TestANegativeIDReachesNoStageThatReadsByPlace(t *testing.T) {
 	})
 }
 
-func TestKnownIssueALateFirstStageLeavesTheNextTheRestOfTheTime(t *testing.T) {
-	known.Issue(t, "the first call ends a little after its own share of the deadline, and the query with it")
+func TestALateFirstStageLeavesTheNextTheRestOfTheTime(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)
 		var isSlow atomic.Bool
@@ -335,7 +344,7 @@ func TestKnownIssueALateFirstStageLeavesTheNextTheRestOfTheTime(t *testing.T) {
 			}
 			return infer(in)
 		}
-		callers := startOne(t, config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9}}}, m["light"], m["listwise"])
+		callers := startOne(t, ofList(config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "listwise", Best: 9}}}), m["light"], m["listwise"])
 		isSlow.Store(true)
 		if _, err := callers["REST"](oip.Request{Model: "p", Inputs: l.own(), Timeout: time.Second}); err != nil {
 			t.Error(err)

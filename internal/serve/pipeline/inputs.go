@@ -9,33 +9,46 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
-	"larkspur/internal/serve/ranking"
 	"larkspur/internal/serve/route"
 )
+
+// unfitError says why a version can't score a stage, whatever its caller sends. Another version may, or the fallback.
+type unfitError struct{ error }
+
+func unfit(format string, args ...any) error { return unfitError{fmt.Errorf(format, args...)} }
+
+func isUnfit(err error) bool { return errors.As(err, new(unfitError)) }
 
 // pack returns the open call's Rows and ModelVersion, and sets goesWhole. The rows are lent until the next pack of any run.
 func (q *run) pack() (route.Query, error) {
 	r := q.runner
 	choice := r.served.Choice(r.router, q.calledModel(), "")
-	q.goesWhole, q.servedThen, q.shapes = false, choice.Served, nil
-	if q.asked.Rows.Format.IsColumnar() {
+	q.goesWhole, q.packedFor = false, ""
+	switch {
+	case q.asked.Unpacked || (choice.Listed == nil && q.TakesTensors()):
+		return route.Query{}, route.ErrNotServing
+	case q.TakesTensors():
 		return q.packTensors(&choice)
 	}
-	if q.asked.Unpacked {
-		return route.Query{}, route.ErrNotServing
-	}
-	rows := q.asked.Rows
+	return q.packRanking(&choice)
+}
+
+// packRanking returns the open call as a ranking query, from which any version's workers make its inputs.
+func (q *run) packRanking(choice *route.Choice) (route.Query, error) {
+	r, rows, ranks := q.runner, q.asked.Rows, len(choice.Served) == 0
 	for i := range choice.Served {
 		s := tensor.SignatureOf(&choice.Served[i])
-		q.goesWhole = q.goesWhole || (s != nil && s.Ranking.Whole)
+		q.goesWhole, ranks = q.goesWhole || (s != nil && s.Ranking.Whole), ranks || s == nil || s.Ranker
+	}
+	if !ranks {
+		return route.Query{}, unfit("it takes no ranking query; list its inputs in the pipeline's per_row and per_query")
 	}
 	if q.stage > 0 {
 		r.ids = tensor.TakeRows(r.ids[:0], rows.IDs, int(rows.Format.IDBytes), q.givenPositions())
 		r.features = tensor.TakeRows(r.features[:0], rows.Features, rows.Format.FeatureBytes(), q.givenPositions())
 		rows.Count, rows.IDs, rows.Features = q.given, r.ids, r.features
 	}
-	target, err := q.rankingTarget(&choice, &rows)
-	return route.Query{Rows: rows, ModelVersion: target}, err
+	return route.Query{Rows: rows, ModelVersion: choice.RankingTarget(&rows)}, nil
 }
 
 // givenPositions returns the places in the list of the open call's rows, or nil if it has the whole list.
@@ -57,145 +70,136 @@ func (q *run) step() config.Stage {
 	return config.Stage{}
 }
 
-// packTensors gives the shopper's version the inputs that it declares. If it lacks one, another version may take the call.
-func (q *run) packTensors(choice *route.Choice) (call route.Query, err error) {
+// packTensors packs the open call for the shopper's version, or if that can't take it, for another. Only that version may then score it.
+func (q *run) packTensors(choice *route.Choice) (route.Query, error) {
 	sent, err := tensor.ReadPart(&q.asked.Rows)
 	if err != nil {
-		return call, err
-	} else if choice.Listed == nil {
-		return call, route.ErrNotServing
+		return route.Query{}, err
 	}
-	var version string
+	var t route.Tensors
+	var call route.Query
 	target, err := choice.Prefer(q.asked.Rows.Shopper, func(served []wire.Model) (err error) {
-		version = served[0].Version
-		t := route.Tensors{Options: tensor.Options{Parameters: sent.Parameters}, Deadline: q.asked.Deadline, Buffer: q.asked.Rows.Buffer}
-		s := cmp.Or(tensor.SignatureOf(&served[0]), new(tensor.Signature))
-		if q.converts(s, &sent) {
-			call, err = q.packRanking(s, &sent)
-			q.goesWhole = s.Ranking.Whole
-			if err == nil || readsByPlace(served[0]) { // any other may take values that no ranking query has
-				return err
-			}
-		}
-		t.Inputs, err = q.inputsFor(s, sent.Inputs)
-		if err == nil {
-			err = q.askForOutputs(&t, s, &sent)
-		}
+		t, err = q.requestFor(served, &sent)
 		if err == nil {
 			call, _, err = route.PackTensors(&t, served)
 		}
-		if err == nil {
-			q.markLeftOut(&call.Rows, choice, t.Inputs, sent.Inputs)
-			q.shapes = shapesOf(s, t.Inputs)
-			q.goesWhole, call.Rows.Shopper = !call.Rows.HasRowColumns(), q.asked.Rows.Shopper
-		}
+		q.packedFor = served[0].Version
 		return err
 	})
 	if err != nil {
 		return route.Query{}, err
 	}
-	needsOwn := func(m wire.Model) bool { return isSentItsOwn(tensor.SignatureOf(&m), sent.Inputs) }
-	if !call.Rows.Format.IsColumnar() && slices.ContainsFunc(choice.Served, needsOwn) {
-		// a version that stood in would lack its input, and might take another for it
-		target = wire.Target(choice.Model, version)
+	q.named, q.others = "", q.otherOutputs(&sent)
+	if len(t.Outputs) > 0 {
+		q.named = t.Outputs[0]
 	}
+	q.goesWhole, call.Rows.Shopper = !call.Rows.HasRowColumns(), q.asked.Rows.Shopper
+	tensor.MarkLeftOut(&call.Rows, q.forShadow(choice, &sent, t.Inputs))
 	return route.Query{Rows: call.Rows, ModelVersion: target}, nil
 }
 
-// markLeftOut keeps a call from versions that would have been given other inputs, and has it carry those that only a shadow version takes.
-func (q *run) markLeftOut(rows *wire.Rows, choice *route.Choice, given, sent []tensor.Tensor) {
-	var carried []tensor.Tensor
-	if shadow := choice.Listed.Shadow(); shadow.Copies(q.asked.Key) {
-		if served := q.runner.served.Choice(q.runner.router, choice.Model, shadow.Version).Served; len(served) > 0 {
-			carried, _ = q.inputsFor(cmp.Or(tensor.SignatureOf(&served[0]), new(tensor.Signature)), sent) // the shadow says what it lacks
-			carried = slices.DeleteFunc(carried, func(t tensor.Tensor) bool { return tensor.Find(given, t.Name) != nil })
-		}
+// forShadow returns what the open call would be for its model's shadow version, if that gets a copy.
+func (q *run) forShadow(choice *route.Choice, sent *tensor.Part, given []tensor.Tensor) tensor.ForShadow {
+	shadow, r := choice.Listed.Shadow(), q.runner
+	if !shadow.Copies(q.asked.Key) {
+		return nil
 	}
-	differs := func(m wire.Model) bool { return m.Signature != choice.Served[0].Signature }
-	hasOthers := len(choice.Listed.Versions) > 1 || slices.ContainsFunc(choice.Served, differs) // one that is listed may join at any moment
-	isLeftOut := func(t tensor.Tensor) bool { return tensor.Find(given, t.Name) == nil }
-	fed := tensor.Tensor{Name: q.step().ScoreInput}
-	isConvertedForOthers := hasRankingQuery(sent) && slices.ContainsFunc(choice.Served, readsByPlace)
-	if len(carried) > 0 || isConvertedForOthers || (hasOthers && (slices.ContainsFunc(sent, isLeftOut) || (fed.Name != "" && isLeftOut(fed)))) {
-		tensor.MarkLeftOut(rows, carried)
+	served := r.served.Choice(r.router, choice.Model, shadow.Version).Served
+	if len(served) == 0 {
+		return nil
 	}
+	t, err := q.requestFor(served, sent)
+	if err != nil {
+		return tensor.RefusalForShadow(err)
+	}
+	if fed := q.step().ScoreInput; fed != "" { // which each version gets in its own precision
+		given = slices.DeleteFunc(slices.Clone(given), func(t tensor.Tensor) bool { return t.Name == fed })
+	}
+	return tensor.RequestForShadow(t.Inputs, t.Outputs, t.OutputParameters, given)
 }
 
-// inputsFor returns those of the caller's inputs that a model declares, or all if it declares none, with only the open call's rows.
-func (q *run) inputsFor(s *tensor.Signature, sent []tensor.Tensor) (inputs []tensor.Tensor, err error) {
-	fed, anyCut := q.step().ScoreInput, false
-	for _, t := range sent {
-		if t.Name == fed || !takes(s, t.Name) {
-			continue
+// requestFor returns the open call for the machines of one version.
+func (q *run) requestFor(served []wire.Model, sent *tensor.Part) (t route.Tensors, err error) {
+	s := tensor.SignatureOf(&served[0])
+	if s == nil {
+		return t, unfit("simulated machines take only ranking queries, so the pipeline can have no per_row")
+	}
+	for i := range served[1:] {
+		other := tensor.SignatureOf(&served[1+i])
+		if other == nil || !slices.Equal(tensor.Names(s.Inputs), tensor.Names(other.Inputs)) || !slices.Equal(s.PerQuery, other.PerQuery) {
+			return t, unfit("its machines declare different inputs")
 		}
-		if q.stage > 0 && s.MayHaveRows(s.Inputs, t.Name) {
-			cut, err := hasRows(&t, q.listed)
-			if err != nil {
-				return nil, fmt.Errorf("input %w; if it belongs to the whole query, declare it per_query", err)
-			} else if cut {
-				t, anyCut = t.Take(nil, q.givenPositions()), true
+	}
+	t = route.Tensors{Options: tensor.Options{Parameters: sent.Parameters}, Deadline: q.asked.Deadline, Buffer: q.asked.Rows.Buffer}
+	if err := q.checkFit(s); err != nil {
+		return t, err
+	}
+	t.Inputs, err = q.inputsFor(s, sent.Inputs)
+	if err == nil {
+		err = q.askForOutputs(&t, s, sent)
+	}
+	return t, err
+}
+
+// checkFit says why a version's declarations don't fit the pipeline's.
+func (q *run) checkFit(s *tensor.Signature) error {
+	if len(s.Inputs) == 0 {
+		return unfit("its server declares no inputs, so it isn't known which of the pipeline's it takes. " +
+			"Declare them there, or send ranking queries to a pipeline with no per_row")
+	}
+	hasRows := false
+	for _, in := range s.Inputs {
+		isRows := slices.Contains(q.PerRow, in.Name) || in.Name == q.step().ScoreInput
+		if !isRows && !in.Optional && !slices.Contains(q.PerQuery, in.Name) {
+			return unfit("it needs the input %.64q, which the pipeline's per_row and per_query don't list", in.Name)
+		}
+		hasRows = hasRows || isRows
+	}
+	if !hasRows {
+		return unfit("it takes none of the inputs in the pipeline's per_row, %q", q.PerRow)
+	}
+	for _, name := range s.PerQuery {
+		if slices.Contains(q.PerRow, name) {
+			return unfit("its per_query has %.64q, which is in the pipeline's per_row", name)
+		}
+	}
+	return nil
+}
+
+// inputsFor returns those of the caller's inputs that a version declares, in the caller's order, with only the open call's rows.
+func (q *run) inputsFor(s *tensor.Signature, sent []tensor.Tensor) (inputs []tensor.Tensor, err error) {
+	hasRows := false
+	for _, t := range sent {
+		switch {
+		case tensor.Lookup(s.Inputs, t.Name) == nil:
+			continue
+		case slices.Contains(q.PerRow, t.Name):
+			hasRows = true
+			if q.stage > 0 {
+				t = t.Take(nil, q.givenPositions())
 			}
+		case t.Rows() != 1 && s.UseOf(&t) == tensor.PerRow: // so its workers would split it, at the length of the list
+			return nil, unfit("its per_row covers %.64q, which is in the pipeline's per_query; give the version that per_query too", t.Name)
 		}
 		inputs = append(inputs, t)
 	}
-	if q.stage == 0 {
-		return inputs, nil
-	} else if fed != "" && takes(s, fed) {
-		return append(inputs, q.previousScores(fed, tensor.Lookup(s.Inputs, fed))), nil
-	} else if !anyCut && len(inputs) > 0 && q.listed > 1 {
-		return nil, fmt.Errorf("none of the inputs that it takes has a row for each of the %d products", q.listed)
+	if spec := tensor.Lookup(s.Inputs, q.step().ScoreInput); spec != nil && spec.Name != "" {
+		fed := q.previousScores(spec)
+		if fed.Datatype != spec.Datatype {
+			return nil, unfit("its score_input %.64q is %s, and the scores before it are %s", spec.Name, spec.Datatype, fed.Datatype)
+		}
+		return append(inputs, fed), nil
+	}
+	if !hasRows {
+		return nil, cmp.Or(s.Check(inputs, nil), fmt.Errorf("the query has none of its inputs that are in per_row, %q", q.PerRow))
 	}
 	return inputs, nil
 }
 
-// takes reports whether a model declares that input, or declares none.
-func takes(s *tensor.Signature, input string) bool {
-	return len(s.Inputs) == 0 || tensor.Lookup(s.Inputs, input) != nil
-}
-
-// errOtherRows ends the text of errRows.
-var errOtherRows = errors.New("products")
-
-func errRows(t *tensor.Tensor, products int) error {
-	return fmt.Errorf("%.64q has %d rows, and there are %d %w", t.Name, t.Rows(), products, errOtherRows)
-}
-
-// hasRows reports whether a tensor has a row for each product. One with a single row belongs to the whole query. Any other is an error,
-// since a query of another length would have it taken for the products' rows.
-func hasRows(t *tensor.Tensor, products int) (bool, error) {
-	if rows := t.Rows(); rows != products && rows != 1 && rows >= 0 {
-		return false, errRows(t, products)
-	}
-	return t.Rows() == products, nil
-}
-
-// shapesOf returns those of the inputs that may hold the list.
-func shapesOf(s *tensor.Signature, inputs []tensor.Tensor) (shapes [][]int64) {
-	for i := range inputs {
-		t := &inputs[i]
-		isSingle := t.Name == ranking.Shopper || (t.Len() == 1 && !s.MayHaveRows(s.Inputs, t.Name))
-		if t.Rows() > 0 && !isSingle {
-			shapes = append(shapes, slices.Clone(t.Shape))
-		}
-	}
-	return shapes
-}
-
-// mayHoldList reports whether an input of that shape may be for so many products: in its rows, along another dimension, or flattened.
-func mayHoldList(shape []int64, products int64) bool {
-	if products == 1 {
-		return shape[0] == 1
-	}
-	return slices.Contains(shape, products) || (len(shape) == 1 && shape[0]%products == 0)
-}
-
-// previousScores returns the previous stage's scores as an input. They take the precision and the rank of its spec, which may be nil.
-func (q *run) previousScores(name string, spec *tensor.Spec) tensor.Tensor {
+// previousScores returns the previous stage's scores as an input, in its precision and with its number of dimensions.
+func (q *run) previousScores(spec *tensor.Spec) tensor.Tensor {
 	scores := &q.results[q.stage-1].scores
-	t := tensor.Tensor{Name: name, Datatype: scores.Datatype, Shape: []int64{int64(q.given)}, Raw: scores.Raw[:q.given*scores.Datatype.Size()]}
-	if spec == nil {
-		return t
-	}
+	t := tensor.Tensor{Name: spec.Name, Datatype: scores.Datatype, Shape: []int64{int64(q.given)}, Raw: scores.Raw[:q.given*scores.Datatype.Size()]}
 	for len(t.Shape) < len(spec.Shape) {
 		t.Shape = append(t.Shape, 1)
 	}
@@ -213,38 +217,32 @@ func (q *run) otherOutputs(sent *tensor.Part) []string {
 	if q.isFallback || q.stage < len(q.Stages)-1 {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(sent.Outputs), func(name string) bool { return name == tensor.Scores || name == tensor.Positions })
+	return slices.DeleteFunc(slices.Clone(sent.Outputs), isAlwaysGiven)
 }
 
-// askForOutputs asks for the one that ranks the products, and in the last stage, for the others that the caller names too.
+// askForOutputs asks first for the one that ranks the products, and in the last stage, for the others that the caller names too.
 func (q *run) askForOutputs(t *route.Tensors, s *tensor.Signature, sent *tensor.Part) (err error) {
-	q.others, q.named = q.otherOutputs(sent), q.step().Score
-	if len(s.Outputs) == 0 && q.named == "" && len(q.others) == 0 { // its answer will show which there are
+	others, named := q.otherOutputs(sent), q.step().Score
+	switch {
+	case len(s.Outputs) == 0 && named == "" && len(others) == 0: // its answer will show which there are
 		return nil
-	} else if q.named == "" && len(s.Outputs) == 0 {
-		q.named = tensor.Scores
-	} else if q.named == "" {
-		q.named, err = scoreOutput(tensor.Names(s.Outputs))
+	case len(s.Outputs) == 0:
+		named = cmp.Or(named, tensor.Scores)
+	case named == "":
+		named, err = scoreOutput(tensor.Names(s.Outputs))
+		if err != nil {
+			return unfit("%w, in the stage's score", err)
+		}
+	case tensor.Lookup(s.Outputs, named) == nil:
+		return unfit("it has no output %.64q, which is the stage's score", named)
 	}
-	t.Outputs = []string{q.named}
-	t.SetOutputParameters(q.named, sent.OutputParameters[tensor.Scores])
-	for _, name := range q.others {
-		if name != q.named {
+	t.Outputs = []string{named}
+	t.SetOutputParameters(named, sent.OutputParameters[tensor.Scores])
+	for _, name := range others {
+		if name != named {
 			t.Outputs = append(t.Outputs, name)
 			t.SetOutputParameters(name, sent.OutputParameters[name])
 		}
 	}
-	return err
-}
-
-// firstOutput returns the first output that a query with a model's own tensors asks for, unless it asks for all or for the scores.
-func firstOutput(rows *wire.Rows) string {
-	if !rows.Format.IsColumnar() {
-		return ""
-	}
-	p, err := tensor.ReadPart(rows)
-	if err != nil || len(p.Outputs) == 0 || tensor.AsksForScores(p.Outputs) || slices.Contains(p.Outputs, tensor.Scores) {
-		return ""
-	}
-	return p.Outputs[0]
+	return nil
 }

@@ -28,7 +28,6 @@ type model struct {
 	name, settings  string
 	inputs, outputs []tensor.Spec
 	infer           func(inputs []oip.Tensor) []oip.Tensor
-	featuresInput   string      // as its worker is told
 	broken          atomic.Bool // it fails on every query that has a feature of brokenBy
 }
 
@@ -121,14 +120,20 @@ func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(response.Write(w.Header(), request.Binary)) // it fails only if the worker has gone
 }
 
+// ofList has a pipeline take a list's own tensors.
+func ofList(p config.Pipeline) config.Pipeline {
+	p.PerRow, p.PerQuery = []string{"cheap", "dear", "title", "echo", "other"}, []string{"history", "vector"}
+	return p
+}
+
 var realPipelines = []config.Pipeline{
-	{Name: "search", Stages: []config.Stage{{Model: "light"}, {Model: "heavy", Best: 40, Score: "click", ScoreInput: "prior"}}, Fallback: "light"},
-	{Name: "three", Stages: []config.Stage{{Model: "light"}, {Model: "heavy", Best: 40, Score: "click", ScoreInput: "prior"}, {Model: "listwise", Best: 9}}, TopK: 7},
+	ofList(config.Pipeline{Name: "search", Stages: []config.Stage{{Model: "light"}, {Model: "heavy", Best: 40, Score: "click", ScoreInput: "prior"}}, Fallback: "light"}),
+	ofList(config.Pipeline{Name: "three", Stages: []config.Stage{{Model: "light"}, {Model: "heavy", Best: 40, Score: "click", ScoreInput: "prior"}, {Model: "listwise", Best: 9}}, TopK: 7}),
 	{Name: "ranked", Stages: []config.Stage{{Model: "small"}, {Model: "large", Best: 40}}},
 	{Name: "guarded", Stages: []config.Stage{{Model: "large"}}, Fallback: "small"},
-	{Name: "only-light", Stages: []config.Stage{{Model: "light"}}},
-	{Name: "only-listwise", Stages: []config.Stage{{Model: "listwise"}}},
-	{Name: "unserved", Stages: []config.Stage{{Model: "absent"}, {Model: "heavy", Best: 5}}, Fallback: "light"},
+	ofList(config.Pipeline{Name: "only-light", Stages: []config.Stage{{Model: "light"}}}),
+	ofList(config.Pipeline{Name: "only-listwise", Stages: []config.Stage{{Model: "listwise"}}}),
+	ofList(config.Pipeline{Name: "unserved", Stages: []config.Stage{{Model: "absent"}, {Model: "heavy", Best: 5}}, Fallback: "light"}),
 }
 
 // startReal returns once every way into the cluster leads to every model. Machines take 200 products at a time, so longer lists are split.
@@ -278,7 +283,7 @@ func TestEveryAnswerEqualsWhatDirectCallsGive(t *testing.T) {
 				{oip.Request{Model: "guarded", Inputs: l.ranking(), Top: top}, "scores", fmt.Sprint("large/1:", n), l.byHand(m["large"], l.all(), top), false},
 				{oip.Request{Model: "unserved", Inputs: l.own(), Top: top}, "scores", fmt.Sprint("light/1:", n), light[:min(n, k, 5)], true},
 				{oip.Request{Model: "light", Inputs: l.own()[:1], Top: top + 1}, "logit", fmt.Sprint("light/1:", n), l.byHand(m["light"], l.all(), top+1), false},
-				{oip.Request{Model: "listwise", Inputs: l.own()[1:2], Top: top + 1}, "rank", fmt.Sprint("listwise/1:", n), l.byHand(m["listwise"], l.all(), top+1), false},
+				{oip.Request{Model: "only-listwise", Inputs: l.own()[1:2], Top: top + 1}, "scores", fmt.Sprint("listwise/1:", n), l.byHand(m["listwise"], l.all(), top+1), false},
 				{oip.Request{Model: "large", Inputs: l.ranking(), Top: top + 1}, "scores", fmt.Sprint("large/1:", n), l.byHand(m["large"], l.all(), top+1), false},
 			} {
 				for name, call := range callers {
@@ -340,11 +345,17 @@ func TestWhatACallerCanAskOfAPipeline(t *testing.T) {
 		for want, r := range map[string]oip.Request{
 			`stage 1 (light): input "cheap" is missing`:                                {Model: "search", Inputs: l.own()[1:]},
 			`stage 2 (heavy): input "history" is missing`:                              {Model: "search", Inputs: l.own()[:3]},
-			`stage 2 (heavy): input "title" has 2 rows, and there are 300 products`:    {Model: "search", Inputs: with(2, client.NewTensor("title", []string{"a", "b"}, 2))},
+			`"cheap" and "title" are in the pipeline's per_row, and have 300 and 2`:    {Model: "search", Inputs: with(2, client.NewTensor("title", []string{"a", "b"}, 2))},
 			`stage 2 (heavy): there is no output "other"`:                              {Model: "search", Inputs: l.own(), Outputs: []string{"other"}},
 			`output "echo" is BYTES [300], and to rank by it needs one number in each`: {Model: "heavy", Inputs: append(l.own()[1:], client.NewTensor("prior", l.cheap, 300, 1)), Top: 3, Outputs: []string{"echo"}},
 			`it has the outputs ["echo" "click"]; name the one`:                        {Model: "heavy", Inputs: append(l.own()[1:], client.NewTensor("prior", l.cheap, 300, 1)), Top: 3},
-			"10000": {Model: "search", Inputs: l.own(), Top: 10_001},
+			`there is no input "stock"; the pipeline's per_row has`:                    {Model: "search", Inputs: append(l.own(), client.NewTensor("stock", l.cheap, 300))},
+			`the pipeline gives no output "click"`:                                     {Model: "search", Inputs: l.own(), Outputs: []string{"click"}},
+			`none of the inputs in the pipeline's per_row`:                             {Model: "search", Inputs: l.own()[3:]},
+			`the pipeline has no per_row, so it takes only ranking queries`:            {Model: "ranked", Inputs: l.own()},
+			`top K needs to know which inputs have a row for each product`:             {Model: "listwise", Inputs: l.own()[1:2], Top: 3},
+			`top K gives only the output that ranks`:                                   {Model: "heavy", Inputs: append(l.own()[1:], client.NewTensor("prior", l.cheap, 300, 1)), Top: 3, Outputs: []string{"click", "echo"}},
+			"10000":                                                                    {Model: "search", Inputs: l.own(), Top: 10_001},
 		} {
 			for name, call := range callers {
 				if _, err := call(r); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "invalid") {

@@ -17,9 +17,10 @@ import (
 )
 
 var (
-	causeNoTime    = []byte("no time was left for it")
-	causeNoResult  = []byte("its scores did not come in time")
-	causeNoMachine = []byte(route.ErrNotServing.Error())
+	causeNoTime       = []byte("no time was left for it")
+	causeNoResult     = []byte("its scores did not come in time")
+	causeOtherVersion = []byte("its inputs were chosen for another version than the one that scored them")
+	causeNoMachine    = []byte(route.ErrNotServing.Error())
 )
 
 // run is one query, and its ingress.ConnCall. It has at most one call open. Runs and their buffers are reused.
@@ -48,13 +49,13 @@ type progress struct {
 	window    *window // that counts it, if any
 	// slow is the largest share of its time that a later call has taken.
 	slow float64
-	// listed is the number of products. For a model's own tensors it is 0 until the first stage has shown it.
+	// listed is the number of products, which is known before any call.
 	listed int
 
 	// The call that is open.
 	stage      int
 	isFallback bool
-	given      int         // the products that a later stage has been given
+	given      int         // the products that it has been given
 	counted    int         // its wire.Rows.Count, which for a query that goes whole is only a measure of its work
 	format     wire.Format // of its rows
 	goesWhole  bool        // so no cell can cut it short
@@ -62,15 +63,16 @@ type progress struct {
 	// pipeline's caller gets too.
 	named  string
 	others []string
-	// servedThen are the versions of its model as it was packed.
-	servedThen []wire.Model
-	// shapes are those of the inputs that may hold its list, if it has the model's own tensors.
-	shapes [][]int64
+	// packedFor is the version whose inputs it has, or is empty if any version can take it.
+	packedFor string
+	// unfit, if set, says why no version can take the first call. The cell then refuses that.
+	unfit error
 
 	// first is the first stage's call, in this dispatcher's cell, until its reply has been taken.
 	first      ingress.ConnCall
 	firstQuery wire.Query
 	firstDone  bool
+	beganLate  bool          // the later stages have under half of their time, so their refusal is no sign of load
 	handle     uint64        // of a later call, or 0
 	sent       time.Duration // when that was
 
@@ -83,15 +85,20 @@ type progress struct {
 
 // openFirst opens the first stage's call.
 func (q *run) openFirst(now time.Duration) (shed []byte, err error) {
-	call := &q.firstQuery
-	*call = q.asked
-	call.Top, call.IsStage = 0, q.plan != plain
-	if q.plan == plain {
-		q.named = firstOutput(&call.Rows)
-	} else if call.KeptBack != wire.NoShortage { // it has no rows, and is only to be refused
-		call.ModelVersion, call.Deadline = wire.Target(q.calledModel(), ""), q.stageTime()
-	} else if err := q.describeFirst(call); err != nil {
+	if err := q.readList(); err != nil {
 		return nil, err
+	}
+	call := &q.firstQuery
+	*call, q.given = q.asked, q.listed
+	call.Top, call.IsStage = 0, q.plan != plain
+	switch {
+	case q.plan == plain:
+	case call.KeptBack != wire.NoShortage: // it has no rows, and is only to be refused
+		call.ModelVersion, call.Deadline = wire.Target(q.calledModel(), ""), q.stageTime()
+	default:
+		if err := q.describeFirst(call); err != nil {
+			return nil, err
+		}
 	}
 	q.counted, q.format = call.Rows.Count, call.Rows.Format
 	q.first, shed, err = q.from.Cell.Open(now, call.Due, call)
@@ -104,13 +111,17 @@ func (q *run) openFirst(now time.Duration) (shed []byte, err error) {
 // describeFirst turns a pipeline's query into its first call.
 func (q *run) describeFirst(call *wire.Query) error {
 	packed, err := q.pack()
-	if errors.Is(err, route.ErrNotServing) { // the cell refuses it, and the fallback may then answer
+	if isUnfit(err) {
+		q.unfit = err
+	}
+	if errors.Is(err, route.ErrNotServing) || q.unfit != nil { // the cell refuses it, and the fallback may then answer
 		packed, call.Unpacked = route.Query{ModelVersion: wire.Target(q.calledModel(), "")}, true
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", q.calledStep(), err)
 	}
 	call.Rows, call.ModelVersion, call.Least = packed.Rows, packed.ModelVersion, q.least(packed.Rows.Count)
 	call.Deadline, call.Back = q.firstTime()
+	call.Grace = q.firstGrace()
 	return nil
 }
 
@@ -177,33 +188,37 @@ func (q *run) releaseFirst(now time.Duration, use func(*wire.Reply)) {
 
 // take acts on the reply to the open call.
 func (q *run) take(now time.Duration, reply *wire.Reply) {
-	if reply.Outcome != wire.Predicted {
+	switch by := reply.Model.Version; {
+	case q.unfit != nil && !q.isFallback && !q.refused:
+		q.recover(now, &wire.Reply{Outcome: wire.ModelError, Body: []byte(q.unfit.Error())})
+	case reply.Outcome != wire.Predicted:
 		q.recover(now, reply)
-		return
+	case q.packedFor != "" && by != q.packedFor && by != wire.UnknownVersion: // as only a model with no listed version allows
+		q.recover(now, &wire.Reply{Outcome: wire.Overloaded, Body: causeOtherVersion})
+	default:
+		q.takeScores(now, reply)
 	}
+}
+
+// takeScores acts on the open call's prediction.
+func (q *run) takeScores(now time.Duration, reply *wire.Reply) {
 	if q.stage > 0 {
 		q.slow = max(q.slow, float64(now-q.sent)/float64(q.stageTime()))
 	}
-	answers := q.isFallback || q.stage == len(q.Stages)-1
 	all, err := q.readScores(reply)
-	if err != nil && q.plan != plain { // the operator has chosen what ranks the products, so the query is not at fault
-		q.recover(now, q.runner.noteUnusable(reply.Model, err))
-		return
-	} else if err == nil {
-		err = q.keepBest(reply, &all, answers)
-	}
-	if errors.Is(err, errVersionLeft) {
-		q.fail(now, &wire.Reply{Outcome: wire.ModelError, Model: reply.Model, Body: []byte(err.Error())})
-	} else if errors.Is(err, errOtherRows) && q.plan != plain {
-		q.ranked.Stages = q.ranked.Stages[:q.stage]
-		q.recover(now, q.runner.noteUnusable(reply.Model, err))
-	} else if err != nil {
+	switch answers := q.isFallback || q.stage == len(q.Stages)-1; {
+	case err != nil && q.plan == plain && errors.As(err, new(choiceError)): // which is the caller's
 		q.fail(now, &wire.Reply{Outcome: wire.Invalid, Model: reply.Model, Body: []byte(err.Error())})
-	} else if answers {
+	case err != nil:
+		q.recover(now, q.runner.noteUnusable(reply.Model, err))
+	case answers:
+		q.keepBest(reply, &all, q.answerRows())
 		q.answer(now, q.stage)
-	} else {
+	default:
+		q.keepBest(reply, &all, q.Stages[q.stage+1].Best)
+		q.beganLate = q.beganLate || (q.stage == 0 && q.end()-now < (q.asked.Deadline-q.stageTime())/2)
 		q.stage++
-		q.call(now, len(q.results[q.stage-1].positions))
+		q.call(now, q.due())
 	}
 }
 
@@ -217,6 +232,8 @@ func (q *run) call(now time.Duration, products int) {
 		q.recover(now, &wire.Reply{Outcome: wire.Overloaded, Body: causeNoMachine})
 	case err != nil && q.isFallback: // nothing is wrong with a query that only the fallback can't take
 		q.fail(now, &wire.Reply{Outcome: q.outcome, Model: q.model, Body: []byte("it can't stand in for the stage: " + err.Error())})
+	case isUnfit(err):
+		q.recover(now, &wire.Reply{Outcome: wire.ModelError, Body: []byte(err.Error())})
 	case err != nil:
 		q.fail(now, &wire.Reply{Outcome: wire.Invalid, Body: []byte(err.Error())})
 	case call.Back.Margin >= call.Deadline:
@@ -265,10 +282,10 @@ func (q *run) recover(now time.Duration, reply *wire.Reply) {
 	}
 }
 
-// due returns how many products the open stage should score, or 0 for the first.
+// due returns how many products the open stage should score.
 func (q *run) due() int {
 	if q.stage == 0 {
-		return 0
+		return q.listed
 	}
 	return len(q.results[q.stage-1].positions)
 }
@@ -316,7 +333,7 @@ func (q *run) fail(now time.Duration, reply *wire.Reply) {
 	if q.plan != plain && !q.refused {
 		cause = slices.Concat([]byte(q.calledStep()), []byte(": "), cause)
 	}
-	if q.window != nil && q.stage > 0 && outcome == wire.Overloaded {
+	if q.window != nil && q.stage > 0 && outcome == wire.Overloaded && !q.beganLate {
 		q.window.refused(now)
 	}
 	if outcome == wire.Unavailable { // as ingress.Query.End has it

@@ -26,8 +26,6 @@ type Host struct {
 	// Accept takes a connection that came through no socket.
 	Accept func(node.Conn) node.Handler
 	Stage  *ingress.Stage
-	// Models returns the versions that can score a first call, with their signatures.
-	Models func() []wire.Model
 }
 
 // Origin is where a query has come from.

@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -16,8 +15,6 @@ type result struct {
 	positions []uint16 // in the list; empty if nothing was selected
 	// scores has one for each row, and no name or shape. Hollow rows have none.
 	scores tensor.Tensor
-	// ranking is the output that those are from, if the model's own tensors were sent.
-	ranking string
 	// outputs are those that the caller gets under their own names.
 	outputs    []tensor.Tensor
 	parameters tensor.Parameters
@@ -33,59 +30,40 @@ func scoreOutput(outputs []string) (string, error) {
 	return "", fmt.Errorf("it has the outputs %q; name the one that ranks the products", outputs)
 }
 
-// readScores returns the open call's prediction, or why the products can't be ranked by it.
+// choiceError says that the output which was chosen to rank the products can't.
+type choiceError struct{ error }
+
+// readScores returns the open call's prediction, which has a row for each product that was scored, or why it hasn't.
 func (q *run) readScores(reply *wire.Reply) (result, error) {
 	all, err := q.read(reply)
-	fits := func(shape []int64) bool { return mayHoldList(shape, int64(all.rows)) }
-	if want := reply.Rows(q.given); err == nil && q.stage > 0 && all.rows != want {
-		err = fmt.Errorf("it gave %d scores for %d products", all.rows, want)
-	} else if err == nil && q.stage == 0 && q.goesWhole && q.shapes != nil && !slices.ContainsFunc(q.shapes, fits) {
-		err = fmt.Errorf("it gave %d scores, and its inputs have the shapes %v", all.rows, q.shapes)
+	if err != nil {
+		return all, err
 	}
-	return all, err
-}
-
-// keepBest keeps what the next stage needs of the open call's prediction, or if it answers the query, what the caller does.
-func (q *run) keepBest(reply *wire.Reply, all *result, answers bool) error {
-	if q.stage == 0 {
-		q.listed = all.rows
-		if reply.Short() {
-			q.listed = q.counted
+	want := reply.Rows(q.given)
+	if all.rows != want {
+		return all, fmt.Errorf("it gave %d scores for %d products", all.rows, want)
+	}
+	for _, name := range q.others {
+		switch t := tensor.Find(all.outputs, name); {
+		case t == nil:
+			return all, fmt.Errorf("it gave no output %.64q", name)
+		case q.hasRows(name) && t.Rows() != want:
+			return all, fmt.Errorf("its output %.64q is in the pipeline's per_row, and has shape %v for %d products", name, t.Shape, want)
 		}
 	}
+	return all, nil
+}
+
+// hasRows reports whether an output that the caller gets has a row for each product. A plain model's only one ranks them.
+func (q *run) hasRows(output string) bool {
+	return q.plan == plain || slices.Contains(q.PerRow, output)
+}
+
+// keepBest keeps so many of the best rows of the open call's prediction, or with 0, all in the list's order.
+func (q *run) keepBest(reply *wire.Reply, all *result, rows int) {
 	q.ranked.Shrunk = q.ranked.Shrunk || reply.Short() || q.given < q.due()
 	q.ranked.Stages = append(q.ranked.Stages, wire.Scoring{Model: reply.Model, Rows: all.rows})
-	keep := q.answerRows()
-	if !answers {
-		keep = q.Stages[q.stage+1].Best
-	}
-	isWhole := func(output string) (bool, error) {
-		if output == all.ranking {
-			return false, nil
-		}
-		return q.isOfWholeQuery(reply.Model, output)
-	}
-	return q.results[q.stage].take(all, q.best(all, keep), q.givenPositions(), isWhole)
-}
-
-var errVersionLeft = errors.New("its version has left, so it isn't known which of its outputs have a row for each product")
-
-// isOfWholeQuery reports whether a version declares that an output has no row for each product, whatever its length.
-func (q *run) isOfWholeQuery(by wire.Model, output string) (isWhole bool, err error) {
-	var models []wire.Model
-	if r := q.runner; q.plan == plain {
-		models = r.host.Models()
-	} else { // a version that is stopping is no longer announced, and one that has just come may have taken the call
-		models = slices.Concat(q.servedThen, r.served.Choice(r.router, by.Name, "").Served)
-	}
-	err = errVersionLeft
-	for _, m := range models {
-		if m.Name == by.Name && (m.Version == by.Version || by.Version == wire.UnknownVersion) {
-			s := tensor.SignatureOf(&m)
-			isWhole, err = isWhole || (s != nil && !s.MayHaveRows(s.Outputs, output)), nil
-		}
-	}
-	return isWhole, err
+	q.results[q.stage].take(all, q.best(all, rows), q.givenPositions(), q.hasRows)
 }
 
 // answerRows returns the most products that the answer has, or 0 if it has the whole list in its own order.
@@ -126,65 +104,64 @@ func (q *run) read(reply *wire.Reply) (result, error) {
 		return result{rows: rows, scores: scores, parameters: a.Parameters}, err
 	}
 	a, err := tensor.Join(reply.Body, rows)
-	name := q.named
-	if err == nil && name == "" {
-		var names []string
-		for i := range a.Outputs {
-			names = append(names, a.Outputs[i].Name)
-		}
-		name, err = scoreOutput(names)
-	}
 	if err != nil {
 		return result{}, err
 	}
-	t := tensor.Find(a.Outputs, name)
-	switch {
-	case t == nil:
-		return result{}, fmt.Errorf("it gave no output %.64q", name)
-	case t.Datatype == tensor.Bytes || t.Rows() != t.Len() || t.Len() < 1 || t.Len() > wire.MaxProducts:
-		return result{}, fmt.Errorf("output %.64q is %s %v, and to rank by it needs one number in each of 1 to %d rows", name, t.Datatype, t.Shape, wire.MaxProducts)
+	t, err := q.rankingOutput(a.Outputs)
+	if err != nil {
+		return result{}, choiceError{err}
 	}
-	all := result{rows: t.Len(), ranking: name, scores: tensor.Tensor{Datatype: t.Datatype, Raw: t.Raw, Parameters: t.Parameters}, outputs: a.Outputs, parameters: a.Parameters}
-	if q.plan != plain {
-		all.outputs = slices.DeleteFunc(a.Outputs, func(t tensor.Tensor) bool { return !slices.Contains(q.others, t.Name) })
-	}
+	all := result{rows: t.Len(), scores: tensor.Tensor{Datatype: t.Datatype, Raw: t.Raw, Parameters: t.Parameters}, parameters: a.Parameters}
+	name := t.Name
+	all.outputs = slices.DeleteFunc(a.Outputs, func(t tensor.Tensor) bool {
+		return !slices.Contains(q.others, t.Name) && (q.plan != plain || t.Name != name)
+	})
 	return all, nil
+}
+
+// rankingOutput returns the one of the open call's outputs that ranks the products.
+func (q *run) rankingOutput(outputs []tensor.Tensor) (_ *tensor.Tensor, err error) {
+	name := q.named
+	if name == "" {
+		var names []string
+		for i := range outputs {
+			names = append(names, outputs[i].Name)
+		}
+		name, err = scoreOutput(names)
+	}
+	t := tensor.Find(outputs, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case t == nil:
+		return nil, fmt.Errorf("it gave no output %.64q", name)
+	case t.Datatype == tensor.Bytes || t.Rows() != t.Len():
+		return nil, fmt.Errorf("output %.64q is %s %v, and to rank by it needs one number in each row", name, t.Datatype, t.Shape)
+	case q.plan == plain && name == tensor.Positions:
+		return nil, fmt.Errorf("it can't rank by an output %q, since top K adds its own", name)
+	}
+	return t, nil
 }
 
 // take keeps those rows of another result, or all if best is nil. given has that one's positions, or is nil if it has the whole list.
 // The outputs may still point where the other's do.
-func (r *result) take(all *result, best, given []uint16, isWhole func(output string) (bool, error)) error {
+func (r *result) take(all *result, best, given []uint16, hasRows func(output string) bool) {
 	raw := r.scores.Raw[:0]
 	*r = result{rows: all.rows, positions: r.positions[:0], scores: all.scores, outputs: all.outputs, parameters: all.parameters}
 	if best == nil {
 		r.scores.Raw = append(raw, all.scores.Raw...)
-		return nil
+		return
 	}
 	r.rows, r.positions = len(best), append(r.positions, best...)
 	r.scores.Raw = tensor.TakeRows(raw, all.scores.Raw, len(all.scores.Raw)/all.rows, best)
 	for i := 0; given != nil && i < len(best); i++ {
 		r.positions[i] = given[best[i]]
 	}
-	for i := range r.outputs {
-		t := &r.outputs[i]
-		cut, err := hasRows(t, all.rows)
-		if cut || err != nil {
-			if whole, unknown := isWhole(t.Name); whole || unknown != nil {
-				cut, err = false, unknown
-			}
-		}
-		switch {
-		case errors.Is(err, errVersionLeft):
-			return err
-		case t.Name == tensor.Positions:
-			return fmt.Errorf("it has an output %q of its own; ask only for the others", t.Name)
-		case err != nil:
-			return fmt.Errorf("output %w; if it belongs to the whole query, declare it per_query", err)
-		case cut:
-			*t = t.Take(nil, best)
+	for i, t := range r.outputs {
+		if hasRows(t.Name) {
+			r.outputs[i] = t.Take(nil, best)
 		}
 	}
-	return nil
 }
 
 // encode makes the reply's body, in the form that a cell gives. An earlier stage's result has more rows than the answer does.

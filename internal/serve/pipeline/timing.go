@@ -26,6 +26,14 @@ func (q *run) firstTime() (time.Duration, wire.WayBack) {
 	return q.stageTime(), wire.WayBack{Usual: q.Time(0, back.Usual), Margin: q.Time(0, back.Margin)}
 }
 
+// firstGrace is how long the first call is waited for past its deadline. Unless a fallback could use the later stages' time, that is all of it.
+func (q *run) firstGrace() time.Duration {
+	if q.Fallback != "" && q.Fallback != q.calledModel() {
+		return 0
+	}
+	return q.asked.Deadline - q.stageTime()
+}
+
 // laterTime returns the deadline of a call that starts now. If no time is left, the margin is as long.
 func (q *run) laterTime(now time.Duration) (time.Duration, wire.WayBack) {
 	deadline, by := q.stageTime(), q.end()

@@ -1,4 +1,4 @@
-// Package ranking reads a stock request's tensors as a ranking query, for gateways and for the stages of pipelines.
+// Package ranking reads a stock request's tensors as a ranking query.
 package ranking
 
 import (

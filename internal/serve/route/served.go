@@ -43,10 +43,10 @@ func (s *Served) choice(routes *config.Routes, model, version string) Choice {
 	if !known {
 		c = Choice{Model: model, Away: s.away}
 		if routes != nil {
-			c.Listed, c.Pipeline = routes.Model(model), routes.Pipeline(model) != nil
+			c.Listed, c.Pipeline = routes.Model(model), routes.Pipeline(model)
 		}
 	}
-	if !known && (c.Listed != nil || c.Pipeline) {
+	if !known && (c.Listed != nil || c.Pipeline != nil) {
 		if s.byModel == nil {
 			s.byModel = map[string]Choice{}
 		}

@@ -23,6 +23,21 @@ type Tensors struct {
 	Shopper  string
 	Deadline time.Duration
 	Buffer   payload.Ref // as in wire.Rows, for the Inputs
+	// HasTop says that it asks for its best products, so only a version that declares its rows can take it. See ProductsOf.
+	HasTop bool
+}
+
+var errRowsUnknown = errors.New("top K needs to know which inputs have a row for each product, and this query goes whole. " +
+	"Declare its tensors in the model's per_row and per_query, or in those of a pipeline with this one stage")
+
+// ProductsOf returns how many products a query for a model has, if that follows from what is declared.
+func ProductsOf(p *tensor.Part) (int, error) {
+	if tensor.AsksForScores(p.Outputs) && tensor.Find(p.Inputs, "products") != nil { // it is a ranking query
+		return tensor.Products(p.Inputs), nil
+	} else if !slices.Contains(p.ByRow, true) {
+		return 0, errRowsUnknown
+	}
+	return p.Rows, nil
 }
 
 // ErrNotServing is PackTensors' error while no machine has said what the model takes.
@@ -54,19 +69,20 @@ func ForCallers(served []wire.Model, model *config.Model, version string) []wire
 
 // Choice is what a query may be scored by.
 type Choice struct {
-	Model, Version string        // that it names, as in wire.Target
-	Listed         *config.Model // that model, if it is known
-	Served         []wire.Model  // its Candidates
-	Away           []wire.Model  // as Away returns them
-	Pipeline       bool          // it names a pipeline, and no model
-	AllInputs      bool          // a version must take every input of the query
+	Model, Version string           // that it names, as in wire.Target
+	Listed         *config.Model    // that model, if it is known
+	Served         []wire.Model     // its Candidates
+	Away           []wire.Model     // as Away returns them
+	Pipeline       *config.Pipeline // that it names, in place of a model
+	AllInputs      bool             // a version must take every input of the query
 }
 
 // Pack is PackTensors, and sets the query's ModelVersion too. A listed version that can't take the tensors of one of its
 // shoppers' queries leaves it to the heaviest that can. One with no weight only stands in for one with no machine.
 func (c *Choice) Pack(t *Tensors) (Query, error) {
-	if c.Pipeline {
-		q, err := t.pack(func() (tensor.Part, error) { return tensor.AsSent(t.Inputs, t.Outputs, t.Options) })
+	if c.Pipeline != nil {
+		products, _ := c.Pipeline.Products(t.Inputs) // its dispatcher refuses the query, by the definition that is in force
+		q, err := t.pack(func() (tensor.Part, error) { return tensor.AsSent(max(1, products), t.Inputs, t.Outputs, t.Options) })
 		q.ModelVersion = wire.Target(c.Model, c.Version)
 		return q, err
 	}
@@ -109,10 +125,11 @@ func (c *Choice) packDeclared(t *Tensors, served []wire.Model) (Query, error) {
 		return q, err
 	}
 	q.Rows.Shopper = t.shopper(q.Key) // which one of the others may give
-	if c.Version != "" || !c.Listed.Shadow().Copies(q.Key) {
-		others = nil
+	var carried tensor.ForShadow
+	if c.Version == "" && c.Listed.Shadow().Copies(q.Key) {
+		carried = tensor.RequestForShadow(t.Inputs, t.Outputs, t.OutputParameters, own.Inputs)
 	}
-	tensor.MarkLeftOut(&q.Rows, others)
+	tensor.MarkLeftOut(&q.Rows, carried)
 	return q, nil
 }
 
@@ -244,6 +261,9 @@ func (t *Tensors) read(m *wire.Model) (tensor.Part, error) {
 		return part, err
 	}
 	err = part.SetOptions(t.Options)
+	if err == nil && t.HasTop {
+		_, err = ProductsOf(&part)
+	}
 	return part, err
 }
 

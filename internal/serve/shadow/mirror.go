@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/ingress"
+	"larkspur/internal/serve/ranking"
 	"larkspur/internal/serve/route"
 )
 
@@ -41,7 +42,7 @@ func (m *Mirror) TakeUsage() (u config.ShadowUsage) {
 }
 
 // Watch takes a call that a cell has just opened, and returns the one to use in its place. leftOut is as tensor.CutLeftOut gave it.
-func (m *Mirror) Watch(now time.Duration, call ingress.ConnCall, in *wire.Query, leftOut []byte) ingress.ConnCall {
+func (m *Mirror) Watch(now time.Duration, call ingress.ConnCall, in *wire.Query, leftOut tensor.ForShadow) ingress.ConnCall {
 	if in.Unpacked || !m.version.Copies(in.Key) {
 		return call
 	}
@@ -62,7 +63,7 @@ type watched struct {
 	mirror           *Mirror
 	deadline         time.Duration
 	rows             wire.Kept
-	leftOut          []byte
+	leftOut          tensor.ForShadow
 	bytes            int64 // that it counts for in Sender.keptBytes
 
 	began   time.Duration // the call, and then the copy
@@ -132,7 +133,7 @@ func (w *watched) send(now time.Duration) {
 	}
 	q, err := w.pack(s.served.Choice(s.router, m.model, m.version.Version).Served)
 	switch {
-	case errors.Is(err, route.ErrNotServing):
+	case errors.Is(err, route.ErrNotServing), errors.Is(err, tensor.ErrNotCarried):
 		w.skip()
 	case errors.Is(err, errOtherForm):
 		m.usage.Error = err.Error()
@@ -160,21 +161,28 @@ func (w *watched) pack(served []wire.Model) (route.Query, error) {
 		return route.Query{Rows: *rows}, nil
 	}
 	sent, err := tensor.ReadPart(rows)
-	others, othersErr := tensor.ReadLeftOut(w.leftOut)
-	if err := cmp.Or(err, othersErr); err != nil {
+	if err == nil {
+		sent, err = w.leftOut.Request(sent)
+	}
+	if err != nil {
 		return route.Query{}, err
 	}
-	if tensor.AsksForScores(sent.Outputs) && !signature.TakesAnyInputs() {
+	if !signature.TakesAnyInputs() && (tensor.AsksForScores(sent.Outputs) || mayConvert(signature, sent.Inputs)) {
 		return route.Query{}, errOtherForm
 	}
 	if len(sent.Outputs) > 0 {
 		w.named = sent.Outputs[0]
 	}
 	t := route.Tensors{Outputs: sent.Outputs, Options: sent.Options, Deadline: w.deadline, Buffer: rows.Buffer}
-	t.Inputs, _ = signature.Declared(append(sent.Inputs, others...))
+	t.Inputs, _ = signature.Declared(sent.Inputs)
 	q, _, err := route.PackTensors(&t, served)
 	q.Rows.Shopper = rows.Shopper
 	return route.Query{Rows: q.Rows}, err
+}
+
+// mayConvert reports whether a version that has ranking_inputs might have got those inputs as a ranking query. That depends on the name that the caller used.
+func mayConvert(s *tensor.Signature, inputs []tensor.Tensor) bool {
+	return s != nil && len(s.Inputs) == 0 && tensor.Find(inputs, ranking.Shopper) != nil && tensor.Find(inputs, ranking.Products) != nil
 }
 
 func (w *watched) callersVersionDeclaresInputs() bool {

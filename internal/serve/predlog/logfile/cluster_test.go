@@ -320,7 +320,7 @@ func (m *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func TestARowHasWhatItsCallerSentAndGotFromRealModels(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := openShop(t, tiny.Options{RealModel: true, Features: 2, Deadline: deadline, Pipelines: []config.Pipeline{
-			{Name: "search", Stages: []config.Stage{{Model: "light"}, {Model: "dear", Best: 30}}, Fallback: "light"},
+			{Name: "search", Stages: []config.Stage{{Model: "light"}, {Model: "dear", Best: 30}}, Fallback: "light", PerRow: []string{"x", "title"}},
 			{Name: "ranked", Stages: []config.Stage{{Model: "small"}, {Model: "huge", Best: 30}}},
 		}}, 1, nil)
 		pair := func(name string) tensor.Spec {
