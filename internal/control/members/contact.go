@@ -148,7 +148,7 @@ func (c *contact) ask() {
 	c.asking = true
 	// A copy must wait until the lineup has spread. Its source could otherwise restart afterwards, and grant IDs by the last lineup.
 	copies := d.spread && d.lineup.Step == config.Copying && slices.Contains(d.lineup.Copiers(), c.addr)
-	q := registrar.Inquiry{Lineup: d.lineup, You: c.addr, Brief: c.mayBrief, Copy: copies}
+	q := registrar.Inquiry{Lineup: d.lineup, You: c.addr, Brief: c.mayBrief, Copy: copies, MayLackIdentities: d.cluster.Lists().mayLackIdentities()}
 	if c.owesKeepsake() {
 		c.left, q.Keepsake = d.keepsake.Version, &d.keepsake
 	}
@@ -194,7 +194,7 @@ func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
 	if c.owesKeepsake() {
 		c.hurry()
 	}
-	if !account.Briefed && !c.mayBrief {
+	if (!account.Briefed || account.Unproven) && !c.mayBrief {
 		// A deposed leader could hold a lineup from before one that this registrar knew in its last run.
 		c.driver.member.Confirm(func(err error) {
 			if err == nil && c.conn == conn && !c.mayBrief {

@@ -20,8 +20,6 @@ type Cluster interface {
 	Epoch() uint64
 	Lists() Lists
 	Dispatchers() []config.Dispatcher
-	// AwaitsEveryRegistrar is as store.State.AwaitsEveryRegistrar.
-	AwaitsEveryRegistrar() bool
 	// MarkPool has the version marked on its machines at the cloud, and reports whether that is done for this State.Generation.
 	MarkPool() bool
 }

@@ -191,8 +191,54 @@ func TestARestoreRecordsNoSecondStartOfACopiedFolder(t *testing.T) {
 	c.RunFor(time.Minute)
 	c.expect("d0", 8, unknown)
 	c.must(c.send(edits.Edit{ConfirmRestore: true}))
-	c.RunFor(registrar.LookBack)
-	c.expect("d0", 9, won)
+	c.RunFor(2 * registrar.LookBack)
+	c.expectNamedWait("d0", "at r0, r1 have", 9)
+}
+
+func TestRegistrarsOnTheirOwnFoldersNeedNoWordAfterARestore(t *testing.T) {
+	for _, isOrderly := range []bool{false, true} {
+		c := newClusterWith(t, 1, 3, 1, newFolders(3))
+		c.RunFor(5 * time.Second)
+		c.kill(firstControllers...)
+		for _, r := range names("r", 3) {
+			c.kill(r)
+			if isOrderly {
+				c.registrars[r].Ended()
+			}
+		}
+		c.restore("c0", 3)
+		c.start("r0", "r1", "r2", "c0", "c1", "c2")
+		c.RunFor(2 * registrar.LookBack)
+		c.expect("d0", 7, won)
+
+		// The leader has now seen every identity, and so is a witness again.
+		c.kill("r2")
+		c.start("r0")
+		c.RunFor(registrar.LookBack + time.Second)
+		c.expect("d0", 8, won)
+	}
+}
+
+// To the leader and r2, this is just like a clone of r0's host, whose original serves on with r1 behind a partition.
+func TestARegistrarThatLosesPowerBesideADeadOneWaitsForItOrForTheWord(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		c := newClusterWith(t, 1, 3, 1, newFolders(3))
+		c.RunFor(5 * time.Second)
+		c.kill("r1")
+		c.folders["r0"].(*folder).reboots++
+		c.start("r0")
+		if !returns {
+			c.expectNamedWait("d0", "or until r1 answers", 7)
+			continue
+		}
+		c.RunFor(2 * registrar.LookBack)
+		c.expect("d0", 7, unknown)
+		c.start("r1")
+		c.RunFor(time.Second)
+		c.expect("d0", 8, unknown, won)
+		c.RunFor(registrar.LookBack)
+		c.expect("d0", 9, won)
+	}
 }
 
 func TestARestoreThatOnlyRenamesTheRunningRegistrarsNeedsNoWord(t *testing.T) {

@@ -26,6 +26,9 @@ func (d *Driver) accountAt(addr string) *registrar.Account {
 	return nil
 }
 
+// mayLackIdentities reports whether a lost version may have had later ones. The leader then witnesses no restart alone.
+func (l Lists) mayLackIdentities() bool { return l.Handover.Restored > l.Reidentified }
+
 // withIdentities returns the lists with those identities in place of their addresses' earlier ones.
 func (l Lists) withIdentities(latest []config.Identity) Lists {
 	var kept []config.Identity
@@ -43,17 +46,17 @@ func (l Lists) withIdentities(latest []config.Identity) Lists {
 func (d *Driver) stepIdentities(l Lists) (next Lists, note string) {
 	var news []config.Identity
 	for _, addr := range l.lineup().All() {
-		a := d.accountAt(addr)
-		// A lost version may have recorded the start of another copy of this folder, which serves on beside a registrar that is silent here.
-		if a == nil || (a.Unproven && a.Identity.Starts > 0 && d.cluster.AwaitsEveryRegistrar()) {
-			continue
-		}
-		if a.Identity.Addr == addr && a.Identity.IsNewsAfter(l.Handover.IdentityAt(addr)) {
+		if a := d.accountAt(addr); a != nil && a.Identity.Addr == addr && a.Identity.IsNewsAfter(l.Handover.IdentityAt(addr)) {
 			news = append(news, a.Identity)
 		}
 	}
 	if len(news) > 0 {
 		return l.withIdentities(news), "recorded the identity of registrar " + addrsOf(news)
+	}
+	isUnproven := func(addr string) bool { a := d.accountAt(addr); return a == nil || a.Unproven || a.Identity.ID == 0 }
+	if l.mayLackIdentities() && !slices.ContainsFunc(l.lineup().Voters(), isUnproven) {
+		l.Reidentified = l.Handover.Restored
+		return l, "every registrar has shown its identity since the restore"
 	}
 	if first, _ := d.candidates(l); l.Unidentified && 2*len(first) > len(l.lineup().Voters()) {
 		for i := range first {
@@ -113,7 +116,8 @@ func (d *Driver) replacementWaitsFor(l Lists) string {
 	text := fmt.Sprintf("your word that %s have stopped for good, and aren't merely cut off. Give it with %s. "+
 		"No query with an ID is answered until then", replaced, forget)
 	candidates, _ := d.candidates(l)
-	if voters := len(l.lineup().Voters()); len(l.Handover.Awaited) == 0 && registrar.AreEnough(voters-len(candidates), voters) {
+	folderless := slices.DeleteFunc(candidates, func(i config.Identity) bool { return d.accountAt(i.Addr).IsRestart })
+	if voters := len(l.lineup().Voters()); len(l.Handover.Awaited) == 0 && len(silent) > 0 && registrar.AreEnough(voters-len(folderless), voters) {
 		text += ", or until " + strings.Join(silent, ", ") + " answers with its own folder. The word gives up the IDs that only it has"
 	}
 	if unheard := d.silentDispatchers(); len(unheard) > 0 {
@@ -144,6 +148,7 @@ func (d *Driver) vouched(l Lists) (next Lists, note string) {
 		asked[i].AfterLoss = len(silent) > 0 || len(asked) == len(l.lineup().Voters())
 	}
 	l = l.withIdentities(asked)
+	l.Reidentified = l.Handover.Restored
 	if len(l.Handover.Awaited) > 0 {
 		l.Handover.Awaited = nil
 		l = l.atStep(l.Handover.Step)

@@ -30,6 +30,8 @@ type State struct {
 	SilentStopped bool `json:"silent_stopped,omitempty"`
 	// Unidentified says that no registrar of this cluster has ever had an identity, so the first ones need nobody's word.
 	Unidentified bool `json:"unidentified,omitempty"`
+	// Reidentified is the latest Handover.Restored after which every registrar's identity has been saved, or vouched for by the operator.
+	Reidentified uint64 `json:"reidentified,omitempty"`
 }
 
 // maxPastRegistrars bounds State.PastRegistrars.

@@ -10,21 +10,23 @@ import (
 // block is what a registrar gives its disk at the end of a turn. Each can be checked and used alone, so damage costs only the blocks
 // that it touches.
 type block struct {
-	// stamp is the wall clock as it was written, and follows is the stamp of the block before, which shows any gap.
+	// stamp is the folder's clock as it was written, and follows is the stamp of the block before, which shows any gap.
 	stamp, follows time.Duration
-	reaches        time.Duration // as Server.hasKeysFor
-	hasAll         bool          // the registrar had caught up, in this run or an earlier one
-	high           birth         // as births.high
-	proof          []byte        // as proof.append, or empty
-	changes        []byte        // as table.changes
-	isEarly        bool          // release 0.6.0 or an earlier one wrote it
+	// lag and followsLag are how far the wall clock was ahead of those, in whole milliseconds. The header has the sums, for earlier releases.
+	lag, followsLag time.Duration
+	reaches         time.Duration // as Server.hasKeysFor
+	hasAll          bool          // the registrar had caught up, in this run or an earlier one
+	high            birth         // as births.high
+	proof           []byte        // as proof.append, or empty
+	changes         []byte        // as table.changes
+	isEarly         bool          // release 0.6.0 or an earlier one wrote it
 }
 
 // Release 0.6.0 must find every ID here, or going back to it would answer some again. So the format is still that one's. What has been added
 // since goes in changes that it skips, as too old to matter. Only the keys that are mere fingerprints are lost on it.
 const (
 	// A block starts with blockMark. Then come the CRC of the rest (4 bytes), the length of its changes (4), its three times (8 each)
-	// and hasAll (1). Unless it is early, its changes start with a markBlock, and the markData that have its proof.
+	// and hasAll (1). Unless it is early, its changes start with a markBlock, the markData that have its proof, and a markLags unless both are 0.
 	blockMark   = "lks1"
 	blockHeader = 37
 	// A change is a key, its holder (4 bytes) and its label (2).
@@ -78,7 +80,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // encode returns the block's bytes, in that buffer.
 func (k block) encode(b []byte) []byte {
 	b = le.AppendUint64(append(b[:0], blockMark...), 0)
-	for _, t := range [...]time.Duration{k.stamp, k.follows, k.reaches} {
+	for _, t := range [...]time.Duration{k.stamp + k.lag, k.follows + k.followsLag, k.reaches} {
 		b = le.AppendUint64(b, uint64(t))
 	}
 	b = appendChange(append(b, flag(k.hasAll)), Key{uint64(len(k.proof)), uint32(k.high)}, markBlock, markLabel)
@@ -86,6 +88,9 @@ func (k block) encode(b []byte) []byte {
 		var data [keyBytes]byte
 		copy(data[:], some)
 		b = appendChange(b, readKey(data[:]), markData, markLabel)
+	}
+	if lag, before := uint64(k.lag.Milliseconds()), uint64(k.followsLag.Milliseconds()); lag|before != 0 {
+		b = appendChange(b, Key{lag<<16 | before>>32&0xffff, uint32(before)}, markLags, markLabel)
 	}
 	b = append(b, k.changes...)
 	le.PutUint32(b[8:], uint32(len(b)-blockHeader))
@@ -112,8 +117,21 @@ func readBlock(b []byte) (k block, size int) {
 		for left := mark.Hash; left > 0 && len(k.changes) > 0; left -= min(left, keyBytes) {
 			k.proof, k.changes = append(k.proof, k.changes[:min(left, keyBytes)]...), k.changes[changeBytes:]
 		}
+		k.readLags()
 	}
 	return k, int(end)
+}
+
+// readLags takes a markLags off the front of the changes, if there is one.
+func (k *block) readLags() {
+	if len(k.changes) == 0 {
+		return
+	}
+	if mark, h, l := k.change(0); h == markLags && l == markLabel {
+		k.lag = time.Duration(int64(mark.Hash)>>16) * time.Millisecond
+		k.followsLag = time.Duration(int64(int16(mark.Hash))<<32|int64(mark.Rest)) * time.Millisecond
+		k.stamp, k.follows, k.changes = k.stamp-k.lag, k.follows-k.followsLag, k.changes[changeBytes:]
+	}
 }
 
 // soundBlocks returns the undamaged blocks of a file, newest first, in that buffer.

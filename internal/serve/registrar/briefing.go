@@ -1,7 +1,6 @@
 package registrar
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -162,6 +161,8 @@ type Inquiry struct {
 	You     string        `json:"you"` // the registrar's address
 	// Brief says that a majority of controllers has confirmed the leader since this connection's first Account.
 	Brief bool `json:"briefing,omitempty"`
+	// MayLackIdentities says that a restore may have taken some from the lineup. See witness.go.
+	MayLackIdentities bool `json:"may_lack_identities,omitempty"`
 	// Copy tells one of the lineup's copiers to begin.
 	Copy     bool      `json:"copy,omitempty"`
 	Keepsake *Keepsake `json:"keepsake,omitempty"`
@@ -182,9 +183,11 @@ type Account struct {
 	Accepted bool `json:"accepted,omitempty"`
 	// Unproven says that an earlier process at its address may still be in a majority. See identity.go.
 	Unproven bool `json:"unproven,omitempty"`
-	// Identity is the one that it holds, or has in its folder. Candidate is the new one that it asks for, if it needs one.
+	// Identity is the one that it holds, has in its folder, or has had accepted. Candidate is the new one that it asks for, if it needs one.
 	Identity  config.Identity `json:"identity,omitzero"`
 	Candidate config.Identity `json:"candidate,omitzero"`
+	// IsRestart says that it needs no new one once it has heard from every other registrar.
+	IsRestart bool `json:"restart,omitempty"`
 	// Blank says that it is a replacement, and has yet to copy the others' IDs.
 	Blank bool `json:"blank,omitempty"`
 	// Remembers is how far back its memory reaches. Stranded says that no copies can make that whole.
@@ -216,6 +219,9 @@ func (n *session) account(q Inquiry) Account {
 		isOwn = n.hearWord()
 	}
 	s.briefing.briefed = s.briefing.briefed || (q.Brief && isOwn)
+	if isOwn {
+		s.hearLeader(&q)
+	}
 	if q.Copy && isOwn && q.Lineup.Number == s.briefing.lineup.Number && s.stop == nil {
 		s.opts.MayBeFresh = false // it may have run since the founding, but now remembers only as far back as its copies reach
 		s.archive.overtaken = true
@@ -233,8 +239,8 @@ func (n *session) account(q Inquiry) Account {
 		Run: s.run, Room: s.quota.rate, Zone: s.opts.Zone, Lineup: s.briefing.lineup, Led: slices.ContainsFunc(s.sessions, leadsOwn),
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 		Voting: s.Voting() && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
-		Identity: cmp.Or(s.tenure.held, s.claim()), Candidate: s.tenure.candidate, Blank: s.isBlank(), Kept: s.outlets.kept(),
-		Uptime: s.env.Now() - s.started,
+		Identity: s.identityToSave(), Candidate: s.tenure.candidate, Blank: s.isBlank(), Kept: s.outlets.kept(),
+		Uptime: s.env.Now() - s.started, IsRestart: s.isRestart(),
 	}
 }
 

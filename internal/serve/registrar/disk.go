@@ -68,9 +68,10 @@ type archive struct {
 	gaveIdentity bool // the registrar has taken up the identity that the disk had
 
 	// last is the stamp of the newest block. Nothing is written until that is known.
-	last    time.Duration
-	tick    uint32 // in which one was last written
-	scratch []byte
+	last, lastLag time.Duration
+	clock         folderClock
+	tick          uint32 // in which one was last written
+	scratch       []byte
 
 	// from is when the earlier runs' keys begin to be complete, and until is when they end. See credible.
 	from, until time.Duration
@@ -82,23 +83,21 @@ type archive struct {
 	// These are for gap.go.
 	proof     *proof        // the newest, or nil
 	lacked    time.Duration // when the newest block that is missing was written, or longAgo
-	clock     steadiness
-	hasHadAll bool // of this run's changes, since the registrar has served no other cluster
+	hasHadAll bool          // of this run's changes, since the registrar has served no other cluster
 }
 
 // useDisk starts to load and keep the keys of the registrar's cluster, and returns the identity that it had there.
 func (s *Server) useDisk(cluster uint64) (identity []byte) {
-	offset := s.env.WallClock() - s.env.Now()
 	a := &archive{
 		server: s, from: node.Never, until: node.Never, outlets: map[uint64]*storedOutlet{},
-		lacked: longAgo, clock: steadiness{offset, longAgo}, hasHadAll: s.archive.timer == nil,
+		lacked: longAgo, hasHadAll: s.archive.timer == nil,
 	}
 	s.archive = a
 	if s.opts.Disk != nil {
-		a.loading = &loading{offset: offset, exactLeft: s.keys.idleLimit * len(s.keys.shards)}
-		identity, a.loading.list = s.opts.Disk.Use(cluster)
-		a.timer = s.env.NewTimer(a.load)
-		a.timer.Set(s.env.Now())
+		a.loading, a.timer = &loading{exactLeft: s.keys.idleLimit * len(s.keys.shards)}, s.env.NewTimer(a.load)
+		var list func() []File
+		identity, list = s.opts.Disk.Use(cluster)
+		a.findEnd(list)
 	}
 	return identity
 }
@@ -108,11 +107,18 @@ func (s *Server) isLoading() bool {
 	return s.archive.loading != nil && s.archive.silence < deadAfter && !s.recovery.firstRun
 }
 
+// hearDisk comes as the disk gives something.
+func (a *archive) hearDisk() {
+	if a.silence < deadAfter {
+		a.silence = 0
+	}
+}
+
 // follow notes what the next block, which was written at that time, shows of the whole.
 func (a *archive) follow(k *block, written time.Duration) {
 	if a.last == 0 {
-		a.last, a.from, a.until, a.hasAll = k.stamp, written-k.reaches, written, k.hasAll
-		a.isCutShort = a.server.opts.Disk.FailedUntil() > k.stamp
+		a.last, a.lastLag, a.from, a.until, a.hasAll = k.stamp, k.lag, written-k.reaches, written, k.hasAll
+		a.isCutShort = a.failedUntil() > k.stamp
 	} else if k.stamp != a.loading.expected {
 		a.noteGap(max(a.loading.expected, k.stamp))
 	}
@@ -145,15 +151,20 @@ func (a *archive) write() {
 	}
 	if a.last == 0 && a.loading != nil {
 		if len(t.changes) > maxUnwritten {
-			a.last, a.overtaken = s.env.WallClock(), true // of no block, so the next run sees a gap
+			a.startClock()
+			a.last, a.overtaken = s.env.Now()+a.clock.offset, true // of no block, so the next run sees a gap
 		}
 		return
 	}
-	k := block{s.env.WallClock(), a.last, s.hasKeysFor(), s.recovery.caughtUp() || (a.hasAll && a.credible()), t.births.high, nil, t.changes, false}
+	stamp := s.env.Now() + a.clock.offset
+	k := block{
+		stamp: stamp, lag: (s.env.WallClock() - stamp).Truncate(time.Millisecond), follows: a.last, followsLag: a.lastLag,
+		reaches: s.hasKeysFor(), hasAll: s.recovery.caughtUp() || (a.hasAll && a.credible()), high: t.births.high, changes: t.changes,
+	}
 	if a.tick != t.now {
 		k.proof = a.prove()
 	}
-	a.last, a.tick, a.scratch = k.stamp, t.now, k.encode(a.scratch)
+	a.last, a.lastLag, a.tick, a.scratch, a.clock.isShown = k.stamp, k.lag, t.now, k.encode(a.scratch), true
 	s.opts.Disk.Append(a.scratch)
 	t.changes = t.changes[:0]
 }
@@ -162,12 +173,12 @@ func (a *archive) write() {
 func (a *archive) credible() bool { return !a.overtaken && !a.isCutShort && !a.isOld() }
 
 // isOld reports whether the disk's writer was heard well after its last block.
-func (a *archive) isOld() bool { return a.server.lastRunHeard-oldAfter > a.until }
+func (a *archive) isOld() bool { return a.clock.end != 0 && a.clock.heard-oldAfter > a.clock.end }
 
-// hearOfLastRun takes a time at which a peer or a reserver heard some run at this address.
-func (s *Server) hearOfLastRun(running time.Duration) {
+// hearOfLastRun takes a time at which a peer or a reserver heard some run at this address, and the last reading of its clock.
+func (s *Server) hearOfLastRun(running, reading time.Duration) {
 	if running <= s.started {
-		s.lastRunHeard = max(s.lastRunHeard, running)
+		s.lastRunHeard, s.archive.clock.heard = max(s.lastRunHeard, running), max(s.archive.clock.heard, reading)
 		s.archive.reviewTrust()
 	}
 }

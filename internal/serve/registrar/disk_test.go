@@ -48,7 +48,8 @@ func (d *fakeDisk) Append(block []byte) {
 	if last := &d.files[len(d.files)-1]; !d.isFull {
 		*last = append(*last, block...)
 	} else {
-		d.failed = soundBlocks(nil, block)[0].stamp
+		k := soundBlocks(nil, block)[0]
+		d.failed = k.stamp + k.lag
 	}
 }
 
@@ -154,23 +155,6 @@ func TestADiskThatWasGivenUpIsNotWaitedForAgain(t *testing.T) {
 	c.RunFor(LookBack)
 	c.registrars[1].Kill()
 	c.expect(0, 7, Won, ms)
-}
-
-func TestAKeyFromTheDiskKeepsItsAge(t *testing.T) {
-	for down, want := range map[time.Duration]Verdict{Keep - time.Minute: Used, Keep: Won} {
-		c := newDiskCluster(t, 1, 3, 1)
-		c.expect(0, 7, Won, ms)
-		c.nodes[0].Kill()
-		c.RunFor(ms) // the registrars see its connections close, or they would keep its key for good
-		for _, n := range c.registrars {
-			n.Kill()
-		}
-		c.RunFor(down)
-		late := c.joinAs("late")
-		c.restartAll()
-		c.busy()
-		c.expect(late, 7, want, ms)
-	}
 }
 
 func TestAKeyThatWasGivenBackIsFreeAfterARestart(t *testing.T) {

@@ -1,10 +1,6 @@
 package registrar
 
-import (
-	"time"
-
-	"larkspur/internal/base/node"
-)
+import "time"
 
 // A registrar that loses power loses the grants of about its last second, which weren't yet synced. If most registrars do, an ID may be in
 // no folder while its answer waits in a paused outlet. Nobody can say which ID that is. But the folder does say which outlets there were.
@@ -21,19 +17,18 @@ import (
 // mayVote reports whether the registrar has its identity, and is in no doubt.
 func (s *Server) mayVote() bool { return s.hasTenure() && s.outlets.inDoubt == 0 }
 
-// isLate reports whether what was lost at that wall clock, which may be 0 for none, is missing from the disk for good. What an outlet still
+// isLate reports whether what was lost at that reading of the folder's clock, which may be 0 for none, is missing from the disk for good. What an outlet still
 // needs goes there again within Keep, but only while a registrar runs and can write. So the time since the last block doesn't count.
 func (a *archive) isLate(lost time.Duration) bool {
-	env := a.server.env
-	return lost != 0 && (a.until == node.Never || a.until-(env.Now()-(env.WallClock()-lost)) < Keep)
+	return lost != 0 && a.clock.end-lost < Keep
 }
 
 // isStillMarked reports whether the disk's word of a failure is news. It is not once a run that had read all and caught up has written on for
 // long after it. The blocks then show any gap, and have any doubt that the failure has left.
 func (a *archive) isStillMarked() bool {
 	const markedWithin = 5 * time.Second
-	env, failed := a.server.env, a.server.opts.Disk.FailedUntil()
-	isPassedOn := a.proof != nil && len(a.proof.bookmarks) > 0 && a.proof.written > env.Now()-(env.WallClock()-failed)+markedWithin
+	failed := a.failedUntil()
+	isPassedOn := a.proof != nil && len(a.proof.bookmarks) > 0 && a.proof.written+a.clock.offset > failed+markedWithin
 	return a.isLate(failed) && !isPassedOn
 }
 

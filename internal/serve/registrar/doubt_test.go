@@ -39,7 +39,6 @@ func TestAnIDThatIsLostWithThePowerIsNotWonWhileItsGatewayIsSilent(t *testing.T)
 		"nothing else": func(*cluster) {},
 		"they crash":   (*cluster).restartAll,
 		"they are stopped in good order": func(c *cluster) {
-			c.leadAll()
 			for i := range c.registrars {
 				c.stop(i)
 				c.start(i, false)
@@ -108,7 +107,6 @@ func TestAnIDIsNotWonAgainThoughTheBlocksLackItsGateway(t *testing.T) {
 		"they lose power": func(c *cluster) { loseBlocks(c, 1, arrive) },
 		"they lose power as the registrars stop in good order": func(c *cluster) {
 			gateway := c.joinIn("gateway", firstBoot)
-			c.leadAll()
 			loseBlocks(c, 1, func(c *cluster) {
 				c.answer(gateway, 7)
 				c.nodes[gateway].Pause()
@@ -251,7 +249,6 @@ func TestAnOrderlyRebootLeavesNoDoubt(t *testing.T) {
 	c := newDiskCluster(t, 1, 3, 2)
 	c.RunFor(time.Second)
 	c.nodes[1].Kill()
-	c.leadAll()
 	for i := range c.registrars {
 		c.stop(i)
 		c.disks[i].reboots++
@@ -288,7 +285,6 @@ func TestAFolderThatLacksItsLastBlocksIsNotDeepThoughNobodyHeardThem(t *testing.
 // The lists have been synced, and the last blocks haven't. No node that heard those is left.
 func TestAnOrderlyStopThatOnlyTheListShowsLeavesItsGatewaysInDoubt(t *testing.T) {
 	c := newDiskCluster(t, 1, 3, 1)
-	c.leadAll()
 	c.RunFor(time.Second)
 	c.nodes[0].Post(c.reservers[0].Close)
 	c.RunFor(time.Second)

@@ -87,7 +87,7 @@ const (
 const (
 	// These are the sizes of the frames' parts, in bytes.
 	reservationHeader = 8 + reportBytes + numberBytes
-	votesHeader       = 72 + seatBytes + reportBytes
+	votesHeader       = 80 + seatBytes + reportBytes
 	reportBytes       = 16
 	refusalBytes      = 9
 	giveBackHeader    = 4
@@ -130,6 +130,8 @@ type hello struct {
 	Roster  uint64        `json:"roster,omitempty"`
 	Seat    seat          `json:"seat,omitzero"`
 	SeatAge time.Duration `json:"seat_age,omitempty"`
+	// SeatClock is the last standing.clock that it had heard by then.
+	SeatClock time.Duration `json:"seat_clock,omitempty"`
 	// High is the latest birth that the sender has heard of from this address. HighRun is the run that said it.
 	High    birth  `json:"high,omitempty"`
 	HighRun uint64 `json:"high_run,omitempty"`
@@ -161,6 +163,7 @@ type standing struct {
 	wallClock    time.Duration
 	high         birth         // as in births
 	sinceUnknown time.Duration // since its unknown.until
+	clock        time.Duration // as folderClock.reading
 }
 
 func (s *standing) put(b []byte) {
@@ -177,8 +180,9 @@ func (s *standing) put(b []byte) {
 	b[58], b[59] = flag(s.caughtUp), flag(s.needed)|flag(s.seemsDeep)<<1|flag(s.blank)<<2
 	le.PutUint32(b[60:], uint32(s.high))
 	le.PutUint64(b[64:], uint64(s.sinceUnknown))
-	s.seat.put(b[72:])
-	s.survey.put(b[72+seatBytes:])
+	le.PutUint64(b[72:], uint64(s.clock))
+	s.seat.put(b[80:])
+	s.survey.put(b[80+seatBytes:])
 }
 
 func readStanding(b []byte) standing {
@@ -187,7 +191,8 @@ func readStanding(b []byte) standing {
 		stranded: b[22] != 0, ready: b[23] != 0, briefed: b[24] != 0, introduced: b[25] != 0,
 		oldest: readTime(b[26:]), sinceLastRun: readTime(b[34:]), sinceNewcomer: readTime(b[42:]),
 		wallClock: readTime(b[50:]), caughtUp: b[58] != 0, needed: b[59]&1 != 0, seemsDeep: b[59]&2 != 0, blank: b[59]&4 != 0,
-		high: birth(le.Uint32(b[60:])), sinceUnknown: readTime(b[64:]), seat: readSeat(b[72:]), survey: readReport(b[72+seatBytes:]),
+		high: birth(le.Uint32(b[60:])), sinceUnknown: readTime(b[64:]), clock: readTime(b[72:]),
+		seat: readSeat(b[80:]), survey: readReport(b[80+seatBytes:]),
 	}
 }
 

@@ -15,14 +15,7 @@ import (
 // proof: how far back its writer remembered, and a bookmark in each peer's clock. Each key that was won with a later grant of this address, by
 // any run and on any folder, is at one of the sources that the copy needs, which granted it after its bookmark. So the folder and that
 // source's keys since its bookmark are as good as all of that source's keys. The gap is measured on the source's own clock, and only within one
-// of its runs. The wall clock must agree, since the keys in the folder get their ages by it. In any doubt the source is copied in full.
-
-const (
-	// A wall clock has stepped once it has moved by steadyWithin against the node's own. What was written before then has the wrong age.
-	steadyWithin = time.Second
-	// A source's clock and the wall clock must agree within agreesWithin on the time since a proof.
-	agreesWithin = 2 * time.Second
-)
+// of its runs. In any doubt the source is copied in full.
 
 // edition tells a lineup from every other of its cluster, even across a restore.
 type edition struct{ number, restored uint64 }
@@ -70,26 +63,11 @@ func readProof(b []byte, written time.Duration) *proof {
 	}
 	rest := b[8+editionBytes:]
 	p := &proof{addr: le.Uint64(b), edition: readEdition(b[8:]), proved: readTime(rest), written: written}
-	p.unknown = readUnknown(rest[8:], written+agreesWithin)
+	p.unknown = readUnknown(rest[8:], written+clockSlack)
 	for m := range slices.Chunk(b[proofHeader:], bookmarkBytes) {
 		p.bookmarks = append(p.bookmarks, bookmark{le.Uint64(m), readTime(m[8:]), readTime(m[16:])})
 	}
 	return p
-}
-
-// steadiness follows the wall clock against the node's own.
-type steadiness struct {
-	offset time.Duration // the one less the other
-	since  time.Duration // the last step, or longAgo
-}
-
-// observe returns for how long the wall clock has been steady.
-func (c *steadiness) observe(env node.Env) time.Duration {
-	now := env.Now()
-	if offset := env.WallClock() - now; (offset - c.offset).Abs() > steadyWithin {
-		c.offset, c.since = offset, now
-	}
-	return now - c.since
 }
 
 // prove returns the proof for the next block. A run that has yet to catch up gives none, which leaves its folder's last one standing. A proof
@@ -102,7 +80,7 @@ func (a *archive) prove() []byte {
 	}
 	p := proof{
 		addr: wire.Key(s.briefing.addr), edition: editionOf(lineup), written: s.env.Now(),
-		proved: min(s.recovery.remembers(), a.clock.observe(s.env), Keep), unknown: s.keys.births.unknown,
+		proved: min(s.recovery.remembers(), Keep), unknown: s.keys.births.unknown,
 	}
 	for _, peer := range s.peers.all {
 		if caughtUp && a.hasHadAll && lineup.Step == "" && !s.retired && peer.last.accepts && peer.last.run != s.run {
@@ -124,7 +102,7 @@ var noGap = gap{since: longAgo, reach: node.Never}
 // gapAt returns what to ask a source for, which has just said that of itself.
 func (a *archive) gapAt(h *pieceHeader) gap {
 	s, p, now := a.server, a.proof, a.server.env.Now()
-	if p == nil || a.loading != nil || a.overtaken || (!a.gaveIdentity && !s.isRestart()) || a.clock.observe(s.env) < now-s.started {
+	if p == nil || a.loading != nil || a.overtaken || (!a.gaveIdentity && !s.isRestart()) {
 		return noGap
 	}
 	i := slices.IndexFunc(p.bookmarks, func(m bookmark) bool { return m.run == h.run })
@@ -132,9 +110,8 @@ func (a *archive) gapAt(h *pieceHeader) gap {
 		return noGap
 	}
 	m := p.bookmarks[i]
-	g := gap{since: m.uptime - LookBack, reach: max(p.written-p.proved+agreesWithin, a.lacked)}
-	agrees := (h.uptime - m.uptime - (now - p.written + m.age)).Abs() <= agreesWithin
-	if !agrees || !g.isWithin(h) || g.reach > now-min(h.remembers, Keep) { // the source's own memory may reach further than the folder
+	g := gap{since: m.uptime - LookBack, reach: max(p.written-p.proved+clockSlack, a.lacked)}
+	if !g.isWithin(h) || g.reach > now-min(h.remembers, Keep) { // the source's own memory may reach further than the folder
 		return noGap
 	}
 	return g

@@ -82,17 +82,17 @@ func TestOnlyAFolderThatProvesItselfShortensTheCopy(t *testing.T) {
 			c.registrars[0].Kill()
 			c.RunFor(time.Minute)
 			c.setClocks(-time.Minute, c.registrars[0])
-		}, 0},
+		}, 2},
 		"a clock that is set ahead as it is down": {func(c *cluster) {
 			win(c)
 			c.registrars[0].Kill()
 			c.setClocks(20*time.Minute, c.registrars[0])
-		}, 0},
+		}, 2},
 		"a clock that was set ahead as it ran": {func(c *cluster) {
 			win(c)
 			c.setClocks(20*time.Minute, c.registrars[0])
 			c.RunFor(time.Minute)
-		}, 0},
+		}, 2},
 		"a damaged block": {func(c *cluster) {
 			win(c)
 			file := c.disks[0].files[0]

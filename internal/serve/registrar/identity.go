@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/node"
 )
 
 // A restart and a replacement look alike from outside. But a replaced process may run on behind a partition, and make a majority
@@ -19,7 +18,7 @@ import (
 // four proofs of that. Silence, a refused connection and a node's name are none.
 //
 //   - The peers. So many holders have recorded the new identity that the other voters are no majority:
-//     voters - holders < majority. Of three voters that is both peers, and of five it is three.
+//     voters - holders < majority. Of three voters that is both peers, and of five it is three. The leader must then save it too.
 //   - A handover. A newcomer has copied the IDs, which the leader orders only once most old voters know of the change.
 //   - A founding. The leader saves the first identities in the lineup, once in the life of a cluster.
 //   - The operator's word, on which the leader does the same. It names the identities that wait at that moment, so it is of no use
@@ -28,12 +27,11 @@ import (
 // A restart keeps the identity in its folder. That takes proof that the folder's last process has ended, and that no other has taken over:
 //
 //   - After a crash, the folder keeps its identity only on the same host, where the last process would still have the folder's lock.
-//     It needs only a majority that accepts it.
 //   - After an orderly stop, it keeps its identity on any host. But it may then have been copied, and neither copy can know. So each such
-//     start counts the identity on, and must have that recorded before it votes. See isRecorded.
+//     start counts the identity on.
 //
 // Peers and the lineup remember each address's latest identity. A process that hears of a later one than its own stops voting, and
-// counts as new. So an old folder that returns doesn't pass for a restart. See journal/registrar-identities.md.
+// counts as new. A restart must hear from some that would know (witness.go). See journal/registrar-identities.md.
 
 const (
 	// A disk is taken for a copy if a peer heard its writer more than copiedAfter later than its last block. A loss of power takes less.
@@ -47,6 +45,7 @@ type record struct {
 	config.Identity
 	Restored uint64 `json:"restored,omitempty"` // as in the lineup
 	Host     string `json:"host,omitempty"`     // on which the identity was last held
+	Boot     uint64 `json:"boot,omitempty"`     // under which it was, unless that run has stopped in good order
 	// Ended says that the last process to hold it stopped in good order.
 	Ended      bool `json:"ended,omitempty"`
 	Unrecorded bool `json:"unrecorded,omitempty"` // as in tenure
@@ -65,10 +64,12 @@ type tenure struct {
 	held  config.Identity // zero until it may vote
 	// unrecorded says that kept has been counted on after an orderly stop, and has yet to be held. leaderHas says that a lineup has it.
 	unrecorded, leaderHas bool
-	// candidate is the new identity that it asks for, if it needs one. It is shown to the peers once proposed is set, and given is
-	// set once a lineup has it.
-	candidate       config.Identity
-	proposed, given bool
+	// isLed says that a leader has been confirmed during this run, and leaderMayLack is its Inquiry.MayLackIdentities.
+	isLed, leaderMayLack bool
+	// candidate is the new identity that it asks for, if it needs one. It is shown to the peers once proposed is set. isAccepted is set once
+	// enough of those have it, and given once a lineup has.
+	candidate                   config.Identity
+	proposed, isAccepted, given bool
 	// known has the latest identity of each address, its own too.
 	known    map[string]config.Identity
 	replaces bool // as Server.isReplacement
@@ -101,6 +102,7 @@ func (s *Server) enter(lineup config.Lineup, dialled string) string {
 	for _, p := range s.peers.all { // what it knows of them is from another cluster
 		p.formerHeard, p.last.sinceRival = longAgo, p.heard-longAgo
 		p.last.accepts, p.last.holds = false, false
+		p.seen, p.formerSeen, p.last.yourClock = sighting{}, sighting{}, sighting{}
 	}
 	if s.tenure.insists {
 		return r.Addr
@@ -140,11 +142,11 @@ func (t *tenure) hearSaved(lineup config.Lineup) {
 }
 
 // shownAt returns the identity that peers are to record for an address by which they have called, or the zero one.
-func (t *tenure) shownAt(addr string) config.Identity {
-	switch {
+func (s *Server) shownAt(addr string) config.Identity {
+	switch t := &s.tenure; {
 	case t.held.Addr == addr:
 		return t.held
-	case t.isResuming() && t.kept.Addr == addr:
+	case s.isRestart() && t.kept.Addr == addr:
 		return t.kept
 	case t.proposed && t.candidate.Addr == addr:
 		return t.candidate
@@ -205,25 +207,18 @@ func (s *Server) seekIdentity() {
 	voters := b.lineup.Voters()
 	votes := slices.Contains(voters, b.addr)
 	isHandedOver := !votes && s.recovery.tookOver()
-	if s.isRestart() {
+	if s.isRestart() && !t.given {
 		// Until it is briefed, it may not have heard of a later identity.
-		if isHandedOver || (votes && b.briefed && s.peers.acceptMe(voters)) {
-			if t.saved.Ended {
-				t.kept.Starts, t.kept.Start, t.unrecorded = t.kept.Starts+1, s.env.Rand().Uint64()|1, true
-			}
-			if isHandedOver || !t.unrecorded || s.isRecorded() {
-				s.hold(t.kept)
-				s.archive.gaveIdentity = true
-				s.archive.reviewTrust()
-			}
+		mayResume := isHandedOver || (votes && b.briefed && s.peers.acceptMe(voters))
+		if !mayResume || !s.resume(isHandedOver) {
+			return
 		}
-		return
 	}
 	if latest := t.known[b.addr]; t.candidate.Addr != b.addr || latest.Supersedes(t.candidate) {
 		s.drawCandidate(b.addr)
 	}
 	switch {
-	case isHandedOver, s.opts.Fresh && s.recovery.firstRun:
+	case isHandedOver, s.opts.Fresh && s.recovery.firstRun, t.given && t.isAccepted:
 		s.hold(t.candidate)
 	case t.given && t.candidate.First:
 		s.hold(t.candidate)
@@ -232,22 +227,13 @@ func (s *Server) seekIdentity() {
 		t.replaces = t.replaces && !t.candidate.AfterLoss
 		s.hold(t.candidate)
 		s.startAgain() // the old processes may have granted keys until now
-	case !votes:
+	case !votes, s.isRestart():
 	case s.holdersAreEnough(func(p *peer) bool { return p.last.yours.ID == t.candidate.ID }):
-		s.hold(t.candidate)
+		t.isAccepted = true
 	case s.holdersAreEnough(func(*peer) bool { return true }):
 		// Peers that merely accept this run would forget that in a restart, so they record its identity first.
 		t.proposed = true
 	}
-}
-
-// isRecorded reports whether no copy of the folder can be in a majority beside this start. A majority must have recorded the start, and
-// besides either the leader or enough holders. The leader saves only the first of two rival starts, and so does each peer. If the rival has
-// enough holders, every majority includes one of those or a later copy of its folder, and this start ends as soon as it meets that one.
-func (s *Server) isRecorded() bool {
-	t, voters := &s.tenure, s.briefing.lineup.Voters()
-	has := func(p *peer) bool { return p.last.accepts && t.isKept(p.last.yours) }
-	return 1+s.peers.count(voters, has) >= majorityOf(len(voters)) && (t.leaderHas || s.holdersAreEnough(has))
 }
 
 // drawCandidate picks a new identity that supersedes every one which is known for the address.
@@ -255,14 +241,14 @@ func (s *Server) drawCandidate(addr string) {
 	t := &s.tenure
 	t.candidate = config.Identity{ID: s.env.Rand().Uint64() | 1, Addr: addr}
 	t.candidate.Since = max(uint64(max(s.env.WallClock(), 0)), t.known[addr].Since+1, t.kept.Since+1)
-	t.proposed, t.given = false, false
+	t.proposed, t.isAccepted, t.given = false, false, false
 }
 
 func (s *Server) hold(i config.Identity) {
 	t, a := &s.tenure, s.archive
 	a.overtaken = a.overtaken || (s.claim().ID == 0 && a.until <= s.started)
 	t.held, t.kept.ID, t.candidate, t.proposed, t.given = i, 0, config.Identity{}, false, false
-	t.unrecorded, t.leaderHas = false, false
+	t.unrecorded, t.leaderHas, t.isAccepted = false, false, false
 }
 
 // followRenaming keeps a holder one, if a restore has replaced its address by another that leads to the same process. The leader
@@ -303,17 +289,11 @@ func (s *Server) isRestart() bool {
 
 // isReplacement reports whether this address is known to have had a process whose disk this run lacks.
 func (s *Server) isReplacement() bool {
-	claim, until := s.claim(), s.archive.until
-	if until == node.Never {
-		until = longAgo / 2
-	}
-	if failed := s.opts.Disk.FailedUntil(); failed != 0 {
-		until = max(until, s.env.Now()-(s.env.WallClock()-failed))
-	}
+	claim, until := s.claim(), max(s.archive.clock.end, s.archive.failedUntil())
 	if latest := s.tenure.known[s.briefing.addr]; latest.ID != s.tenure.candidate.ID && latest.Supersedes(claim) {
 		return true
 	}
-	outlivedDisk := func(p *peer) bool { return min(p.heard-p.last.sinceRival, s.started)-until > copiedAfter }
+	outlivedDisk := func(p *peer) bool { return p.last.yourClock.reading-until > copiedAfter }
 	return (claim.ID == 0 && s.lastRunHeard > longAgo/2) || s.peers.count(s.briefing.lineup.Voters(), outlivedDisk) > 0
 }
 
@@ -321,11 +301,16 @@ func (s *Server) isReplacement() bool {
 func (s *Server) saveRecord(ended bool) {
 	t, b := &s.tenure, &s.briefing
 	r := record{
-		Identity: cmp.Or(t.held, t.kept), Restored: b.lineup.Restored, Host: t.saved.Host, Ended: ended, Unrecorded: t.isResuming(),
+		Identity: cmp.Or(t.held, t.kept), Restored: b.lineup.Restored, Host: t.saved.Host, Boot: t.saved.Boot, Ended: ended, Unrecorded: t.isResuming(),
 		Peers: map[string]uint64{}, Generations: map[string]config.Generation{}, IsSealed: s.keys.now < t.sealedUntil,
 	}
 	if t.held.ID != 0 || t.isResuming() {
 		r.Host = s.opts.Host
+	}
+	if ended {
+		r.Boot = 0
+	} else if t.held.ID != 0 {
+		r.Boot = s.opts.Boot
 	}
 	for _, p := range s.peers.all {
 		if i := t.known[p.addr]; i.ID != 0 && p.addr != b.addr {
@@ -335,7 +320,7 @@ func (s *Server) saveRecord(ended bool) {
 	was := &t.saved
 	samePeers := maps.Equal(r.Peers, was.Peers) && maps.Equal(r.Generations, was.Generations)
 	sameFlags := r.Ended == was.Ended && r.Unrecorded == was.Unrecorded && r.IsSealed == was.IsSealed
-	if r.Identity != was.Identity || r.Restored != was.Restored || r.Host != was.Host || !sameFlags || !samePeers {
+	if r.Identity != was.Identity || r.Restored != was.Restored || r.Host != was.Host || r.Boot != was.Boot || !sameFlags || !samePeers {
 		text, _ := json.Marshal(r.stored()) // it has only numbers and strings
 		s.opts.Disk.KeepIdentity(text)
 		t.saved = r

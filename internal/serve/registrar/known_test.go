@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"larkspur/internal/base/node"
 	"larkspur/lab/known"
 )
 
@@ -26,7 +25,7 @@ func TestKnownIssueAnUndatedCopyOutlastsTheRegistrarsMemory(t *testing.T) {
 }
 
 func TestKnownIssueAReplacementOnAFreshSnapshotMakesNoSecondMajority(t *testing.T) {
-	known.Issue(t, "on a clone of its host, the snapshot looks like the folder itself after a restart")
+	known.Issue(t, "on a clone of its host that has the same boot ID, the snapshot looks like the folder itself after a crash")
 	c := newDiskCluster(t, 1, 3, 1)
 	c.RunFor(time.Second)
 	c.replaceBehindAPartition(2, 1, c.disks[0].copy())
@@ -105,56 +104,6 @@ func TestKnownIssueZeroSixFindsEveryIDInAFolderThatWasReplacedUnderLoad(t *testi
 	if _, found := agesForTheLastRelease(t, c.disks[0].files)[Key{Hash: 7}]; !found {
 		t.Error("it would lack the key")
 	}
-}
-
-// The first dispatcher is cut off. The first two registrars are replaced, one at a time. Then their old hosts return on its side, with
-// their disks rolled back.
-func TestKnownIssueOldFoldersThatReturnBehindAPartitionMakeNoSecondMajority(t *testing.T) {
-	known.Issue(t, "nothing on that side knows of their successors")
-	c := newDiskCluster(t, 1, 3, 2)
-	c.RunFor(time.Second)
-	old := []*fakeDisk{c.disks[0].copy(), c.disks[1].copy()}
-	for i := range old {
-		c.point(c.addrs[i], "old-"+c.addrs[i], c.nodes[0].Self().Name, "old-"+c.addrs[0], "old-"+c.addrs[1])
-	}
-	c.cut(1, c.nodes[0], c.registrars...)
-	for i := range old {
-		c.disks[i] = new(fakeDisk)
-		c.RunUntil(Recent, c.restart(i).Voting)
-	}
-	for i, disk := range old {
-		n := c.Start(node.Peer{Role: node.Registrar, Name: "old-" + c.addrs[i]})
-		c.cut(1, n, c.registrars...)
-		s := must(New(resolver{n, c}, Options{Listen: n.Self().Name, Disk: disk, Boot: 1, MaxKeys: c.maxKeys}))
-		s.briefing.briefed = true // as by most dispatchers, if those are on its side
-	}
-	c.RunFor(time.Minute)
-	if c.stockVerdict(0, 7, 0) == Won {
-		c.expectNoSecondWin(0)
-	}
-}
-
-func TestKnownIssueRegistrarsThatRestartWithTheirClocksHoursAheadKeepTheirIDs(t *testing.T) {
-	known.Issue(t, "the wall clock gives the keys in a folder their ages")
-	c := newClusterToday(t, 1, 3, 2)
-	c.expect(0, 7, Won, ms)
-	c.RunFor(time.Second)
-	c.setClocks(2*time.Hour, c.registrars...)
-	c.restartAll()
-	c.giveIdentities(false)
-	c.RunFor(2 * LookBack)
-	c.expectNoSecondWin(0)
-}
-
-func TestKnownIssueRegistrarsThatRestartWithTheirClocksAheadKeepTheirIdentities(t *testing.T) {
-	known.Issue(t, "by the wall clock, their folders end long before they were last heard, as old copies do")
-	c := newClusterToday(t, 1, 3, 1)
-	c.RunFor(time.Second)
-	c.setClocks(10*time.Second, c.registrars[:2]...)
-	c.restart(0)
-	c.restart(1)
-	c.RunFor(time.Minute)
-	c.expect(0, 7, Won, ms)
 }
 
 func TestKnownIssueAClientThatPosesAsAProxyAndLeavesStopsNoOtherProxy(t *testing.T) {

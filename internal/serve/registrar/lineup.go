@@ -130,7 +130,8 @@ func (l *link) greet() {
 	node.SendJSON(l.conn, kindHello, hello{
 		Lineup: c.lineup, You: l.addr, Dispatcher: c.env.Self().Name, Run: cmp.Or(c.direct, c).run, Slot: cmp.Or(c.direct, c).slot,
 		Membership: c.membership, Shares: c.shares, Remind: remind,
-		Roster: l.latest.seat.Roster, Seat: l.earlier.seat, SeatAge: c.env.Now() - l.earlier.came, High: l.high.latest, HighRun: l.high.run,
+		Roster: l.latest.seat.Roster, Seat: l.earlier.seat, SeatAge: c.env.Now() - l.earlier.came, SeatClock: l.earlier.clock,
+		High: l.high.latest, HighRun: l.high.run,
 	})
 }
 

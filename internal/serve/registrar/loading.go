@@ -17,8 +17,6 @@ const (
 	keysPerReader, mostReaders = 1 << 24, 8
 	// A key that is no older than openTicks is loaded exactly in any case, since its query may be open. Up to exactFor would take thrice as long.
 	openTicks = int(2 * LookBack / tickLength)
-	// A block counts as clockSlack younger than its stamp says. That is the most by which a clock can have stepped unnoticed. See gap.go.
-	clockSlack = steadyWithin + agreesWithin
 )
 
 // loading is how far an archive has been read.
@@ -32,7 +30,7 @@ type loading struct {
 	old      *oldkeys.Loader
 	// exactLeft is how many more changes are read before plain keys go to the old set, and timed ones are left out.
 	exactLeft int
-	// offset is the wall clock less the node's, as it began. So a step of the former can't age some blocks and not others.
+	// offset is the clock that dated the blocks, less the node's. See clock.go.
 	offset   time.Duration
 	expected time.Duration // the stamp of the block that should be loaded next
 	isSorted bool          // old has been finished
@@ -132,9 +130,7 @@ func (l *loading) readMore(t *table, now time.Duration, tick uint32) (fit bool) 
 func (a *archive) load() {
 	s, l := a.server, a.loading
 	now := s.advance()
-	if a.silence < deadAfter {
-		a.silence = 0
-	}
+	a.hearDisk()
 	switch {
 	case !a.takeBlocks(now) || (l.isSorted && !a.absorb()):
 		a.timer.Set(s.env.Now() + 1) // in the next turn
@@ -188,7 +184,7 @@ func (a *archive) restore(k *block, offsets []int32, ticks int) {
 		}
 		key, h, l := k.change(int(at))
 		if l == markLabel {
-			a.restoreMark(key, h, k.changes[:at], k.stamp)
+			a.restoreMark(key, h, k.changes[:at], k)
 			continue
 		}
 		if h.isAnchored() {

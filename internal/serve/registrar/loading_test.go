@@ -30,7 +30,7 @@ func TestEveryKeyInASoundBlockIsLoaded(t *testing.T) {
 		var last time.Duration
 		for i := range 60 {
 			stamp, log := Keep-Keep*time.Duration(59-i)*time.Duration(59-i)/4000, table{notesChanges: true}
-			isDamaged := rnd.IntN(10) == 0
+			isDamaged := rnd.IntN(10) == 0 && i < 59 // ages count from the last
 			for range 40 {
 				key, kind, age := Key{rnd.Uint64N(1500), 1 << 8}, []kind{plainKey, plainKey, oldKey}[rnd.IntN(3)], rnd.IntN(2)*rnd.IntN(500)
 				if rnd.IntN(8) == 0 {

@@ -59,6 +59,7 @@ type peer struct {
 	accepted           uint64        // the run, or 0
 	unseated           time.Duration // when a run last stopped being accepted
 	high               highs
+	seen, formerSeen   sighting // the latter is as of the run before
 }
 
 // presence is a registrar's answer to a call.
@@ -67,18 +68,21 @@ type presence struct {
 	// sinceRival is how long ago it last heard from another run at the caller's address.
 	sinceRival        time.Duration
 	accepts, caughtUp bool // it accepts the caller; as recovery.caughtUp
-	// identity is as tenure.shownAt, and yours is the latest that it knows at the caller's address.
+	// identity is as Server.shownAt, and yours is the latest that it knows at the caller's address.
 	identity, yours config.Identity
 	holds           bool // that identity
 	disowns         bool // the address by which it was called
 	uptime          time.Duration
 	// high is as in births, and yourHigh is the latest that it has heard of from another run at the caller's address.
 	high, yourHigh birth
-	replaced       string // posts
+	// clock is as folderClock.reading, and yourClock is the last that it has heard from another run at the caller's address.
+	clock     time.Duration
+	yourClock sighting
+	replaced  string // posts
 }
 
 // presenceHeader is followed by the posts that the registrar knows to be replaced (8 bytes each).
-const presenceHeader, identityBytes = 44 + 2*identityBytes, 32
+const presenceHeader, identityBytes = 68 + 2*identityBytes, 32
 
 func appendIdentity(b []byte, i config.Identity) []byte {
 	return le.AppendUint64(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, i.ID), i.Since), i.Starts), i.Start)
@@ -175,7 +179,8 @@ func (ps *peers) review() {
 	accepts := make([]post, 0, MaxRegistrars)
 	for _, p := range ps.all {
 		run, inDoubt := p.last.run, p.heard < p.contested+redialAfter && p.contested != longAgo
-		if ps.isReplaced(p.addr, run) || (inDoubt && now-p.heard >= lease) {
+		isSuperseded := p.last.holds && s.tenure.known[p.addr].Supersedes(p.last.identity) // and may never hear of that
+		if ps.isReplaced(p.addr, run) || isSuperseded || (inDoubt && now-p.heard >= lease) {
 			run = 0
 		}
 		if p.accepted != 0 && p.accepted != run {
@@ -200,13 +205,14 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 	}
 	s, now, rival, accepts := ps.server, ps.server.env.Now(), longAgo, false
 	var yourHigh birth
+	var yourClock sighting
 	if p := ps.at(addr); p != nil && run != s.run {
 		if p.high.run != run {
 			yourHigh = p.high.latest
 		}
-		rival, accepts = p.formerHeard, p.accepted == run
+		rival, yourClock, accepts = p.formerHeard, p.formerSeen, p.accepted == run
 		if p.last.run != run && !ps.isReplaced(addr, run) {
-			rival = p.rivalHeard()
+			rival, yourClock = p.rivalHeard(), p.seen
 			p.contest(now)
 		}
 	}
@@ -214,7 +220,8 @@ func (ps *peers) answer(b []byte, n *session) []byte {
 	b = append(b, flag(accepts), flag(s.recovery.caughtUp() && s.briefing.briefed))
 	b = append(b, flag(s.tenure.held.Addr == n.you), flag(s.disowns(n.you)))
 	b = le.AppendUint32(le.AppendUint32(le.AppendUint64(b, uint64(now-s.started)), uint32(s.keys.births.high)), uint32(yourHigh))
-	b = appendIdentity(appendIdentity(b, s.tenure.shownAt(n.you)), s.tenure.known[addr])
+	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(s.archive.clock.reading(now))), uint64(yourClock.reading)), uint64(now-yourClock.at))
+	b = appendIdentity(appendIdentity(b, s.shownAt(n.you)), s.tenure.known[addr])
 	for _, p := range ps.replaced {
 		b = le.AppendUint64(b, uint64(p))
 	}
@@ -290,11 +297,14 @@ func (p *peer) Frame(c node.Conn, kind byte, b []byte) {
 	}
 	p.last, p.heard, p.asked, p.down = found, asked, node.Never, false
 	p.high.hear(found.high, found.run)
+	if found.clock != 0 && found.run != s.run {
+		p.seen = sighting{found.clock, s.env.Now()}
+	}
 	s.keys.births.lack(found.yourHigh)
 	s.tenure.hear(found.identity)
 	s.tenure.hear(found.yours)
 	p.timer.Set(s.env.Now() + callEvery)
-	s.hearOfLastRun(asked - found.sinceRival)
+	s.hearOfLastRun(asked-found.sinceRival, found.yourClock.reading)
 	p.hearOfReplaced([]byte(found.replaced))
 	s.hearOfRival(asked - found.sinceRival)
 	if p.addr == p.self && found.run != s.run {
@@ -313,7 +323,8 @@ func (p *peer) read(kind byte, b []byte) (found presence, ok bool) {
 		cluster: le.Uint64(b), run: le.Uint64(b[8:]), sinceRival: readTime(b[16:]),
 		accepts: b[24] != 0, caughtUp: b[25] != 0, holds: b[26] != 0, disowns: b[27] != 0,
 		uptime: readTime(b[28:]), high: birth(le.Uint32(b[36:])), yourHigh: birth(le.Uint32(b[40:])),
-		identity: readIdentity(b[44:], p.addr), yours: readIdentity(b[44+identityBytes:], p.self), replaced: string(b[presenceHeader:]),
+		clock: readTime(b[44:]), yourClock: sighting{readTime(b[52:]), p.server.env.Now() - readTime(b[60:])},
+		identity: readIdentity(b[68:], p.addr), yours: readIdentity(b[68+identityBytes:], p.self), replaced: string(b[presenceHeader:]),
 	}
 	claims := found.run != 0 && !found.disowns && found.cluster == p.server.briefing.lineup.Founded
 	return found, claims && !p.isReplaced(p.addr, found.run) && !p.isStray(found.run)
@@ -331,7 +342,7 @@ func (p *peer) meet(run uint64) {
 	if p.last.run != 0 {
 		p.noteReplaced(postOf(p.addr, p.last.run))
 	}
-	p.formerHeard, p.contested, p.probed = p.rivalHeard(), longAgo, run
+	p.formerHeard, p.formerSeen, p.contested, p.probed = p.rivalHeard(), p.seen, longAgo, run
 	if run == p.server.run && p.addr != p.self {
 		p.server.env.Log().Warn("this registrar is listed under two addresses, and has one vote", "addr", p.self, "also", p.addr)
 	}

@@ -123,7 +123,7 @@ func TestATrailThatRepeatsOneKeyIsReadInLittleMemory(t *testing.T) {
 		changes = appendChange(changes, Key{Hash: 7}, 2, 0)
 	}
 	for range 100 {
-		a.restoreMark(Key{1, maxBatch}, markGrants, changes, time.Second)
+		a.restoreMark(Key{1, maxBatch}, markGrants, changes, &block{stamp: time.Second})
 	}
 	if room := cap(a.outlets[1].keys); room == 0 || room > 2*maxBatch {
 		t.Errorf("it takes room for %d keys", room)

@@ -1,7 +1,6 @@
 package registrar
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,25 +24,30 @@ func (c *cluster) giveIdentities(first bool) (saved config.Lineup) {
 	return saved
 }
 
-// lead does what a leader does at all times: it saves the identities that some registrars show, and passes them back to those.
-func (c *cluster) lead(saved *config.Lineup, reaches func() []*Server) {
+// lead does what a leader does at all times: it saves the identities that the registrars in its reach show, and passes them back to those.
+func (c *cluster) lead(saved map[uint64]config.Handover) {
 	c.At(c.Now()+time.Second, func() {
-		for _, s := range reaches() {
-			if i := cmp.Or(s.tenure.held, s.claim()); i.IsNewsAfter(saved.IdentityAt(i.Addr)) {
-				others := slices.DeleteFunc(slices.Clone(saved.Identities), func(o config.Identity) bool { return o.Addr == i.Addr })
-				saved.Identities = append(others, i)
+		for _, s := range c.led() {
+			i, cluster := s.identityToSave(), s.briefing.lineup.Founded
+			if i.IsNewsAfter(saved[cluster].IdentityAt(i.Addr)) {
+				others := slices.DeleteFunc(slices.Clone(saved[cluster].Identities), func(o config.Identity) bool { return o.Addr == i.Addr })
+				saved[cluster] = config.Handover{Identities: append(others, i)}
 			}
 		}
-		for _, s := range reaches() {
-			if lineup := *saved; s.briefing.addr != "" {
-				s.env.Post(func() { s.learn(lineup, s.briefing.addr) })
-			}
+		for _, s := range c.led() {
+			s.env.Post(func() {
+				if lineup := s.briefing.lineup; s.briefing.addr != "" {
+					lineup.Identities = saved[lineup.Founded].Identities
+					s.learn(lineup, s.briefing.addr)
+					s.hearLeader(&Inquiry{Lineup: lineup, Brief: true})
+				}
+			})
 		}
-		c.lead(saved, reaches)
+		c.lead(saved)
 	})
 }
 
-func (c *cluster) leadAll() { c.lead(&config.Lineup{Addrs: c.addrs}, c.running) }
+func nobody() []*Server { return nil }
 
 // running returns the live registrars to which the addresses now lead.
 func (c *cluster) running() []*Server {
@@ -186,7 +190,6 @@ func TestRestartsOrderlyMovesAndReplacedMinoritiesNeedNoWord(t *testing.T) {
 			c.restart(0)
 		},
 		"all are stopped and moved, twice": func(c *cluster) {
-			c.leadAll()
 			for _, host := range []string{"second", "third"} {
 				for i := range c.disks {
 					c.stop(i)
@@ -196,7 +199,6 @@ func TestRestartsOrderlyMovesAndReplacedMinoritiesNeedNoWord(t *testing.T) {
 			}
 		},
 		"one is stopped and copied to another host while another is frozen": func(c *cluster) {
-			c.leadAll()
 			c.registrars[1].Pause()
 			c.stop(0)
 			c.disks[0] = c.disks[0].copy()
@@ -204,6 +206,7 @@ func TestRestartsOrderlyMovesAndReplacedMinoritiesNeedNoWord(t *testing.T) {
 			c.restart(0)
 		},
 		"each in turn is stopped and moved, with no leader": func(c *cluster) {
+			c.led = nobody
 			for i := range c.disks {
 				c.stop(i)
 				c.disks[i].host = "another"
@@ -214,9 +217,10 @@ func TestRestartsOrderlyMovesAndReplacedMinoritiesNeedNoWord(t *testing.T) {
 			for i := range c.disks {
 				c.stop(i)
 			}
+			c.led = nobody
 			c.restartAll()
 			c.restartAll()
-			c.leadAll()
+			c.led = c.running
 		},
 		"each in turn loses its disk": func(c *cluster) {
 			for i := range c.disks {
@@ -241,6 +245,7 @@ func TestRestartsOrderlyMovesAndReplacedMinoritiesNeedNoWord(t *testing.T) {
 func TestACopyFromAnOrderlyStopIsNoRestartOnceTheFolderHasRunAgain(t *testing.T) {
 	c := newDiskCluster(t, 1, 3, 1)
 	c.RunFor(time.Second)
+	c.led = nobody
 	c.stop(0)
 	left := c.disks[0].copy()
 	left.host = "another"
@@ -275,7 +280,7 @@ func TestTwoCopiesOfAStoppedFolderMakeNoSecondMajority(t *testing.T) {
 			}
 			sides := map[string][]*Server{"the original": c.servers[:2], "the copy": append(c.replacements, c.servers[2])}
 			var led []*Server
-			c.lead(&config.Lineup{Addrs: c.addrs}, func() []*Server { return led })
+			c.led = func() []*Server { return led }
 			var won [2]int
 			for side := range strings.SplitSeq(leads, " and then ") {
 				led = sides[side]
@@ -309,6 +314,7 @@ func TestOldFoldersThatReturnTogetherAreFoundOutByTheLineup(t *testing.T) {
 // The release before wrote no generations, and no mark of an orderly stop.
 func TestFoldersOfTheLastReleaseAreRestarts(t *testing.T) {
 	c := newDiskCluster(t, 1, 3, 1)
+	c.led = nobody
 	c.RunFor(time.Second)
 	c.expect(0, 7, Won, ms)
 	for i, d := range c.disks {
@@ -362,6 +368,7 @@ func TestARegistrarThatHasMovedStillWaitsAfterARestart(t *testing.T) {
 func TestCopiesFromARollingRestartMakeNoSecondMajority(t *testing.T) {
 	c := newDiskCluster(t, 1, 3, 1)
 	c.RunFor(time.Second)
+	c.led = nobody
 	var copies []*fakeDisk
 	for i := range 2 {
 		c.stop(i)
@@ -371,7 +378,7 @@ func TestCopiesFromARollingRestartMakeNoSecondMajority(t *testing.T) {
 	c.replaceBehindAPartition(3, 3, copies...)
 	late := c.replacements[1].env.(resolver).Node
 	late.Pause()
-	c.lead(&config.Lineup{Addrs: c.addrs}, func() []*Server { return c.replacements })
+	c.led = func() []*Server { return c.replacements }
 	c.RunFor(2 * LookBack)
 	late.Resume()
 	if won := c.race(0, 1, 30*time.Second); won[0] == 0 {

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/lab/cut"
 	"larkspur/lab/long"
@@ -45,6 +46,7 @@ type cluster struct {
 	epoch        time.Duration            // the true wall clock as it began
 	clocks       map[string]time.Duration // see setClocks
 	disks        []*fakeDisk              // nil for a registrar that has none
+	led          func() []*Server         // those that the leader reaches
 }
 
 func newCluster(t failer, seed uint64, registrars, reservers int) *cluster {
@@ -66,6 +68,10 @@ func newClusterAt(t failer, seed uint64, disks []*fakeDisk, reservers int, epoch
 	}
 	for i := range reservers {
 		c.join(node.Peer{Role: node.Dispatcher, Name: fmt.Sprint("dispatcher-", i)})
+	}
+	if disks[0] != nil {
+		c.led = c.running
+		c.lead(map[uint64]config.Handover{})
 	}
 	c.RunFor(10 * ms)
 	return c

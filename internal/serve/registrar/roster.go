@@ -119,6 +119,7 @@ type lastVotes struct {
 	asked      time.Duration // as node.Sleep stamps it
 	came       time.Duration
 	wallClock  time.Duration // the registrar's
+	clock      time.Duration // the last standing.clock that wasn't 0, in the lineup's cluster
 	lineup     uint64
 	introduced bool
 }
@@ -128,7 +129,8 @@ func (l *link) hearSeat(b *batch) {
 	c := l.reserver
 	isNews := l.standing.seat.Roster != l.latest.seat.Roster
 	isNewlyIntroduced := l.standing.introduced && !l.latest.introduced
-	l.latest = lastVotes{l.standing.seat, b.stamp, c.env.Now(), l.standing.wallClock, c.lineup.Number, l.standing.introduced}
+	clock := cmp.Or(l.standing.clock, l.latest.clock) * time.Duration(flag(c.cards.of[l.index].Cluster == c.lineup.Founded))
+	l.latest = lastVotes{l.standing.seat, b.stamp, c.env.Now(), l.standing.wallClock, clock, c.lineup.Number, l.standing.introduced}
 	if b.announcement != 0 && c.voters.areAllIn(b.answered|l.bit) {
 		for _, other := range c.links {
 			c.introduced |= other.bit * voters(flag(other.announcement != 0 && other.announcement <= b.announcement))

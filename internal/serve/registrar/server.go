@@ -142,7 +142,11 @@ func (s *Server) Addr() string { return s.addr }
 func (s *Server) Voting() bool { return s.voting && s.apartFor < apartAfter && !s.losesUnseen() }
 
 // whyNoTenure is for a registrar that awaitsIdentity.
-const whyNoTenure = "may have replaced one that still runs. It waits for the other registrars to accept it, or for 'larkspur members forget'"
+const whyNoTenure = "may have replaced one that still runs. It waits for the other registrars and the leading controller to accept it, " +
+	"or for 'larkspur members forget'"
+
+// whyNoWitness is for one that awaitsWitness.
+const whyNoWitness = "has restarted, and can't tell whether it has been replaced meanwhile. It waits to hear from the leading controller, or from every other registrar"
 
 // Obstacle says why the registrar isn't Voting.
 func (s *Server) Obstacle() string {
@@ -158,11 +162,13 @@ func (s *Server) Obstacle() string {
 	case s.outlets.inDoubt > 0:
 		return "a loss of power or a failing disk may have taken IDs of gateways or proxies that are now silent. It waits for those, " +
 			"for a copy of the other registrars' IDs, or for 'larkspur members release-ids'"
+	case s.awaitsIdentity():
+		return "it " + whyNoTenure
 	case s.tenure.isResuming():
 		return "it was stopped in good order, so its folder may have been copied. It waits for the leading controller, or the other registrars, " +
 			"to record this start"
-	case s.awaitsIdentity():
-		return "it " + whyNoTenure
+	case s.awaitsWitness():
+		return "it " + whyNoWitness
 	}
 	return "it has yet to hear from the leading controller or most dispatchers, or to copy the other registrars' IDs"
 }
@@ -185,6 +191,8 @@ func (s *Server) review() {
 	s.archive.silence += heartbeatEvery
 	if s.awaitsIdentity() {
 		s.warn(now, "this registrar "+whyNoTenure)
+	} else if s.awaitsWitness() {
+		s.warn(now, "this registrar "+whyNoWitness)
 	}
 	if s.votingAt == node.Never && s.counts() && s.mayVote() && s.hasAllWithinReach() && s.peers.acceptMe(s.briefing.lineup.Voters()) {
 		s.votingAt = now + silentAfter

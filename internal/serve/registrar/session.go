@@ -107,7 +107,7 @@ func (n *session) hearRosters(h *hello) {
 	s, now := n.server, n.heard
 	s.roster.acknowledge(&n.member, h.Roster, now)
 	if h.Seat.Size > 0 && h.Lineup.Founded == s.briefing.lineup.Founded {
-		s.hearOfLastRun(now - h.SeatAge)
+		s.hearOfLastRun(now-h.SeatAge, h.SeatClock)
 	}
 	if h.Seat.Size > 0 && now-s.started < LookBack {
 		s.roster.attend(&n.member, h.Seat, now-h.SeatAge)
@@ -186,6 +186,7 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 		blank: s.isBlank(), high: s.keys.births.high, sinceUnknown: now - s.keys.births.unknown.until,
 		seat: s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
 		sinceLastRun: n.member.sinceLastRun(now), sinceNewcomer: now - s.roster.lastNewcomer, wallClock: s.env.WallClock(),
+		clock: s.archive.clock.reading(now),
 	}
 	own.put(b)
 	copy(b[votesHeader:], refusals)

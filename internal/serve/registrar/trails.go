@@ -28,6 +28,8 @@ const (
 	markData
 	// markBlock has the length of a block's proof in place of an ID, and its high. See blocks.go.
 	markBlock
+	// markLags has a block's lag and followsLag, in 48 bits of milliseconds each.
+	markLags
 )
 
 const (
@@ -91,7 +93,7 @@ func (ol *outlets) noteOrderlyStop() {
 type storedOutlet struct {
 	outletState
 	hasState bool
-	settled  time.Duration // on the wall clock
+	settled  time.Duration // on the folder's clock
 	keys     []Key
 	distinct int // as of the last compact
 }
@@ -103,16 +105,17 @@ func (a *archive) storedOutlet(id uint64) *storedOutlet {
 	return a.outlets[id]
 }
 
-// restoreMark takes a mark, and the changes before it in a block with that stamp.
-func (a *archive) restoreMark(mark Key, kind holder, before []byte, stamp time.Duration) {
+// restoreMark takes a mark, and the changes before it in that block.
+func (a *archive) restoreMark(mark Key, kind holder, before []byte, k *block) {
 	if kind < markGrants || kind > markState {
 		return
 	}
-	o := a.storedOutlet(mark.Hash)
+	o, stamp := a.storedOutlet(mark.Hash), k.stamp
 	last := func(changes int) []byte { return before[max(0, len(before)-changes*changeBytes):] }
 	switch {
 	case kind == markSettled:
-		age := time.Duration(uint32(stamp.Milliseconds())-mark.Rest) * time.Millisecond
+		wallClock := uint32((stamp + k.lag).Milliseconds()) // or 1 less, since the lag is rounded
+		age := max(time.Duration(wallClock+1-mark.Rest)-1, 0) * time.Millisecond
 		o.settled = max(o.settled, stamp-age)
 	case kind == markGrants && !o.ended && stamp > o.settled:
 		for b := range slices.Chunk(last(int(mark.Rest)), changeBytes) {

@@ -39,7 +39,7 @@ func (c *Reserver) judge(b *batch, cl *reservation, counted voters, now time.Dur
 	case c.suffice(b, cl, grants) && now <= cl.by:
 		// A reserver that wakes from a pause reads grants that may have expired, and been won by another since.
 		return Won
-	case c.voters.metBy(cl.rivalled):
+	case c.voters.metBy(cl.rivalled & counted):
 		return Duplicate
 	case hoped&(c.voters.members|c.recorders.members) != 0:
 		if inTime && c.voters.metBy(grants|cl.held|hoped) {

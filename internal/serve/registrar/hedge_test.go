@@ -2,12 +2,9 @@ package registrar
 
 import (
 	"testing"
-
-	"larkspur/lab/known"
 )
 
-func TestKnownIssueOneOfTwoHedgedCopiesWinsWhileARegistrarRestarts(t *testing.T) {
-	known.Issue(t, "a registrar whose votes don't count yet counts towards the rival's majority, so both copies give up")
+func TestOneOfTwoHedgedCopiesWinsWhileARegistrarRestarts(t *testing.T) {
 	for restarted := range 3 {
 		c := newCluster(t, 1, 3, 2)
 		c.RunFor(Window)
