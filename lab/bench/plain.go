@@ -136,11 +136,23 @@ func (p *plainStack) lay() {
 		}
 	}
 	p.startAll(node.Worker, func() {
-		for _, m := range p.roles[node.Worker] {
-			p.shared.Plain.Servers = append(p.shared.Plain.Servers, m.Addrs[0])
-		}
+		p.shareServers()
 		p.startAll(node.Dispatcher, p.startGenerators)
 	})
+}
+
+// shareServers gives each balancer its own run of the servers, as a cell has its own machines. If every balancer called every
+// server, hardly two calls would share a packet.
+func (p *plainStack) shareServers() {
+	servers, balancers := p.roles[node.Worker], p.roles[node.Dispatcher]
+	for i, m := range balancers {
+		cluster, stack := p.shared, *p.shared.Plain
+		from, to := i*len(servers)/len(balancers), ((i+1)*len(servers)+len(balancers)-1)/len(balancers)
+		for _, server := range servers[from:to] {
+			stack.Servers = append(stack.Servers, server.Addrs[0])
+		}
+		cluster.Plain, m.Cluster = &stack, &cluster
+	}
 }
 
 func (p *plainStack) startGenerators() {

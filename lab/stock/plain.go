@@ -7,7 +7,7 @@ import (
 )
 
 // PlainScheme, before the addresses of Options.Gateways, says that they are balancers with no xDS server, such as HAProxy.
-// A gRPC caller then spreads its calls over all of them by grpc-go's own round robin.
+// A gRPC caller then spreads its calls over its subset of them by grpc-go's own round robin.
 const PlainScheme = "plain://"
 
 // resolver returns the caller's gRPC target, and what resolves it.
@@ -25,8 +25,11 @@ func (c *Caller) resolver() (string, resolver.Builder, error) {
 
 func (c *Caller) plainState(config *serviceconfig.ParseResult) resolver.State {
 	state := resolver.State{ServiceConfig: config}
-	for _, e := range c.endpoints {
-		state.Addresses = append(state.Addresses, resolver.Address{Addr: e.addr})
+	own := newSubset(c.opts.Index, max(c.opts.Callers, 1), len(c.endpoints))
+	for i, e := range c.endpoints {
+		if own.share(i) > 0 {
+			state.Addresses = append(state.Addresses, resolver.Address{Addr: e.addr})
+		}
 	}
 	return state
 }
