@@ -3,6 +3,8 @@ package registrar
 import (
 	"slices"
 	"time"
+
+	"larkspur/internal/base/node"
 )
 
 // Every registrar sees every key, so a flood fills them all together. Left to queue, every vote would come too late, and giving
@@ -17,7 +19,7 @@ const (
 	targetLag = batchEvery
 	// Refusals spare a registrar keys and not frames, so they help only where a frame would have minKeys of them.
 	minKeys = 16
-	// A loop is full if it spends fullShare of its time in turns.
+	// A loop is full if it is at work for fullShare of its time.
 	fullShare = 0.9
 	// A cut waits for minLaggingReviews in a row, so the backlog of a stall is served.
 	minLaggingReviews = 3
@@ -42,8 +44,8 @@ type strain struct {
 	meanLag time.Duration // as of then
 	// frames and keys are counted since the last review. lagging counts the reviews in a row that found a standing lag.
 	frames, keys, lagging int
-	// reviewed is when the last review was, and inTurns the loop's busy time as of then.
-	reviewed, inTurns time.Duration
+	// reviewed is when the last review was, and worked the loop's busy time as of then.
+	reviewed, worked time.Duration
 	// cutAt is when the share that is taken was last cut.
 	cutAt         time.Duration
 	from, fromLag time.Duration // the review from which the lag's growth is measured
@@ -53,12 +55,12 @@ type strain struct {
 func (s *Server) noteLag(now, lag time.Duration, keys int) {
 	t := &s.strain
 	t.lag, t.frames, t.keys = t.lag+lag, t.frames+1, t.keys+keys
-	loop, metered := s.env.(interface{ InTurns() time.Duration })
+	loop, metered := s.env.(node.BusyMeter)
 	if !metered || now-t.reviewed < reviewEvery {
 		return
 	}
-	lag, inTurns, taken := t.lag/time.Duration(t.frames), loop.InTurns(), 1-t.excess
-	busy := float64(inTurns-t.inTurns) / float64(now-t.reviewed)
+	lag, worked, taken := t.lag/time.Duration(t.frames), loop.Worked(), 1-t.excess
+	busy := float64(worked-t.worked) / float64(now-t.reviewed)
 	t.lagging++
 	if lag < targetLag || busy < fullShare || float64(t.keys) < minKeys*taken*float64(t.frames) {
 		t.lagging, t.from, t.fromLag = 0, now, lag
@@ -73,7 +75,7 @@ func (s *Server) noteLag(now, lag time.Duration, keys int) {
 	if t.excess == 0 && taken < 1 {
 		s.warn(now, "this registrar is short of CPU")
 	}
-	t.excess, t.meanLag, t.lag, t.frames, t.keys, t.reviewed, t.inTurns = 1-taken, lag, 0, 0, 0, now, inTurns
+	t.excess, t.meanLag, t.lag, t.frames, t.keys, t.reviewed, t.worked = 1-taken, lag, 0, 0, 0, now, worked
 }
 
 // restAfter returns how long a copy waits after a piece that took so long. It gives way to votes that lag, until it takes a third of the

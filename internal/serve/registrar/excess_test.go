@@ -19,7 +19,7 @@ type slowCore struct {
 	busyUntil, busy time.Duration
 }
 
-func (e *slowCore) InTurns() time.Duration { return e.busy - max(e.busyUntil-e.Now(), 0) }
+func (e *slowCore) Worked() time.Duration { return e.busy - max(e.busyUntil-e.Now(), 0) }
 
 func (e *slowCore) Listen(addr string, accept func(node.Conn) node.Handler) (string, error) {
 	return e.Node.Listen(addr, func(c node.Conn) node.Handler { return slowHandler{accept(c), e} })
