@@ -26,7 +26,7 @@ func (c *acceptConfigCommand) Run(ctx context.Context) error {
 func showOtherConfigs(t table, others []telemetry.OtherConfig) {
 	for _, c := range others {
 		id := catalog.ModelID{Model: c.Model, Version: c.Version}
-		t.row("config\t%s has a configuration on %d of the %s machines that isn't known to be its own, so those give no answer in its name. "+
+		t.row("config\t%s has a configuration on %d of the %s machines that isn't known to be its own, so those get none of its queries. "+
 			"Put the old one back, or if this one gives the right scores, run 'larkspur accept-config %[1]s %[4]s'", id, c.Machines, c.Type, c.Digest)
 	}
 }

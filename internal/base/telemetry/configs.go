@@ -1,7 +1,7 @@
 package telemetry
 
 // OtherConfig is a configuration that some machines of one type have for a version, and that isn't known to be the version's own.
-// A shared machine doesn't serve it, and any other machine's answers name no version.
+// They get none of its queries.
 type OtherConfig struct {
 	Model    string `json:"model"`
 	Version  string `json:"version"`

@@ -5,8 +5,9 @@ import (
 	"strings"
 )
 
-// ConfigDigest identifies the configuration that a model version runs with on one machine. As text, its parts are joined by dashes,
-// as in "6f1c2a9b03d4e5f6-0a1b2c3d-99887766". It doesn't depend on the protocol by which the worker calls the server.
+// ConfigDigest identifies the configuration that a model version runs with on one machine. As text, its first three parts are joined
+// by dashes and the rest by dots, as in "6f1c2a9b03d4e5f6-0a1b2c3d-99887766.1a2b3c4d.5e6f7a8b.0". It doesn't depend on the protocol
+// by which the worker calls the server.
 type ConfigDigest struct {
 	// Settings is a hash of the server's configuration, less what Runtime covers and what only schedules calls. It must be equal on
 	// every type of machine. It may also be NoSettings or HiddenSettings.
@@ -16,7 +17,21 @@ type ConfigDigest struct {
 	Runtime string
 	// Start is the StartHash of the command that the worker has started the server with. It is empty if the worker started none.
 	Start string
+
+	// The rest must be equal on every type too, among the digests that have them. One that is empty says nothing, as all do in the
+	// digests that earlier releases saved.
+
+	// Details takes the place of Settings between types. It also covers the messages that are set but empty, and no usual file name.
+	Details string
+	// Reading is a hash of how the worker's flags turn a ranking query into the model's tensors. It is empty if the model takes none.
+	Reading string
+	// Batching has a 1 if the server may join several calls into one, or else a 0, and then a digit for each step of an ensemble. It
+	// is empty if the model's rows are declared independent, since that then changes no score.
+	Batching string
 }
+
+// Options returns the parts that may say nothing.
+func (d ConfigDigest) Options() [3]string { return [...]string{d.Details, d.Reading, d.Batching} }
 
 const (
 	// NoSettings is the Settings of a server that has no call for its configuration, such as KServe or MLServer.
@@ -26,11 +41,15 @@ const (
 )
 
 func (d ConfigDigest) String() string {
-	return strings.TrimRight(d.Settings+"-"+d.Runtime+"-"+d.Start, "-")
+	options := d.Options()
+	return strings.TrimRight(strings.TrimRight(d.Settings+"-"+d.Runtime+"-"+d.Start, "-")+"."+strings.Join(options[:], "."), ".")
 }
 
 // ParseConfigDigest is the inverse of String.
 func ParseConfigDigest(text string) (d ConfigDigest) {
+	text, options, _ := strings.Cut(text, ".")
+	d.Details, options, _ = strings.Cut(options, ".")
+	d.Reading, d.Batching, _ = strings.Cut(options, ".")
 	d.Settings, text, _ = strings.Cut(text, "-")
 	d.Runtime, d.Start, _ = strings.Cut(text, "-")
 	return d
@@ -63,6 +82,34 @@ func (s Digests) Has(digest string) bool {
 		}
 	}
 	return false
+}
+
+// Vouches reports whether a machine with a digest may answer for a version that has this set. Some members must have its first three
+// parts, and it must fit those.
+func (s Digests) Vouches(digest string) bool {
+	if s.Has(digest) {
+		return true
+	}
+	d := ParseConfigDigest(digest)
+	var alike []ConfigDigest
+	for _, text := range s.All() {
+		if m := ParseConfigDigest(text); m.Settings == d.Settings && m.Runtime == d.Runtime && m.Start == d.Start {
+			alike = append(alike, m)
+		}
+	}
+	return len(alike) > 0 && d.Fits(alike)
+}
+
+// Fits reports whether each of a digest's Options is that of one of some others, unless it or all of theirs say nothing.
+func (d ConfigDigest) Fits(others []ConfigDigest) bool {
+	for i, own := range d.Options() {
+		says := func(other ConfigDigest) bool { return other.Options()[i] != "" }
+		agrees := func(other ConfigDigest) bool { return other.Options()[i] == own }
+		if own != "" && slices.ContainsFunc(others, says) && !slices.ContainsFunc(others, agrees) {
+			return false
+		}
+	}
+	return true
 }
 
 // With returns the union of the set and some digests.

@@ -64,8 +64,6 @@ type Model struct {
 	Scores   Precision `json:"scores,omitempty"`   // that it gives
 	// Signature is the model's own tensors, for package tensor. Workers and cells declare it, and replies leave it out.
 	Signature string `json:"signature,omitempty"`
-	// OtherConfig is the digest of a configuration that isn't the version's own. A dispatcher sets it for the machines that have one.
-	OtherConfig string `json:"other_config,omitempty"`
 	// AnyInputs is set only in an answer of the UnknownVersion. It says that the model declares no inputs, which a gateway can't
 	// look up without the version's name.
 	AnyInputs bool `json:"-"`

@@ -73,7 +73,7 @@ func (j Judge) extend(saved Saved, reports []Report) Saved {
 	for _, r := range reports {
 		switch {
 		case saved[r.Key].Has(r.Digest):
-		case saved[wire.ConfigKey(j.Version, accepted)].Has(r.Digest) || j.agrees(saved, r.Copy):
+		case saved[r.Key].Vouches(r.Digest) || saved.accepts(j.Version, r.Digest) || j.agrees(saved, r.Copy):
 			saved = saved.with(r.Key, saved[r.Key].With(r.Digest))
 		case j.wasAccepted(saved, r.Digest):
 			saved = saved.with(r.Key, saved[r.Key].With(r.Digest)).Accept(j.Version, r.Digest)
@@ -102,20 +102,21 @@ func (j Judge) withStarts(saved Saved) Saved {
 // agrees reports whether a copy has the version's configuration, as far as the two can be compared. Each part of its digest must
 // be that of some saved digest, among those that the part can be compared with:
 //
-//	Settings: those of every type, unless either server has no call for them
+//	Settings: those of every type, unless either server has no call for them, or there are Details to compare
 //	Runtime:  those of its own type
 //	Start:    those of every type, if both workers have started their servers
+//	the rest: those of every type that say anything
 //
 // Start may also be that of any type in the catalog at the version's first load, if its own type has none saved.
 func (j Judge) agrees(saved Saved, c Copy) bool {
 	digest, scope := wire.ParseConfigDigest(c.Digest), c.Scope()
 	var settings, runtimes, commands []string
-	hasAny := false
+	var all []wire.ConfigDigest
 	for text, digests := range saved.byScope(j.Version) {
 		isOwnType := wire.ParseConfigScope(text).Type == scope.Type
 		for _, text := range digests.All() {
 			other := wire.ParseConfigDigest(text)
-			hasAny = true
+			all = append(all, other)
 			if other.Settings != wire.NoSettings && digest.Settings != wire.NoSettings {
 				settings = append(settings, other.Settings)
 			}
@@ -127,10 +128,14 @@ func (j Judge) agrees(saved Saved, c Copy) bool {
 			}
 		}
 	}
+	if digest.Details != "" && slices.ContainsFunc(all, func(other wire.ConfigDigest) bool { return other.Details != "" }) {
+		settings = nil
+	}
 	among := func(parts []string, part string) bool { return len(parts) == 0 || slices.Contains(parts, part) }
 	wasListed := saved[wire.ConfigKey(j.Version, starts)].Has(digest.Start)
 	isFirstOfScope := len(saved[c.Key].All()) == 0
-	return hasAny && isFirstOfScope && among(settings, digest.Settings) && among(runtimes, digest.Runtime) && (among(commands, digest.Start) || wasListed)
+	return len(all) > 0 && isFirstOfScope && digest.Fits(all) &&
+		among(settings, digest.Settings) && among(runtimes, digest.Runtime) && (among(commands, digest.Start) || wasListed)
 }
 
 // wasAccepted reports whether the operator has accepted a digest beside one of this version's, for another version of the model.
@@ -139,7 +144,7 @@ func (j Judge) wasAccepted(saved Saved, digest string) bool {
 	return slices.ContainsFunc(j.Model.Versions(), func(other string) bool {
 		theirs, words := j.Model.all(other), j.Model[wire.ConfigKey(other, accepted)]
 		return theirs.Has(digest) && slices.ContainsFunc(saved.all(j.Version).All(), func(own string) bool {
-			return theirs.Has(own) && (words.Has(own) || words.Has(digest))
+			return theirs.Has(own) && (words.Vouches(own) || words.Vouches(digest))
 		})
 	})
 }

@@ -1,10 +1,11 @@
 // Package configs decides which configurations a model version may run with.
 //
 // A version is its weights and its configuration, and a server reads the configuration from files that may change at any time. So
-// each machine reports a wire.ConfigDigest, and answers in the version's name only if the controllers have saved that digest.
+// each machine reports a wire.ConfigDigest, and gets queries only if those that the controllers have saved vouch for it.
 //
 // The invariant: apart from a version's first digest, a digest is saved only if it agrees with those that are saved already (see
-// Judge.agrees), or if the operator has accepted it.
+// Judge.agrees), or if the operator has accepted it. One that is only vouched for is saved too, so that the parts which the others
+// left open are settled by it.
 package configs
 
 import (
@@ -71,6 +72,11 @@ func (s Saved) all(version string) wire.Digests {
 		all = all.With(digests.All()...)
 	}
 	return all
+}
+
+// accepts reports whether the operator's word covers a digest. A word on one that leaves parts open doesn't open them again.
+func (s Saved) accepts(version, digest string) bool {
+	return s[wire.ConfigKey(version, accepted)].Vouches(digest) && s.all(version).Vouches(digest)
 }
 
 // Accepted lists the digests that the operator has accepted, for any of the versions.

@@ -15,7 +15,7 @@ type AcceptConfig struct {
 	Digest string `json:"digest"`
 }
 
-var digestForm = regexp.MustCompile(`^([0-9a-f]{16}|none|hidden)(-[0-9a-f]{8}){1,2}$`)
+var digestForm = regexp.MustCompile(`^([0-9a-f]{16}|none|hidden)(-[0-9a-f]{8}){1,2}(\.[0-9a-f]*){0,3}$`)
 
 func (a *AcceptConfig) write(d *store.Draft) error {
 	if a == nil {

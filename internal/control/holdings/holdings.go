@@ -103,12 +103,17 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 	for _, reported := range s.Machines {
 		if m := t.machines[reported.Name]; m != nil && reported.State == config.Gone {
 			t.detach(m, dispatcher, now)
+			if m.cell == "" && m.sole.Digest != "" { // it has never served, so nobody else will say so
+				t.Forget(reported.Name)
+			}
+		}
+		if reported.State == config.Serving || (reported.State == config.Silent && reported.Config.Digest != "") { // its digest may be why
+			t.setSole(t.machine(reported.Name, now), configs.Copy{ModelID: catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}, Key: reported.Config.Scope, Digest: reported.Config.Digest})
 		}
 		if reported.State == config.Serving {
 			m := t.machine(reported.Name, now)
 			m.machineType, m.own = reported.Type, reported.Own
 			m.attach(dispatcher, now)
-			t.setSole(m, configs.Copy{ModelID: catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}, Key: reported.Config.Scope, Digest: reported.Config.Digest})
 			m.pinned = nil
 			if !reported.Shared {
 				m.pinned = &catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}

@@ -36,7 +36,7 @@ type condition struct {
 	// healthyBatches counts the times that it was sent batches while it wasn't slow, up to minHealthyBatches. The last was at healthyAt.
 	healthyBatches int
 	healthyAt      time.Duration
-	filing         filing
+	vouching       vouching
 }
 
 // state returns the machine's state as the controllers are told it. One that returns scores is serving, however slowly.
@@ -44,7 +44,7 @@ func (w *worker) state(now time.Duration, retired bool) config.MachineState {
 	switch {
 	case w.left:
 		return config.Gone
-	case (now >= w.silentAt() && !w.blockedByLoad(now)) || w.ejected():
+	case (now >= w.silentAt() && !w.blockedByLoad(now)) || w.ejected() || w.vouching == otherDigest:
 		return config.Silent
 	case retired && len(w.batches) == 0:
 		return config.Drained

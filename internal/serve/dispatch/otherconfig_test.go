@@ -2,6 +2,8 @@ package dispatch_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,64 +33,55 @@ func (c configured) Start(j *worker.Job) {
 	c.Backend.Start(j)
 }
 
-func TestAMachineWithAnotherConfigurationSharesNoQueryAndNamesNoVersion(t *testing.T) {
+func TestAConfigurationThatNobodyAcceptedAnswersNoCaller(t *testing.T) {
 	t.Parallel()
-	// The controllers save the digest before the machines join, within their wait, after it, or never.
+	// The controllers save the digest before the machines join, soon after, much later, or never.
 	for _, saveAt := range []time.Duration{0, 2 * time.Second, 7 * time.Second, node.Never} {
 		const scope = "1 cpu"
 		r := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)})
 		scoredBy, kind := map[uint64]map[string]bool{}, r.snapshot.Catalog.Types[0]
-		join := func() {
-			for seat, digest := range []string{"first", "first", "changed", "changed"} {
-				env := r.start(node.Worker, fmt.Sprint("cpu-", seat))
-				backend := configured{cutShy{Backend: machine.NewBackend(env, kind, 1), env: env}, digest, scoredBy}
-				o := worker.Options{Type: kind.Name, Seat: seat, Membership: r.snapshot.Membership, Backend: backend}
-				o.Config = wire.SoleConfig{Scope: scope, Digest: digest}
-				worker.New(env, o)
-			}
-		}
-		save := func() {
-			versions := []config.ModelVersion{{Version: "1", Weight: config.WholeWeight, Configs: map[string]wire.Digests{scope: "first"}}}
+		save := func(digests wire.Digests) {
+			versions := []config.ModelVersion{{Version: "1", Weight: config.WholeWeight, Configs: map[string]wire.Digests{scope: digests}}}
 			r.snapshot.Models = []config.Model{{Name: twotower.Model.Name, Workload: &r.snapshot.Workload, Versions: versions}}
 			r.publish()
 		}
-		// ask checks some seconds of queries. first is the name that the answers of the first configuration must have.
-		ask := func(span time.Duration, first string) {
+		// expect offers queries, which just these configurations must score, in the version's name.
+		expect := func(span time.Duration, want ...string) {
 			clear(scoredBy)
-			earlier := len(r.sent)
+			earlier, scorers, named := len(r.sent), map[string]bool{}, 0
 			r.offer(20, span, 1500)
-			answers, want := map[string]int{}, map[string]int{}
+			for _, digests := range scoredBy {
+				maps.Copy(scorers, digests)
+			}
 			for _, s := range r.sent[earlier:] {
-				answers[s.result.Model.Version]++
-			}
-			for shopper, digests := range scoredBy {
-				if len(digests) > 1 {
-					t.Fatalf("with a save after %v, both configurations scored shopper %d", saveAt, shopper)
+				if s.result.Model.Version == "1" {
+					named++
 				}
-				want[map[bool]string{true: first, false: wire.UnknownVersion}[digests["first"]]]++
 			}
-			if want[first] == 0 || want[wire.UnknownVersion] == 0 || answers["1"] != want["1"] || answers[wire.UnknownVersion] != want[wire.UnknownVersion] {
-				t.Errorf("with a save after %v, the answers name %v, and should name %v", saveAt, answers, want)
+			if got := slices.Sorted(maps.Keys(scorers)); !slices.Equal(got, want) || named != len(scoredBy) {
+				t.Errorf("with a save after %v, %q scored %d queries, and %d answers name the version; want %q", saveAt, got, len(scoredBy), named, want)
 			}
 		}
 		if saveAt == 0 {
-			save()
+			save("first")
 		}
-		join()
+		for seat, digest := range []string{"first", "first", "changed", "changed"} {
+			env := r.start(node.Worker, fmt.Sprint("cpu-", seat))
+			backend := configured{cutShy{Backend: machine.NewBackend(env, kind, 1), env: env}, digest, scoredBy}
+			o := worker.Options{Type: kind.Name, Seat: seat, Membership: r.snapshot.Membership, Backend: backend}
+			o.Config = wire.SoleConfig{Scope: scope, Digest: digest}
+			worker.New(env, o)
+		}
 		if saveAt > 0 {
-			r.offer(20, time.Second, 1500)
-			if len(scoredBy) > 0 {
-				t.Fatal("a machine served before its version had a configuration")
-			}
-		}
-		if saveAt > 5*time.Second {
-			r.world.RunFor(6 * time.Second)
-			ask(time.Second, wire.UnknownVersion)
+			expect(min(saveAt, 10*time.Second))
 		}
 		if saveAt != node.Never {
-			save()
+			save("first")
 			r.world.RunFor(time.Second)
-			ask(3*time.Second, "1")
+			expect(3*time.Second, "first")
+			save("changed first")
+			r.world.RunFor(time.Second)
+			expect(3*time.Second, "changed", "first")
 		}
 	}
 }

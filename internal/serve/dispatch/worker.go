@@ -141,12 +141,12 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		return nil
 	}
 	w.largestBatch, w.config.Shared, w.held = h.LargestBatch, h.Shared, nil
-	w.config.Config, w.filing = h.Config, filing{waitsUntil: now + configWait}
+	w.config.Config, w.vouching = h.Config, awaitsDigest
 	if !h.Shared {
-		h.Model.OtherConfig = ""
 		w.holdOnly(h.Model)
 	}
 	w.config.Type, w.config.Own, w.config.Model, w.usage = machineType, h.Own, h.Model, d.tally.UsageOf(machineType)
+	w.reviewDigest()
 	d.readiness.lastWelcomed = now
 	wire.SendHeartbeat(w.conn, wire.KindWelcome, now)
 	return nil
@@ -239,6 +239,7 @@ func (w *worker) reconsider() {
 	if w.snapshot != d.snapshot {
 		w.snapshot = d.snapshot
 		w.sortHoldings()
+		w.reviewDigest()
 		if w.machine.Type != w.profile() {
 			w.serve(false)
 			w.newMachine(now)
@@ -252,9 +253,8 @@ func (w *worker) reconsider() {
 		w.path.Unpark(w.duty())
 	}
 	state, served := w.state(now, retired), w.serving
-	filed := w.fileByConfig(now)
 	sidelined := retired || w.isSidelined(now)
-	able := state == config.Serving && len(w.held) > 0 && filed
+	able := state == config.Serving && len(w.held) > 0 && w.vouching == vouched
 	w.serve(able && !sidelined && !w.tooSlow())
 	if served && d.readiness.serving == 0 {
 		d.readiness.lastRetired = retired

@@ -42,7 +42,7 @@ func (s *store) checkConfigs() {
 	for _, v := range slices.Clone(s.held) {
 		switch wanted := s.order.Find(v.key); {
 		case wanted == nil || !wanted.ConfigSaved:
-		case wanted.Config.Has(v.config):
+		case wanted.Config.Vouches(v.config):
 			s.holding(v.key).unconfirmed = false
 		default:
 			s.fail(*wanted, OtherConfigError(v.config))

@@ -66,6 +66,7 @@ type Client struct {
 
 	target   *target
 	protocol protocol
+	listing  *Listing
 	idPrefix string // of its requests' IDs
 	calls    atomic.Uint64
 }
@@ -97,6 +98,7 @@ func (c *Client) Reopen() (*Client, error) {
 func newClient(t *target) (c *Client, err error) {
 	c = &Client{Name: t.model, Version: t.version, PerQuery: t.perQuery, PerRow: t.perRow, Repeat: t.repeat, SampleFile: t.sampleFile, target: t}
 	c.KeepParameters, c.RankingInputs = t.keepParameters, t.rankingInputs
+	c.Share(new(Listing))
 	c.idPrefix = "larkspur-" + rand.Text()[:8] + "-"
 	if t.grpc {
 		c.protocol, err = newGRPC(t)

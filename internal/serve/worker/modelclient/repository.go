@@ -81,6 +81,8 @@ type LoadOptions struct {
 
 // Load makes the client's version ready. The caller must check its Setup afterwards.
 func (c *Client) Load(ctx context.Context, o LoadOptions) (err error) {
+	c.survey(ctx)
+	defer c.listing.note(c.Name)
 	ready := c.Ready(ctx) == nil
 	if c.Version != "" {
 		err = c.loadNumbered(ctx, ready, o)
@@ -98,12 +100,17 @@ func (c *Client) Load(ctx context.Context, o LoadOptions) (err error) {
 
 // hasFixedModels reports whether a server that has refused one load would refuse any.
 func (c *Client) hasFixedModels(ctx context.Context, refusal *AnswerError) bool {
-	_, err := c.protocol.index(ctx)
+	_, err := c.index(ctx)
 	return (isRefusal(err) && !strings.Contains(refusal.Text, kservesFailure)) || strings.Contains(refusal.Text, tritonsRefusal)
 }
 
 func (c *Client) loadFromFiles(ctx context.Context) error {
 	err := c.protocol.load(ctx)
+	if _, answered := errors.AsType[*AnswerError](err); answered {
+		if freeing := c.listing.takeFreeing(); len(freeing) > 0 && c.awaitMemory(ctx, freeing...) == nil {
+			err = c.protocol.load(ctx)
+		}
+	}
 	// KServe's gRPC handler raises an error as it builds its answer, when the model has been loaded.
 	if _, answered := errors.AsType[*AnswerError](err); answered && c.hasExtension(ctx, kservesExtension) && c.Ready(ctx) == nil {
 		return nil
@@ -117,7 +124,7 @@ func (c *Client) loadNumbered(ctx context.Context, ready bool, o LoadOptions) er
 	if err != nil {
 		return err
 	}
-	isOwn := func(s Setup) bool { return o.Settled && o.Digests.Has(s.Digest) }
+	isOwn := func(s Setup) bool { return o.Settled && o.Digests.Vouches(s.Digest) }
 	filed := !o.Settled && !running.pinned // without a pin, the server has taken the configuration from the file
 	if ready && (isOwn(running) || filed || running.whole == nil) {
 		return nil
@@ -207,8 +214,8 @@ type UnloadOptions struct {
 	CallLimit time.Duration
 }
 
-// Unload frees the memory of the client's version, and of the steps that only it needs, and returns once that is free. It returns
-// ErrIsStep, and unloads nothing, while an ensemble on the server needs the model.
+// Unload frees the memory of the client's version, and of the steps that only it needs, and returns once that is free. Behind a
+// slow index, only a load that fails waits for that. It returns ErrIsStep, and unloads nothing, while an ensemble on the server needs the model.
 func (c *Client) Unload(ctx context.Context, o UnloadOptions) error {
 	call, cancel := context.WithTimeout(ctx, o.CallLimit)
 	defer cancel()
@@ -216,7 +223,10 @@ func (c *Client) Unload(ctx context.Context, o UnloadOptions) error {
 	if err != nil {
 		return err
 	}
-	return c.awaitMemory(ctx, freed...)
+	if c.listing.isSlow() || c.awaitMemory(ctx, freed...) != nil {
+		c.listing.postpone(freed)
+	}
+	return ctx.Err()
 }
 
 // beginUnload returns the models whose memory the server may now be freeing.
@@ -249,7 +259,7 @@ func (c *Client) beginUnload(ctx context.Context, o UnloadOptions) (freed []stri
 // next load may need it. KServe has no index, and answers afterwards.
 func (c *Client) awaitMemory(ctx context.Context, models ...string) error {
 	for {
-		index, err := c.protocol.index(ctx)
+		index, err := c.readIndex(ctx)
 		if isRefusal(err) {
 			return nil
 		}
@@ -263,7 +273,7 @@ func (c *Client) awaitMemory(ctx context.Context, models ...string) error {
 
 // versionsIn lists the model's versions that are in a state.
 func (c *Client) versionsIn(ctx context.Context, state string) (versions []string, err error) {
-	index, err := c.protocol.index(ctx)
+	index, err := c.index(ctx)
 	for _, entry := range index {
 		if entry.Name == c.Name && entry.State == state {
 			versions = append(versions, entry.Version)

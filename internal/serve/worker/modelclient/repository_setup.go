@@ -3,16 +3,11 @@ package modelclient
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"larkspur/internal/base/wire"
 )
@@ -28,8 +23,11 @@ func (OtherConfigError) Unwrap() error { return ErrOtherConfig }
 
 // Setup is a loaded model's configuration, as far as loading needs it. It is zero if the server states none.
 type Setup struct {
-	// Digest is a wire.ConfigDigest with no Start. It is equal for two configurations that differ only in how calls are scheduled.
+	// Digest is a wire.ConfigDigest with no Start, Reading or Batching. It is equal for two configurations that differ only in how
+	// calls are scheduled.
 	Digest string
+	// Batching is as in wire.ConfigDigest, whatever is declared of the rows.
+	Batching string
 	// MaxBatch is the most rows that the server takes in a call, or 0 if it states no limit.
 	MaxBatch int
 
@@ -43,35 +41,11 @@ type Setup struct {
 
 // Check returns an OtherConfigError unless the configuration has one of some digests, or there are none to have.
 func (s Setup) Check(digests wire.Digests) error {
-	if digests != "" && !digests.Has(s.Digest) {
+	if digests != "" && !digests.Vouches(s.Digest) {
 		return OtherConfigError(s.Digest)
 	}
 	return nil
 }
-
-// schedulingFields are the fields of Triton's ModelConfig that change no answer. Every other field counts for a digest, also one
-// that is newer than this program.
-var schedulingFields = map[string]protowire.Number{
-	"name": 1, "version_policy": 3, "max_batch_size": 4, "instance_group": 7, "metric_tags": 10, "dynamic_batching": 11,
-	"model_warmup": 16, "response_cache": 24, "model_metrics": 26,
-}
-
-// threadParameters are the parameters that set the number of threads in the backends for ONNX, PyTorch, TensorFlow and OpenVINO.
-// They follow a machine's cores, so they count for no digest either.
-var threadParameters = []string{
-	"intra_op_thread_count", "inter_op_thread_count", "INTRA_OP_THREAD_COUNT", "INTER_OP_THREAD_COUNT",
-	"TF_NUM_INTRA_THREADS", "TF_NUM_INTER_THREADS", "INFERENCE_NUM_THREADS", "NUM_STREAMS",
-}
-
-// runtimeFields say what executes the model. Two types of machine may differ in them, as a GPU with TensorRT does from a CPU with ONNX.
-var runtimeFields = []string{"platform", "optimization", "backend", "runtime"}
-
-// usualFiles are the names that Triton gives a model's file if its configuration has none. They follow from the backend.
-var usualFiles = []string{"model.onnx", "model.plan", "model.pt", "model.savedmodel", "model.graphdef", "model.xml", "model.py"}
-
-// A backend that completes the inputs and the outputs may do so in another order at each start. So their order counts only for
-// orderedBackend, which can bind tensors by their places.
-const orderedBackend = "pytorch"
 
 // Setup reads the configuration of the client's version.
 func (c *Client) Setup(ctx context.Context) (Setup, error) {
@@ -119,11 +93,6 @@ func (c *Client) hasExtension(ctx context.Context, name string) bool {
 	return slices.Contains(server.Extensions, name)
 }
 
-func digestOf(settings, runtime any) string {
-	first, second := sha256.Sum256(mustJSON(settings)), sha256.Sum256(mustJSON(runtime))
-	return wire.ConfigDigest{Settings: hex.EncodeToString(first[:8]), Runtime: hex.EncodeToString(second[:4])}.String()
-}
-
 // setupCache spares the check after each batch from parsing the same configuration again.
 type setupCache struct {
 	latest sync.Map // by a name for the model and version: a parsedSetup
@@ -169,62 +138,9 @@ func setupFromJSON(body []byte) (s Setup) {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.UseNumber()
 	_ = decoder.Decode(&fields) // it has just parsed
+	s.Batching = digit(fields["dynamic_batching"] != nil)
 	s.Digest = digestOfFields(fields)
 	return s
-}
-
-// digestOfFields returns the digest of a configuration in the form that Triton gives by REST. It changes the fields.
-func digestOfFields(fields object) string {
-	for name := range schedulingFields {
-		delete(fields, name)
-	}
-	if parameters, has := fields["parameters"].(object); has {
-		maps.DeleteFunc(parameters, func(name string, _ any) bool { return slices.Contains(threadParameters, name) })
-	}
-	dropDefaults(fields)
-	runtime := object{}
-	for _, name := range []string{"input", "output"} {
-		tensors, _ := fields[name].([]any)
-		if fields["backend"] == orderedBackend {
-			runtime[name] = slices.Clone(tensors)
-		}
-		slices.SortFunc(tensors, func(a, b any) int { return bytes.Compare(mustJSON(a), mustJSON(b)) })
-	}
-	moved := slices.Clip(runtimeFields)
-	if file, _ := fields["default_model_filename"].(string); slices.Contains(usualFiles, file) {
-		moved = append(moved, "default_model_filename")
-	}
-	for _, name := range moved {
-		runtime[name] = fields[name]
-		delete(fields, name)
-	}
-	return digestOf(fields, runtime)
-}
-
-// dropDefaults deletes the fields that are zero or empty, and reports whether the value itself is. Triton prints every field that
-// it knows, so each release that adds one would otherwise change every digest. The keys of "parameters" are the user's, and stay.
-func dropDefaults(value any) (isDefault bool) {
-	switch v := value.(type) {
-	case object:
-		for name, field := range v {
-			if parameters, _ := field.(object); name == "parameters" && len(parameters) > 0 {
-				for _, parameter := range parameters {
-					dropDefaults(parameter)
-				}
-				continue
-			}
-			if dropDefaults(field) {
-				delete(v, name)
-			}
-		}
-		return len(v) == 0
-	case []any:
-		for _, element := range v {
-			dropDefaults(element)
-		}
-		return len(v) == 0
-	}
-	return value == nil || value == false || value == "" || value == json.Number("0") || value == "FORMAT_NONE" || value == "PRIORITY_DEFAULT"
 }
 
 // setupFromProto returns zero for an empty ModelConfig.
@@ -237,6 +153,7 @@ func setupFromProto(config encoded) (s Setup) {
 	for _, called := range config.get(ensembleField).all(stepField) {
 		s.steps = append(s.steps, step{string(called.get(stepModelField)), called.number(stepVersionField)})
 	}
+	s.Batching = digit(len(config.all(schedulingFields["dynamic_batching"])) > 0)
 	for _, number := range schedulingFields {
 		config = config.without(number)
 	}

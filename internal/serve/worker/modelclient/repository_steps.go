@@ -35,7 +35,7 @@ func (c *Client) setupOf(ctx context.Context, model, version string, callers ...
 		return s, err
 	}
 	own := wire.ParseConfigDigest(s.Digest)
-	settings, runtimes := []string{own.Settings}, []string{own.Runtime}
+	settings, runtimes, details := []string{own.Settings}, []string{own.Runtime}, []string{own.Details}
 	for _, step := range s.steps {
 		number, err := c.versionOf(ctx, step)
 		if err != nil {
@@ -47,8 +47,9 @@ func (c *Client) setupOf(ctx context.Context, model, version string, callers ...
 		}
 		parts := wire.ParseConfigDigest(inner.Digest)
 		settings, runtimes = append(settings, number, parts.Settings), append(runtimes, parts.Runtime)
+		details, s.Batching = append(details, number, parts.Details), s.Batching+inner.Batching
 	}
-	s.Digest = digestOf(settings, runtimes)
+	s.Digest = digestOf(settings, runtimes, details)
 	return s, nil
 }
 
@@ -74,12 +75,13 @@ func (c *Client) readEnsembles(ctx context.Context) (ensembles, error) {
 	if !c.hasExtension(ctx, configExtension) {
 		return nil, nil
 	}
-	index, err := c.protocol.index(ctx)
+	index, err := c.index(ctx)
 	if err != nil && !isRefusal(err) {
 		return nil, err
 	}
 	all := ensembles{}
-	for _, entry := range index {
+	for i := 0; i < len(index); i++ {
+		entry := index[i]
 		if _, read := all[entry.Name]; read || entry.State != "READY" {
 			continue
 		}
@@ -90,6 +92,7 @@ func (c *Client) readEnsembles(ctx context.Context) (ensembles, error) {
 		all[entry.Name] = nil
 		for _, step := range s.steps {
 			all[entry.Name] = append(all[entry.Name], step.model)
+			index = append(index, indexEntry{Name: step.model, State: "READY"}) // in case the index has only the known models
 		}
 	}
 	return all, nil

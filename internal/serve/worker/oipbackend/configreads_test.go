@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
+	"larkspur/internal/serve/oip/codec"
 	"larkspur/internal/serve/worker/modelclient"
 	"larkspur/lab/mocktriton"
 )
@@ -227,7 +228,7 @@ func TestADigestCoversTheStartCommandAndNotTheProtocol(t *testing.T) {
 
 func TestADigestOfAServerThatStatesNoConfigurationCoversItsTensors(t *testing.T) {
 	digest := func(inputs ...tensor.Spec) wire.ConfigDigest {
-		return (&Model{metadata: oip.Metadata{Inputs: inputs}}).digest()
+		return (&Model{Codec: new(codec.Codec), metadata: oip.Metadata{Inputs: inputs}}).digest()
 	}
 	a, b, wider := tensor.Spec{Name: "a", Shape: []int64{2}}, tensor.Spec{Name: "b"}, tensor.Spec{Name: "a", Shape: []int64{3}}
 	if first := digest(a, b); first.Settings != wire.NoSettings || digest(b, a) != first || digest(wider, b) == first {

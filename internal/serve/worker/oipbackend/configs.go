@@ -35,8 +35,15 @@ func (m *Model) digest() wire.ConfigDigest {
 			d.Settings = wire.HiddenSettings
 		}
 	}
-	d.Start = m.names.startHash
+	d.Start, d.Reading, d.Batching = m.names.startHash, m.Reading(), m.batching(m.setup)
 	return d
+}
+
+func (m *Model) batching(s modelclient.Setup) string {
+	if m.RowsAreIndependent() {
+		return ""
+	}
+	return s.Batching
 }
 
 // metadataHash covers the model's platform, content types and tensors, in any order.
@@ -77,7 +84,7 @@ func (l *loader) loadOptions(r *replica, v wire.Wanted) modelclient.LoadOptions 
 	o := modelclient.LoadOptions{Earlier: r.setup}
 	for _, text := range v.Config.All() {
 		if d := wire.ParseConfigDigest(text); d.Stated() {
-			d.Start = ""
+			d.Start, d.Reading, d.Batching = "", "", ""
 			o.Digests, o.Settled = o.Digests.With(d.String()), v.ConfigSaved
 		}
 	}
@@ -137,7 +144,7 @@ func (m *Model) checkConfig(ctx context.Context) error {
 		return nil
 	}
 	now, err := m.client.Setup(ctx)
-	if err == nil && now.Digest != m.setup.Digest {
+	if err == nil && (now.Digest != m.setup.Digest || m.batching(now) != m.batching(m.setup)) {
 		return fmt.Errorf("%w: %w", errChanged, modelclient.ErrOtherConfig)
 	}
 	isLower := now.MaxBatch > 0 && (m.maxRows == 0 || now.MaxBatch < m.maxRows)

@@ -10,12 +10,9 @@ import (
 	"time"
 
 	"larkspur/client"
-	"larkspur/internal/base/config"
 	"larkspur/internal/serve/oip"
-	"larkspur/internal/serve/worker/oipbackend"
 	"larkspur/lab/known"
 	"larkspur/lab/mocktriton"
-	"larkspur/lab/tiny"
 )
 
 // refreshed has another weight only for one first feature, which callers send and no trial does.
@@ -54,49 +51,6 @@ func TestKnownIssueWeightsThatDifferOnlyForRealQueriesNeverAnswerAsOneVersion(t 
 				t.Fatalf("an answer of version %s has the scores %v, for products that all had 1234", r.ModelVersion, scores)
 			}
 		}
-	})
-}
-
-func TestKnownIssueWorkersThatReadAModelDifferentlyHaveOtherDigests(t *testing.T) {
-	known.Issue(t, "no digest covers a worker's flags, such as --scores-output")
-	inVirtualTime(t, func(t *testing.T) {
-		s := scaled(1)
-		s.outputs = append(s.outputs, declare("purchase", oip.Float32, -1))
-		s.model = func(inputs []oip.Tensor) []oip.Tensor {
-			purchase := scaled(2).model(inputs)[0]
-			purchase.Name = "purchase"
-			return append(scaled(1).model(inputs), purchase)
-		}
-		var digests atomic.Pointer[[]string]
-		f := newFrontOf(t, tiny.Options{Summarized: func(s *config.Summary) {
-			if len(s.Machines) == 2 {
-				digests.Store(&[]string{s.Machines[0].Config.Digest, s.Machines[1].Config.Digest})
-			}
-		}})
-		for _, output := range []string{"scores", "purchase"} {
-			f.cluster.AddServerWith(serve(t, s).url, oipbackend.Names{Version: "1", Scores: output})
-		}
-		tiny.Eventually(t, "both have joined", func() bool { return digests.Load() != nil })
-		if got := *digests.Load(); got[0] == got[1] {
-			t.Errorf("both have the digest %q, and so answer as one version", got[0])
-		}
-	})
-}
-
-func TestKnownIssueAServerThatStopsNamingItsVersionAnswersAsUnknown(t *testing.T) {
-	known.Issue(t, "an answer with no version falls back on the name from the join")
-	inVirtualTime(t, func(t *testing.T) {
-		f, server := newFront(t), serve(t, scaled(1))
-		f.cluster.AddServerAs(server.url, "")
-		f.await(features(1, 1))
-		server.Store(new(unnamed(2)))
-		tiny.Eventually(t, "the new weights answer", func() bool {
-			version, weight := f.namedWeight()
-			if weight == 2 && version != "(unknown)" {
-				t.Errorf("the new weights answer as %q", version)
-			}
-			return weight == 2
-		})
 	})
 }
 

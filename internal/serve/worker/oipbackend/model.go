@@ -179,13 +179,14 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		return &probed, cmp.Or(ctx.Err(), err)
 	}
 	var weights *codec.Weights
-	if m.names.vouched() {
+	vouched := m.names.vouched() && !m.namesake.silenced.Load()
+	if vouched {
 		weights = probed.Weigh(largest, infer)
 	}
 	switch {
 	case named:
 		weights = nil
-	case !m.names.vouched():
+	case !vouched:
 		probed.Codec, err = probed.KeepTo(nil, errUnnamed, largest, infer)
 	case drifts:
 		probed.Codec, err = probed.KeepTo(nil, errDrifts, largest, infer)
@@ -317,6 +318,9 @@ func (m *Model) glance(ctx context.Context, i int) error {
 func (m *Model) versionOf(ctx context.Context, r *oip.Response) (string, error) {
 	inURL := m.client.Version
 	switch listed := m.metadata.Versions; {
+	case m.namedByServer && r.Version == "" && inURL == "" && len(listed) == 0:
+		m.namesake.silenced.Store(true)
+		return "", errSilenced
 	case r.Version != "" || inURL != "" || len(listed) == 0:
 		return cmp.Or(r.Version, inURL, m.names.Version, m.listedVersion()), nil
 	case len(listed) > 1:

@@ -2,6 +2,7 @@ package oipbackend
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"larkspur/internal/base/wire"
@@ -28,7 +29,11 @@ type namesake struct {
 	first     atomic.Pointer[codec.Weights] // nil unless the operator named the version, and the model has given an answer twice alike
 	replaced  atomic.Bool
 	contested atomic.Bool // see announce.go
+	// silenced says that the server has named a version, and then none. It has been reloaded, so no earlier word holds for it.
+	silenced atomic.Bool
 }
+
+var errSilenced = fmt.Errorf("%w: its answers no longer name one", errChanged)
 
 // meetNamesake notes the weights of a server that names no version, or at a later stay, checks them.
 func (m *Model) meetNamesake(ctx context.Context, infer codec.Infer) {
@@ -72,6 +77,8 @@ func (m *Model) naming() wire.Naming {
 // whyUnnamed says why the model's answers name no version, or is empty if they name one.
 func (m *Model) whyUnnamed() string {
 	switch {
+	case !m.namedByServer && m.namesake.silenced.Load():
+		return "the server has stopped naming one"
 	case m.mayBeContested && m.namesake.contested.Load():
 		return "another version's start command has the same URL"
 	case !m.unnamed:

@@ -110,6 +110,7 @@ func (s *processes) template() string          { return s.profile.ModelURL }
 type repository struct {
 	url       string        // with places for a model and a version
 	callLimit time.Duration // as in modelclient.UnloadOptions
+	listing   modelclient.Listing
 
 	mu     sync.Mutex
 	loaded map[catalog.ModelID]*modelclient.Client
@@ -137,6 +138,7 @@ func (r *repository) load(ctx context.Context, id catalog.ModelID, _ *Names, o m
 	if err != nil {
 		return "", err
 	}
+	client.Share(&r.listing)
 	o.InUse, err = r.add(id, client)
 	if err != nil {
 		client.Close()

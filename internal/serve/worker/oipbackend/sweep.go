@@ -60,5 +60,6 @@ func (r *repository) with(id catalog.ModelID, use func(*modelclient.Client) erro
 		return err
 	}
 	defer client.Close()
+	client.Share(&r.listing)
 	return use(client)
 }
