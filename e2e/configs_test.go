@@ -12,29 +12,31 @@ import (
 
 	"larkspur/client"
 	"larkspur/internal/base/telemetry"
-	"larkspur/internal/base/wire"
 	"larkspur/lab/mocktriton"
 )
 
-// nextAnswer waits for an answer from the model m0, and returns the version that it names.
+// askOnce returns the version that an answer of the model m0 names.
+func (s *sharedShop) askOnce() (version string, answered bool) {
+	c, err := client.Dial(s.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: 2 * time.Second})
+	if err != nil {
+		return "", false
+	}
+	defer c.Close()
+	r, err := c.Score(s.Context(), client.Query{Model: "m0", Products: []uint64{1}, Features: []float32{200, 0}})
+	return r.ModelVersion, err == nil
+}
+
+// nextAnswer waits for such an answer.
 func (s *sharedShop) nextAnswer() (version string) {
 	s.Helper()
-	s.await("an answer", func() bool {
-		c, err := client.Dial(s.Context(), client.Config{Addrs: []string{s.dispatcher.addr("addr")}, Deadline: 2 * time.Second})
-		if err != nil {
-			return false
-		}
-		defer c.Close()
-		r, err := c.Score(s.Context(), client.Query{Model: "m0", Products: []uint64{1}, Features: []float32{200, 0}})
-		if err == nil {
-			version = r.ModelVersion
-		}
-		return err == nil
+	s.await("an answer", func() (answered bool) {
+		version, answered = s.askOnce()
+		return answered
 	})
 	return version
 }
 
-func TestAnEditedStartCommandAnswersInNoVersionsNameUntilItIsAccepted(t *testing.T) {
+func TestAnEditedStartCommandGetsNoQueriesUntilItIsAccepted(t *testing.T) {
 	u := newUser(t)
 	s, _ := newSharedShop(u, startKey(u, `http, "{model}", "{version}"`))
 	s.renter = u.startRenter(u.write("first.yaml", strings.TrimSuffix(rentedShop, "}")+", models: [{name: m0}]}"), "controller")
@@ -51,14 +53,14 @@ func TestAnEditedStartCommandAnswersInNoVersionsNameUntilItIsAccepted(t *testing
 		t.Fatal(err)
 	}
 	startWorker(u.write("edited.yaml", strings.Replace(string(catalog), `"{version}"`, `"{version}", --scale=2`, 1)))
-	if version := s.nextAnswer(); version != wire.UnknownVersion {
-		t.Fatalf("the edited command answers as version %s", version)
-	}
 	var command []string
 	s.await("the status to give the command", func() bool {
 		command = regexp.MustCompile(`'larkspur (accept-config) (\S+) (\S+)'`).FindStringSubmatch(s.operate("status").succeed())
 		return command != nil
 	})
+	if version, answered := s.askOnce(); answered {
+		t.Fatalf("the edited command answers as version %s", version)
+	}
 	s.operate(command[1:]...).succeed()
 	s.await("the version's answer", func() bool { return s.nextAnswer() == "1" })
 	if status := s.operate("status").succeed(); strings.Contains(status, "accept-config") {
@@ -112,7 +114,7 @@ func TestARestoreFromBeforeAVersionsFirstLoadKeepsItsConfiguration(t *testing.T)
 	startCluster()
 	changed := startWorker()
 	s.awaitStatus("the changed file in the status", func(status telemetry.Status, _ telemetry.Type) bool { return len(status.OtherConfigs) == 1 })
-	if version := s.nextAnswer(); version != wire.UnknownVersion {
+	if version, answered := s.askOnce(); answered {
 		t.Fatalf("the changed file answers as version %s", version)
 	}
 

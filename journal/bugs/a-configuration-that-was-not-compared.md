@@ -6,4 +6,4 @@
 
 **Fix.** The settings have one digest for all protocols and backends, and a digest also covers the `start` command and a refusal. One that doesn't agree with the version's waits for `larkspur accept-config`. [The journal](../a-versions-configuration.md#one-rule-for-every-machine) has the options.
 
-**Tests.** `TestATypeWithAnotherBackendTakesNoChangedFile`, `TestOneFileHasOneDigestByBothProtocols`, `TestNoRunOfRefusalsTurnsTheCheckOff`, `TestAServerThatOnceDeniedHavingExtensionsIsAskedAgain`, `TestAnEditedStartCommandAnswersInNoVersionsNameUntilItIsAccepted`.
+**Tests.** `TestATypeWithAnotherBackendTakesNoChangedFile`, `TestOneFileHasOneDigestByBothProtocols`, `TestNoRunOfRefusalsTurnsTheCheckOff`, `TestAServerThatOnceDeniedHavingExtensionsIsAskedAgain`, `TestAnEditedStartCommandGetsNoQueriesUntilItIsAccepted`.
