@@ -14,6 +14,8 @@ type Hello struct {
 	Model Model  `json:"model"` // that scores every batch on this connection
 	// Config is the Model's.
 	Config SoleConfig `json:"config,omitzero"`
+	// Compares says that the worker takes KindCompare.
+	Compares bool `json:"compares,omitempty"`
 	// Shared says that the machine holds whichever versions an Order names. Its Model then says only whether they are Real.
 	Shared bool `json:"shared,omitempty"`
 	// Ordered says that such a machine has had an Order.

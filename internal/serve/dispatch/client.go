@@ -109,6 +109,8 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 		err = c.hearDebuts(now, body)
 	case wire.KindCrashes:
 		err = c.hearCrashes(now, body)
+	case wire.KindCompare:
+		err = c.hearComparison(body)
 	case kindRelaying:
 		c.relay = c.gateway
 	case shadow.KindCopies:

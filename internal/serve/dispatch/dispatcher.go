@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/compare"
 	"larkspur/internal/serve/dispatch/alarm"
 	"larkspur/internal/serve/dispatch/blame"
 	"larkspur/internal/serve/dispatch/explain"
@@ -90,6 +91,7 @@ type Dispatcher struct {
 	alarms  alarm.Wheel
 	relay   relay
 	blame   *blame.Memory
+	judge   *compare.Judge
 	configs *modelconfig.Fetcher // nil until one is asked for
 	// unplaced has the queries that wait for a machine, and until the next review, those that have stopped waiting.
 	unplaced []*query
@@ -126,6 +128,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	d.policy = &versions{d: d}
 	d.log = explain.NewLog(env.Self().Name, describeCause)
 	d.blame = blame.NewMemory(env, d.peerAddrs)
+	d.judge = compare.NewJudge(env, d.compared, d.peerAddrs)
 	d.network = health.NewNetwork()
 	addr, err := env.Listen(opts.Listen, d.accept)
 	if err != nil {

@@ -37,6 +37,7 @@ type condition struct {
 	healthyBatches int
 	healthyAt      time.Duration
 	vouching       vouching
+	compares       bool // as in wire.Hello
 }
 
 // state returns the machine's state as the controllers are told it. One that returns scores is serving, however slowly.

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/compare"
 	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/retry"
@@ -108,6 +109,8 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 		return w.readHoldings(body)
 	case wire.KindConfig:
 		return w.hearConfig(body)
+	case wire.KindCompare:
+		return w.hearComparison(body)
 	case wire.KindLeave:
 		w.leavesWell = string(body) != wire.LeavingUnwell
 		w.leave(now, w.leavesWell && len(body) > 0)
@@ -141,7 +144,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		return nil
 	}
 	w.largestBatch, w.config.Shared, w.held = h.LargestBatch, h.Shared, nil
-	w.config.Config, w.vouching = h.Config, awaitsDigest
+	w.config.Config, w.vouching, w.compares = h.Config, awaitsDigest, h.Compares
 	if !h.Shared {
 		w.holdOnly(h.Model)
 	}
@@ -171,6 +174,9 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 	w.newMachine(now)
 	w.machine.Inherit(now, &a)
 	w.takeReport(a.Holdings)
+	if w.compares {
+		compare.Offer(w.conn)
+	}
 	if a.Warned > 0 {
 		w.warn(now, a.Warned)
 	}
@@ -328,6 +334,7 @@ func (w *worker) Closed(node.Conn, error) {
 	d := w.d
 	w.left = true
 	w.reconsider()
+	d.judge.Forget(w.conn)
 	for _, c := range w.batches {
 		for _, p := range c.parts {
 			owner(p).suspect(d.env.Now(), w, retry.WorkerLost, lostTwice)

@@ -211,6 +211,8 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		l.w.queue.store.follow(o)
 	case wire.KindAskConfig:
 		return l.tellConfig(body)
+	case wire.KindCompare:
+		return l.compare(body)
 	case wire.KindClock:
 		var m wire.Clock
 		if err := m.Parse(body); err != nil {

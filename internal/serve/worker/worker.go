@@ -39,6 +39,8 @@ type Options struct {
 	// Described and Config are as in wire.Hello.
 	Described bool
 	Config    wire.SoleConfig
+	// Comparer is nil unless the machine has one version, which something names.
+	Comparer Comparer
 	// LargestBatch, if known, is the most products in a batch.
 	LargestBatch int
 }
@@ -252,7 +254,7 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 		Type: w.options.Type, Model: w.options.Backend.Model(), Own: w.options.Own, LargestBatch: w.options.LargestBatch,
 		Settled: !w.needsDispatcher(), Insist: insist && unattached, Evicted: insist && !unattached && w.serving.evicted,
 		Membership: w.options.Membership.Version, Cluster: w.options.Membership.Cluster, Shared: w.options.Loader != nil,
-		Ordered: w.Holdings().Order.Number > 0, Described: w.options.Described, Config: w.options.Config,
+		Ordered: w.Holdings().Order.Number > 0, Described: w.options.Described, Config: w.options.Config, Compares: w.options.Comparer != nil,
 	})
 	w.links = append(w.links, l)
 	return l

@@ -22,16 +22,17 @@ var (
 // backend runs a worker's jobs on one version of a model. It ends at the first sign that the server can't score them,
 // or runs another version. The fields from env on belong to the node's goroutine.
 type backend struct {
-	model     *Model
-	version   wire.Model
-	profile   *catalog.Type
-	trial     *Trial
-	slots     *slots
-	checks    nameChecks
-	specimens specimens
-	log       *slog.Logger
-	calls     context.Context // ends with abandon
-	abandon   context.CancelFunc
+	model       *Model
+	version     wire.Model
+	profile     *catalog.Type
+	trial       *Trial
+	slots       *slots
+	checks      nameChecks
+	specimens   specimens
+	comparisons comparisons
+	log         *slog.Logger
+	calls       context.Context // ends with abandon
+	abandon     context.CancelFunc
 	// quickestTrial is how long the quickest of its trial batches took.
 	quickestTrial time.Duration
 	// takesControls says that it scored a trial batch with changed values when it joined. See control.go.
@@ -112,10 +113,14 @@ func (b *backend) Start(j *worker.Job) {
 		case j.Control:
 			err = b.runControl(b.calls, j.Parts, j.Products)
 		default:
+			began := time.Now()
 			j.Scores, err, unwell = b.run(j, due, &seat)
 			if err == nil {
+				scored := time.Now()
 				b.specimens.offer(j.Parts)
-				waited += b.nameBatch(j, due)
+				b.nameBatch(j, due)
+				err = b.vouchFor(j, &seat, scored.Sub(began), due)
+				waited += time.Since(scored)
 			}
 		}
 	}, func() {
@@ -193,7 +198,7 @@ func (b *backend) runBatch(j *worker.Job, seat *seat, due time.Time) ([]byte, er
 	ctx, cancel := withPatience(b.calls, max(batchDeadline(b.profile, j.Products), time.Until(due)))
 	defer cancel()
 	var vacate func()
-	if seat != nil && !b.model.hasNameToLose() { // that check takes the slot again
+	if seat != nil && (!b.model.unnamed || !b.model.names.byOperator()) { // its checks take the slot again
 		vacate = func() {
 			seat.leave()
 			b.env.Post(j.Vacate)

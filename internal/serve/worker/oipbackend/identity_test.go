@@ -49,10 +49,18 @@ func TestServersThatNameNoVersionShareAQueryOnlyIfTheirWeightsAreEqual(t *testin
 		for _, weight := range []float32{1, 1, 2, 2} {
 			urls = append(urls, serve(t, unnamed(weight)).url+"?per_row=*")
 		}
-		seen := map[float32]int{}
-		newFront(t, urls...).neverMixes(func(w []float32) bool {
-			if len(w) == 1 {
-				seen[w[0]]++
+		f, seen := newFront(t, urls...), map[float32]int{}
+		tiny.Eventually(t, "both weights have answered", func() bool {
+			answers := make(chan []float32)
+			for range 2 * len(urls) { // at once, or whole queries would all go to one machine
+				go func() { answers <- f.weights() }()
+			}
+			for range 2 * len(urls) {
+				if w := <-answers; len(w) > 1 {
+					t.Errorf("one answer has the weights %v", w)
+				} else if len(w) == 1 {
+					seen[w[0]]++
+				}
 			}
 			return seen[1] > 10 && seen[2] > 10
 		})

@@ -10,28 +10,12 @@ import (
 	"time"
 
 	"larkspur/client"
-	"larkspur/internal/serve/oip"
 	"larkspur/lab/known"
 	"larkspur/lab/mocktriton"
 )
 
-// refreshed has another weight only for one first feature, which callers send and no trial does.
-func refreshed(weight float32) script {
-	s := unnamed(1)
-	s.model = func(inputs []oip.Tensor) []oip.Tensor {
-		values := firsts(inputs)
-		for i := range values {
-			if values[i] == 1234 {
-				values[i] *= weight
-			}
-		}
-		return scoresOf(values)
-	}
-	return s
-}
-
 func TestKnownIssueWeightsThatDifferOnlyForRealQueriesNeverAnswerAsOneVersion(t *testing.T) {
-	known.Issue(t, "a name is checked with a fixed request, and nothing compares two machines' scores for real queries")
+	known.Issue(t, "machines are compared on some rows of an earlier query, which these weights score alike")
 	inVirtualTime(t, func(t *testing.T) {
 		f := newFront(t)
 		var servers []*scripted

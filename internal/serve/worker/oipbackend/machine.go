@@ -129,6 +129,7 @@ func (m *Machine) join() {
 				}
 			}
 			m.backend, m.options.Backend, m.options.Config, m.complaint = b, b, b.soleConfig(), ""
+			m.options.Comparer = b.comparer()
 			m.options.Described = m.options.Described && !b.model.namedByServer
 			m.worker = worker.New(m.env, m.options)
 			if m.reclaimAt != 0 {

@@ -175,6 +175,10 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		probed.mayBeContested = !named && m.names.Basis == LoadedByName
 	}
 	probed.namedByServer = named
+	if err == nil && m.isDisputed() && probed.Divides() {
+		probed.Codec, err = probed.KeepTo(nil, errDisputed, largest, infer)
+		return &probed, cmp.Or(ctx.Err(), err)
+	}
 	if err != nil || named || !probed.Divides() {
 		return &probed, cmp.Or(ctx.Err(), err)
 	}

@@ -63,21 +63,20 @@ func (c *nameChecks) note(now time.Time, took time.Duration, profile *catalog.Ty
 	c.paidAt = now.Add(max(0, c.paidAt.Sub(now)) + checkShare*c.takes(profile))
 }
 
-// nameBatch sets the naming of a job that has just been scored, and returns how long that took.
-func (b *backend) nameBatch(j *worker.Job, due time.Time) (took time.Duration) {
+// nameBatch sets the naming of a job that has just been scored.
+func (b *backend) nameBatch(j *worker.Job, due time.Time) {
 	j.Naming = b.model.naming()
 	weighed := j.MayBeShared() && b.model.Divides()
 	if b.model.hasNameToLose() && !weighed && b.checks.affordable(time.Now(), due, b.profile) {
-		j.Naming, took = b.checkName()
+		j.Naming = b.checkName()
 	}
-	return took
 }
 
-func (b *backend) checkName() (wire.Naming, time.Duration) {
+func (b *backend) checkName() wire.Naming {
 	ctx, cancel := withPatience(b.calls, batchDeadline(b.profile, 1))
 	defer cancel()
 	began := time.Now()
 	naming := b.model.checkName(ctx)
 	b.checks.note(time.Now(), time.Since(began), b.profile)
-	return naming, time.Since(began)
+	return naming
 }

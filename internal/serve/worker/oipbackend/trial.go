@@ -134,6 +134,10 @@ func qualifyByTrials(ctx context.Context, model *Model, profile *catalog.Type, t
 	if len(slices.Compact(versions)) > 1 || model.checkGreeting(ctx) != nil {
 		return nil, errChanged
 	}
+	if was := model.namesake.disputed.Load(); was != nil && *was != versions[0].Version { // so the next probe needn't keep its queries whole
+		model.namesake.disputed.Store(nil)
+		return nil, errChanged
+	}
 	if model.Unsure() { // the server may have been unwell then, and recovered for the trials
 		if again, err := described.probe(ctx, profile.Curve.Max(), trial, known.drifts); err != nil || !again.Agrees(model.Codec) {
 			return nil, cmp.Or(err, errors.New("two probes of the model disagree"))
