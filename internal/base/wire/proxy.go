@@ -6,7 +6,8 @@ import (
 )
 
 // KindProxy goes to a dispatcher before the first query. It says that the client passes its answers on to stock clients. It is sent again,
-// with Ended set, as the proxy stops.
+// with Ended set, as the proxy stops. A dispatcher sends an empty one once the connection's token has been revoked or replaced, and
+// hangs up soon after.
 const KindProxy byte = 42
 
 // Proxy is the body of a KindProxy.

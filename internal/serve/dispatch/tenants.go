@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/share"
 )
 
@@ -69,10 +70,32 @@ func (d *Dispatcher) adoptTenants(list config.Tenants) {
 	}
 	for _, c := range slices.Clone(d.clients) {
 		if err := c.identify(c.tokenHash); err != nil {
-			c.drop(err)
+			c.dismiss(err)
 		}
 	}
 	d.reviewTenants(d.env.Now())
+}
+
+// dismissedFor is how long a proxy whose token has gone keeps its connection. Its last answers leave or are dropped within registrar.Window.
+const dismissedFor = registrar.Window + 3*time.Second
+
+// dismiss hangs up on a client whose token is no longer good. A proxy must first tell the registrars that it is done, or they would keep its
+// last IDs for good, and it may have no other way to them. So it is only refused, for a while. A token that is withheld may yet come back.
+func (c *client) dismiss(why error) {
+	switch {
+	case c.party.Tenant == nil || c.d.tenants.list.AnyWithheld() || !c.link.DismissProxy():
+		c.drop(why)
+	default:
+		tenant := *c.party.Tenant
+		tenant.Revoked = true
+		c.party.Conns--
+		c.party = &share.Party{Tenant: &tenant, Conns: 1}
+		c.d.env.NewTimer(func() {
+			if !c.link.IsClosed() {
+				c.drop(why)
+			}
+		}).Set(c.d.env.Now() + dismissedFor)
+	}
 }
 
 // tokenCheck judges the token in a client's handshake. A proxy answers `unauthenticated` for one that is refused as unknown, and

@@ -29,3 +29,11 @@ func (c *Conn) noteProxyHeard(sent time.Duration) {
 		r.HearProxy(c.proxy, sent)
 	}
 }
+
+// DismissProxy tells a peer that is a proxy that its token is no longer good, and reports whether it is one.
+func (c *Conn) DismissProxy() bool {
+	if c.proxy != nil {
+		c.conn.Reserve(wire.KindProxy, 0, 0)
+	}
+	return c.proxy != nil
+}

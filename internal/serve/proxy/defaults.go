@@ -23,7 +23,7 @@ type tokenDialer interface {
 }
 
 func (e overhearing) Dial(addr string, role node.Role, h node.Handler) node.Conn {
-	h = &overheard{Handler: h, session: e.session, addr: addr}
+	h = &overheard{Handler: h, session: e.session}
 	if token := e.session.token; token != "" && e.Self().Role == node.Client {
 		env := e.Env.(tokenDialer)
 		return env.DialAs(env.Credentials().WithToken(token), addr, role, h)
@@ -34,14 +34,13 @@ func (e overhearing) Dial(addr string, role node.Role, h node.Handler) node.Conn
 type overheard struct {
 	node.Handler
 	session *session
-	addr    string
 }
 
 func (h *overheard) Opened(c node.Conn) {
 	h.session.refusals = 0
 	h.Handler.Opened(c)
 	h.session.self.Send(c)
-	h.session.conns[h.addr], h.session.isKnown = c, true
+	h.session.isKnown = true
 }
 
 func (h *overheard) Closed(c node.Conn, err error) {
@@ -49,11 +48,14 @@ func (h *overheard) Closed(c node.Conn, err error) {
 	if err != nil && strings.Contains(err.Error(), auth.ErrUnknownTenant.Error()) {
 		h.session.refusals++
 	}
-	delete(h.session.conns, h.addr)
 	h.Handler.Closed(c, err)
 }
 
 func (h *overheard) Frame(c node.Conn, kind byte, body []byte) {
+	if kind == wire.KindProxy {
+		h.session.isDismissed = true
+		return
+	}
 	var d wire.Defaults
 	if kind == wire.KindDefaults && json.Unmarshal(body, &d) == nil {
 		h.session.backend.defaults = d

@@ -41,8 +41,9 @@ type session struct {
 	router  *route.Router
 	// self is how it makes itself known, on each of its connections.
 	self    wire.Proxy
-	conns   map[string]node.Conn // the latest to each address
-	isKnown bool                 // some dispatcher has been sent self
+	isKnown bool // some dispatcher has been sent self
+	// isDismissed says that a dispatcher has learned that the token is no longer good, and waits to hear of the session's end.
+	isDismissed bool
 
 	began, used time.Duration
 	settled     bool           // its first connections have been made, or have failed
@@ -51,7 +52,7 @@ type session struct {
 }
 
 func (b *Backend) newSession(token string, seeds []string) *session {
-	s := &session{backend: b, token: token, began: b.env.Now(), settled: token == "", conns: map[string]node.Conn{}}
+	s := &session{backend: b, token: token, began: b.env.Now(), settled: token == ""}
 	b.sessions++
 	s.self = wire.Proxy{Run: wire.RunOf(b.env) ^ b.sessions<<48, Slot: lifetime.Own()}
 	o := route.Options{Seeds: seeds, Zone: b.zone, Done: s.ended, Sleep: b.sleep}
@@ -69,19 +70,23 @@ func (b *Backend) sessionOf(token string) *session {
 	case token == "" || (dials && token == env.Credentials().Token()):
 		return b.own
 	case b.others[token] == nil && dials && b.hasRoomForSession():
-		seeds := slices.Clone(b.seeds)
-		for _, d := range b.own.router.Membership().Dispatchers {
-			if !slices.Contains(seeds, d.Addr) {
-				seeds = append(seeds, d.Addr)
-			}
-		}
-		b.others[token] = b.newSession(token, seeds)
+		b.others[token] = b.newSession(token, b.knownDispatchers())
 		b.opening = append(b.opening, b.others[token])
 		if len(b.opening) == 1 {
 			b.reviews.Set(b.env.Now() + reviewEvery)
 		}
 	}
 	return b.others[token]
+}
+
+func (b *Backend) knownDispatchers() []string {
+	addrs := slices.Clone(b.seeds)
+	for _, d := range b.own.router.Membership().Dispatchers {
+		if !slices.Contains(addrs, d.Addr) {
+			addrs = append(addrs, d.Addr)
+		}
+	}
+	return addrs
 }
 
 func (b *Backend) hasRoomForSession() bool {
@@ -107,14 +112,15 @@ func (s *session) start(j *gateway.Job) {
 func (s *session) close() {
 	if s.backend.ClosesLast || !s.router.Holding() {
 		s.self.Ended = true
-		for _, addr := range sets.Sorted(s.conns) {
-			s.self.Send(s.conns[addr])
-		}
+		s.router.TellEach(s.self.Send)
 	}
 	s.router.Close()
 }
 
-func (s *session) denied() bool { return s.refusals > 0 && s.router.Live() == 0 }
+func (s *session) denied() bool { return s.isDismissed || (s.refusals > 0 && s.router.Live() == 0) }
+
+// mayLeave reports whether the session has been dismissed, and has no answer on its way. Its open queries are then given up.
+func (s *session) mayLeave() bool { return s.isDismissed && !s.router.Holding() }
 
 // review sends or ends the queries that have nothing more to wait for.
 func (s *session) review(now time.Duration) {
@@ -151,12 +157,17 @@ func (b *Backend) review() {
 
 func (b *Backend) sweep() {
 	clear(b.refused)
+	if left := b.own; left.mayLeave() { // a restore may make its token good again, so another goes on trying
+		b.own = b.newSession("", b.knownDispatchers())
+		b.own.refusals = 1
+		left.close()
+	}
 	for _, token := range sets.Sorted(b.others) {
 		s := b.others[token]
 		idle := s.settled && s.router.Open() == 0 && !s.router.Holding()
 		// The registrars wait to hear of a session that they know, so it lasts until they can be told of its end.
 		mayEnd := !s.isKnown || s.router.SeesRegistrars()
-		if idle && (s.denied() || (mayEnd && b.env.Now()-s.used > idleSession)) {
+		if s.mayLeave() || (idle && (s.denied() || (mayEnd && b.env.Now()-s.used > idleSession))) {
 			b.end(s)
 		}
 	}

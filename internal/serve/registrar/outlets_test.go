@@ -402,3 +402,20 @@ func TestAWordThatReachesACutOffRegistrarLateReleasesNothingAtTheOthers(t *testi
 		}
 	}
 }
+
+func TestARevokedTenantsSilentProxyCountsAgainstNoOtherTenant(t *testing.T) {
+	c := newDiskCluster(t, 1, 1, 1)
+	c.maxKeys = 8 * smallShard
+	c.restartAll()
+	revoked, usual := &config.Tenant{Name: "revoked", Salt: 1 << 33}, &config.Tenant{Name: config.DefaultTenant}
+	p := c.connectProxy(0, 1, revoked)
+	p.isPaused = true
+	for key := range uint64(c.maxKeys/anchorDivisor + 1) {
+		p.ask(key)
+	}
+	c.servers[0].quota.divide(shares{Version: 1, Of: map[uint32]float64{usual.Sender(): 1}})
+	c.RunFor(time.Minute)
+	if v := c.connectProxy(0, 2, usual).ask(1 << 20); v != Won {
+		t.Errorf("the default tenant's proxy gets %v", v)
+	}
+}

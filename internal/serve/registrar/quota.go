@@ -133,7 +133,10 @@ func (q *quota) tenantOf(sender uint32) (tenant uint32, share float64) {
 	if i, known := q.tenants[sender]; known {
 		return sender, q.buckets[i].share
 	}
-	return 0, float64(flag(len(q.tenants) == 0))
+	if len(q.tenants) > 0 { // it has been revoked
+		return sender, 0
+	}
+	return 0, 1
 }
 
 // take reports whether the sender may have one more key, and counts it.
