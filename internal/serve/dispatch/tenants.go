@@ -10,7 +10,6 @@ import (
 	"larkspur/internal/base/memory"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
-	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/share"
 )
 
@@ -76,8 +75,8 @@ func (d *Dispatcher) adoptTenants(list config.Tenants) {
 	d.reviewTenants(d.env.Now())
 }
 
-// dismissedFor is how long a proxy whose token has gone keeps its connection. Its last answers leave or are dropped within registrar.Window.
-const dismissedFor = registrar.Window + 3*time.Second
+// dismissedFor is how long a proxy whose token has gone keeps its connection. Its last answers leave or are dropped within 5 s.
+const dismissedFor = 8 * time.Second
 
 // dismiss hangs up on a client whose token is no longer good. A proxy must first tell the registrars that it is done, or they would keep its
 // last IDs for good, and it may have no other way to them. So it is only refused, for a while. A token that is withheld may yet come back.
