@@ -195,6 +195,8 @@ Two workers on one host had commands that differed in a GPU, a log file, a threa
 
 ## What is left
 
+[A later design](only-vouched-machines-answer.md) refuses a machine that isn't shared too, and narrows most of these.
+
 **Settings that no call shows, and that aren't in a command which the worker runs.** Those are a settings file of KServe or MLServer, a file that the command names, the file of a Triton that refuses `/config` on every machine, any server's environment, and the arguments of a server that something else starts. KServe's and MLServer's calls give a model's name, versions, platform and tensors, and MLServer's its content types, but nothing else that it was loaded with. That is from their source: neither was run.
 
 The worker can't find the file, since the URL doesn't say where it is, and it may be in another container. Hashing every file that the command names was rejected: logs, sockets and rotated tokens are named there too, and a folder's settings aren't. What remains is to judge the settings by the answers. A prototype took the hash of the answer to a fixed request as the digest, on unshared machines:

@@ -32,5 +32,7 @@ The second and third checks are gone: about 1,200 lines with their tests.
 
 ## Cost
 
+The loss below was later judged too high, and a [comparison of scores](comparing-scores.md) came back.
+
 Callers of a server that names no version see `(unknown)` where they saw `1`. Two workers with one `--model-version` and different weights both answer under it, where they used to lose it. Under `per_row` they share a query only if the [hash of a fixed answer](bugs/w13-unnamed-weights.md) is equal, which weights that differ only for other inputs also pass.
 Machines whose version nobody gave [share none](bugs/unknown-versions-shared-a-query.md).

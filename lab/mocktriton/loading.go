@@ -21,6 +21,7 @@ type model struct {
 	files     string // as they were at its latest load
 	asStep    bool   // an ensemble was the first to load it
 	downloads int
+	calls     uint64 // since its configuration last changed
 	ready     map[int]Weights
 	unloading map[int]time.Time // until when
 }
@@ -186,6 +187,9 @@ func (s *Server) replace(m *model, config Config, ready map[int]Weights) {
 		if _, stays := ready[version]; !stays && s.Dialect == Triton {
 			m.unloading[version] = time.Now().Add(cmp.Or(s.UnloadTakes, unloadTakes))
 		}
+	}
+	if !config.sameButForPolicy(m.given) {
+		m.calls = 0
 	}
 	m.given, m.ready = config, ready
 }

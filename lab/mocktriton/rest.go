@@ -13,7 +13,11 @@ type object = map[string]any
 func (s *Server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v2", func(w http.ResponseWriter, _ *http.Request) {
-		answer(w, object{"name": s.Dialect.name(), "extensions": extensions[s.Dialect]}, nil)
+		listed := extensions[s.Dialect]
+		if s.Statistics {
+			listed = append([]string{"statistics"}, listed...)
+		}
+		answer(w, object{"name": s.Dialect.name(), "extensions": listed}, nil)
 	})
 	if s.Dialect != KServe {
 		mux.HandleFunc("POST /v2/repository/index", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.Index(), nil) })
@@ -44,7 +48,20 @@ func (s *Server) routes() http.Handler {
 	if s.Dialect == Triton {
 		onModel(http.MethodGet, "/config", func(w http.ResponseWriter, _ *http.Request, v *served) { answer(w, v.config, nil) })
 	}
-	onModel(http.MethodPost, "/infer", s.inferREST)
+	count := func(v *served, more uint64) uint64 {
+		m := s.model(v.name)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		m.calls += more
+		return m.calls
+	}
+	onModel(http.MethodGet, "/stats", func(w http.ResponseWriter, _ *http.Request, v *served) {
+		answer(w, object{"model_stats": []object{{"inference_stats": object{"success": object{"count": count(v, 0)}}}}}, nil)
+	})
+	onModel(http.MethodPost, "/infer", func(w http.ResponseWriter, r *http.Request, v *served) {
+		s.inferREST(w, r, v)
+		count(v, 1)
+	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s.awaitThread()
 		mux.ServeHTTP(w, r)

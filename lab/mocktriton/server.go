@@ -51,6 +51,8 @@ type Options struct {
 	UnloadTakes time.Duration
 	// Fixed refuses its clients' loads and unloads, as Triton does without --model-control-mode=explicit.
 	Fixed bool
+	// Statistics has a Triton count its REST calls, and say so.
+	Statistics bool
 	// Crash is what a fault does to the server. By default the server closes.
 	Crash func()
 	// Wrap, if it is set, stands between the REST port and its handler.

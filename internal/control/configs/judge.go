@@ -37,8 +37,11 @@ const (
 	Whole History = iota
 	// Awaited says that a node which knows the digest may yet be heard. Only a copy that serves gives the version a digest.
 	Awaited
-	// Lost says that no such node is known to be left. The machines' digest becomes its first only if they all agree.
+	// Lost says that no such node is known to be left, though some that knew the cluster have been heard. The machines' digest becomes
+	// its first only if they all agree.
 	Lost
+	// Untold says that none has been heard. The digest must be another version's of the model too, or else needs the operator's word.
+	Untold
 )
 
 // Judge decides for one version.
@@ -54,19 +57,44 @@ type Judge struct {
 // Settle returns the saved digests with those of the reports that may be saved. The reports come in order of preference.
 // A scope whose only digests are refused gets wire.NoDigest, so that its machines stop waiting for the leader.
 func (j Judge) Settle(saved Saved, reports []Report) Saved {
-	if len(saved.byScope(j.Version)) > 0 || saved.all(j.Version) != "" {
+	waiting := wire.ConfigKey(j.Version, unfounded)
+	if saved.all(j.Version) != "" || (len(saved.byScope(j.Version)) > 0 && saved[waiting] == "") {
 		return j.extend(saved, reports)
 	}
-	first := reports[0]
-	if j.History == Awaited && !first.Serves {
+	if j.History == Awaited && !reports[0].Serves {
 		return saved
 	}
+	i := slices.IndexFunc(reports, j.mayBeFirst)
+	if i < 0 {
+		return j.extend(saved.with(waiting, wire.NoDigest), reports)
+	}
+	first, saved := reports[i], saved.without(waiting)
 	settled := j.extend(j.withStarts(saved.with(first.Key, wire.Digests(first.Digest))), reports)
 	disputed := slices.ContainsFunc(reports, func(r Report) bool { return !settled[r.Key].Has(r.Digest) })
-	if j.History == Lost && disputed && !first.Serves {
+	if j.History >= Lost && disputed && !first.Serves {
 		return j.extend(j.withStarts(saved), reports) // which has nothing to agree with
 	}
 	return settled
+}
+
+// mayBeFirst reports whether a version that has no digest may take a machine's.
+func (j Judge) mayBeFirst(r Report) bool {
+	isKnown := slices.ContainsFunc(j.Model.Versions(), func(other string) bool { return j.Model.all(other).Vouches(r.Digest) })
+	return r.Serves || ((j.History != Untold || isKnown) && !j.hasReplacedStart(r.Copy))
+}
+
+// hasReplacedStart reports whether a copy was started by another version's command, which its type in the catalog no longer has.
+// A machine reads its own catalog, so an edit of the controllers' may not have reached it.
+func (j Judge) hasReplacedStart(c Copy) bool {
+	start := wire.ParseConfigDigest(c.Digest).Start
+	hasIt := func(digest string) bool { return wire.ParseConfigDigest(digest).Start == start }
+	wasUsed := slices.ContainsFunc(j.Model.Versions(), func(other string) bool { return slices.ContainsFunc(j.Model.all(other).All(), hasIt) })
+	if start == "" || !wasUsed || slices.ContainsFunc(j.Model.Accepted(), hasIt) {
+		return false
+	}
+	return slices.ContainsFunc(catalog.Retagged(j.Types, ""), func(t catalog.Type) bool {
+		return t.Family() == c.Scope().Type && len(t.Start) > 0 && !slices.Contains(wire.StartHashes(t.Start, t.ModelURL), start)
+	})
 }
 
 func (j Judge) extend(saved Saved, reports []Report) Saved {

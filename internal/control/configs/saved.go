@@ -33,6 +33,10 @@ const (
 	accepted = "(accepted)"
 	// starts has the wire.StartHash of each type that the catalog had at the version's first load, if the types differed.
 	starts = "(starts)"
+	// unfounded says that the version has refused digests, but never had one. A later one may still become its first.
+	unfounded = "(unfounded)"
+	// forgotten says that it has had digests which are lost, so that none agrees with them. A legacy has thousands, so it is short.
+	forgotten = ""
 )
 
 // maxKeys bounds the keys of an open model, whose one entry has every version that its servers have gone through. Each takes about
@@ -58,7 +62,7 @@ func (s Saved) Versions() []string {
 func (s Saved) byScope(version string) map[string]wire.Digests {
 	found := map[string]wire.Digests{}
 	for key, digests := range s {
-		if v, scope := split(key); v == version && scope != accepted && scope != starts {
+		if v, scope := split(key); v == version && scope != accepted && scope != starts && scope != unfounded {
 			found[scope] = digests
 		}
 	}
@@ -110,7 +114,7 @@ func (s Saved) Only(version string) Saved {
 // stay, whichever record has them.
 func (s Saved) YieldTo(version string, earlier Saved) Saved {
 	is := earlier.Only(version)
-	if len(is) == 0 {
+	if len(is) == 0 || (is.IsForgotten(version) && len(s.Only(version)) > 0) {
 		return s
 	}
 	for key, digests := range s {
@@ -129,6 +133,20 @@ func (s Saved) with(key string, digests wire.Digests) Saved {
 	maps.Copy(is, s)
 	is[key] = digests
 	return is
+}
+
+func (s Saved) without(key string) Saved {
+	is := maps.Clone(s)
+	delete(is, key)
+	return is
+}
+
+// Forgotten stands for a version's digests where there is no room for them.
+func Forgotten(version string) Saved { return Saved{wire.ConfigKey(version, forgotten): wire.NoDigest} }
+
+// IsForgotten reports whether they are a version's Forgotten, and no digest has been accepted since.
+func (s Saved) IsForgotten(version string) bool {
+	return s[wire.ConfigKey(version, forgotten)] == wire.NoDigest
 }
 
 // Accept returns the digests with one more, which a version may then have on any machine.

@@ -47,6 +47,8 @@ func historyOfConfigs(s *store.State, watched time.Duration) configs.History {
 		return configs.Whole
 	case s.Gathering && watched < rebuild.AdoptWithin:
 		return configs.Awaited
+	case !s.Restoration.Informed && len(s.Restoration.Billed) == 0:
+		return configs.Untold
 	}
 	return configs.Lost
 }

@@ -76,12 +76,26 @@ func (d *Draft) keepConfigs(unlisted, listed config.ModelConfigs) {
 	}
 }
 
+// noteForgotten marks a version that has had digests, unless the settings have them.
+func (s *Settings) noteForgotten(id catalog.ModelID) {
+	i := s.indexOfUnlisted(id)
+	if i < 0 || len(s.UnlistedConfigs[i].Configs) == 0 {
+		u := s.takeUnlisted(id)
+		u.Configs = configs.Forgotten(id.Version)
+		s.addUnlisted(u)
+	}
+}
+
 func (d *Draft) hearConfigs(heard config.ModelConfigs) {
 	for _, model := range sets.Sorted(heard) {
 		told := configs.Saved(heard[model])
 		for _, version := range told.Versions() {
 			id := catalog.ModelID{Model: model, Version: version}
 			s := d.EditSettings()
+			if told.IsForgotten(version) {
+				s.noteForgotten(id)
+				continue
+			}
 			earlier := s.takeUnlisted(id)
 			if saved, listed := s.ConfigsOf(id); listed {
 				d.SetConfigs(id, saved.YieldTo(version, earlier.Configs).YieldTo(version, told))

@@ -15,7 +15,8 @@ import (
 const (
 	// maxUnlistedConfigs bounds Settings.UnlistedConfigs. Each takes about 100 bytes of a snapshot for each type of machine.
 	maxUnlistedConfigs = 4096
-	// maxToldConfigs bounds those in a legacy, which goes out with every version.
+	// maxToldConfigs bounds those in a legacy, which goes out with every version. It only names the others, which then need
+	// the operator's word to return after a restore.
 	maxToldConfigs = 32
 )
 
@@ -79,9 +80,13 @@ func (d *Draft) RecallConfigs(id catalog.ModelID) {
 
 // latestUnlistedConfigs returns those that a legacy tells of.
 func (s *Settings) latestUnlistedConfigs() (latest config.ModelConfigs) {
-	for i, told := len(s.UnlistedConfigs)-1, 0; i >= 0 && told < maxToldConfigs; i-- {
-		if u := &s.UnlistedConfigs[i]; len(u.Configs) > 0 {
+	for i, told := len(s.UnlistedConfigs)-1, 0; i >= 0; i-- {
+		switch u := &s.UnlistedConfigs[i]; {
+		case len(u.Configs) == 0:
+		case told < maxToldConfigs && !u.Configs.IsForgotten(u.Version):
 			latest, told = latest.Add(u.Model, u.Configs), told+1
+		default:
+			latest = latest.Add(u.Model, configs.Forgotten(u.Version))
 		}
 	}
 	return latest

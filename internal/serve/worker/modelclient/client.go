@@ -30,10 +30,12 @@ type Config struct {
 	Shown bool
 	// Ungreeted says that the server has denied having the call which lists its extensions. A proxy may say that by mistake.
 	Ungreeted bool
-	MaxBatch  int        // the most rows in one call, or 0 for any number
-	Optional  []string   // the inputs that a request may leave out
-	Stated    oip.Config // all of it
-	Server    string     // the name in the server's metadata
+	// Reloads is nil unless the server keeps statistics.
+	Reloads  *Reloads
+	MaxBatch int        // the most rows in one call, or 0 for any number
+	Optional []string   // the inputs that a request may leave out
+	Stated   oip.Config // all of it
+	Server   string     // the name in the server's metadata
 
 	isTritons bool // the answer has the form of a configuration. A small server may give one answer at every path
 }
@@ -131,6 +133,9 @@ func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 		config.Offered, config.Shown = true, err == nil
 	} else if ungreeted {
 		config = c.unlistedConfig(ctx)
+	}
+	if config.Shown && slices.Contains(server.Extensions, statisticsExtension) {
+		config.Reloads = new(Reloads)
 	}
 	config.Server, config.Ungreeted = server.Name, ungreeted
 	if stated := c.target.maxBatch; config.MaxBatch <= 0 || (stated > 0 && stated < config.MaxBatch) {

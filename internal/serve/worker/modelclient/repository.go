@@ -49,6 +49,8 @@ type repository interface {
 	setup(ctx context.Context, model, version string) (Setup, error)
 	// versions lists a model's versions that are ready.
 	versions(ctx context.Context, model string) ([]string, error)
+	// successes counts the calls that a version has answered since it was loaded, or all of the model's if version is empty.
+	successes(ctx context.Context, model, version string) (uint64, error)
 	// load loads the client's model as its files say.
 	load(ctx context.Context) error
 	// pin loads just these versions of the client's model, with a configuration that can be sent back.

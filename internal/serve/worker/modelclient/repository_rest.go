@@ -21,10 +21,7 @@ func (r *rest) index(ctx context.Context) (index []indexEntry, err error) {
 }
 
 func (r *rest) setup(ctx context.Context, model, version string) (Setup, error) {
-	path := r.root + "/models/" + url.PathEscape(model)
-	if version != "" {
-		path += "/versions/" + url.PathEscape(version)
-	}
+	path := r.modelPath(model, version)
 	body, err := r.get(ctx, path+"/config")
 	return r.setups.of(path, body, setupFromJSON), err
 }

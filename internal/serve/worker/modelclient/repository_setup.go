@@ -31,8 +31,9 @@ type Setup struct {
 	// MaxBatch is the most rows that the server takes in a call, or 0 if it states no limit.
 	MaxBatch int
 
-	steps    []step // the models that it calls, if it is an ensemble
-	keepsAll bool   // its version_policy is "all"
+	steps    []step        // the models that it calls, if it is an ensemble
+	called   []loadedModel // those, and theirs, with the versions that answer
+	keepsAll bool          // its version_policy is "all"
 	// pinned says that its version_policy lists versions, as it does after a pin. It is known only by REST.
 	pinned bool
 	// whole is the configuration as a pin must send it back. It is nil by gRPC.

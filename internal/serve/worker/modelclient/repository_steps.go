@@ -45,6 +45,7 @@ func (c *Client) setupOf(ctx context.Context, model, version string, callers ...
 		if err != nil {
 			return Setup{}, err
 		}
+		s.called = slices.Concat(s.called, []loadedModel{{step.model, number}}, inner.called)
 		parts := wire.ParseConfigDigest(inner.Digest)
 		settings, runtimes = append(settings, number, parts.Settings), append(runtimes, parts.Runtime)
 		details, s.Batching = append(details, number, parts.Details), s.Batching+inner.Batching

@@ -1,17 +1,12 @@
 package oipbackend_test
 
 import (
-	"errors"
-	"net/http"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"larkspur/client"
 	"larkspur/lab/known"
-	"larkspur/lab/mocktriton"
 )
 
 func TestKnownIssueWeightsThatDifferOnlyForRealQueriesNeverAnswerAsOneVersion(t *testing.T) {
@@ -38,32 +33,7 @@ func TestKnownIssueWeightsThatDifferOnlyForRealQueriesNeverAnswerAsOneVersion(t 
 	})
 }
 
-func TestKnownIssueNoBatchCountsThatWasScoredUnderAnEditThatWasPutBack(t *testing.T) {
+func TestKnownIssueAnEditThatWasPutBackIsNoticedWithoutStatistics(t *testing.T) {
 	known.Issue(t, "the configuration is read only after the batch, when it is the old one again")
-	inVirtualTime(t, func(t *testing.T) {
-		var edits atomic.Bool
-		b := &sharedBox{T: t}
-		reload := func(c mocktriton.Config) {
-			if err := errors.Join(b.Repository.Configure("a", c), b.Load("a", "")); err != nil {
-				t.Error(err)
-			}
-		}
-		b.startServer(mocktriton.Options{Repository: mocktriton.Repository(t.TempDir()), Wrap: func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if edits.Load() && strings.HasSuffix(r.URL.Path, "/infer") {
-					reload(mocktriton.Config{Bias: otherBias})
-					defer reload(mocktriton.Config{})
-				}
-				next.ServeHTTP(w, r)
-			})
-		}})
-		b.put("a", 1, mocktriton.Weights{})
-		reload(mocktriton.Config{})
-		f := newFront(t, "http://"+b.HTTP+"/v2/models/a").await(features(1, 1))
-		version, score := f.namedWeight()
-		edits.Store(true)
-		if laterVersion, later := f.namedWeight(); laterVersion == version && later != score {
-			t.Errorf("version %s scored %v, and then %v", version, score, later)
-		}
-	})
+	editAndPutBack(t, false)
 }

@@ -45,7 +45,8 @@ type Model struct {
 	metadata oip.Metadata
 	config   oip.Config
 	setup    modelclient.Setup // see checkConfig
-	maxRows  int               // in a call, or 0 for any number
+	reloads  *modelclient.Reloads
+	maxRows  int // in a call, or 0 for any number
 	// offersConfig and ungreeted are the Offered and Ungreeted of a modelclient.Config.
 	offersConfig, ungreeted bool
 	// weights is nil unless the server names no version, its rows are declared, and its answers show its weights.
@@ -108,7 +109,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names, firs
 			return nil, err
 		}
 	}
-	m.offersConfig, m.ungreeted = config.Offered, config.Ungreeted
+	m.offersConfig, m.ungreeted, m.reloads = config.Offered, config.Ungreeted, config.Reloads
 	m.config, options.Habits = config.Stated, tensor.HabitsOf(config.Server)
 	m.maxRows, options.MaxRows, options.Optional = config.MaxBatch, config.MaxBatch, config.Optional
 	options.Sample, err = readSample(m.client.SampleFile)
@@ -215,6 +216,27 @@ func (m *Model) ScoreInSlot(ctx context.Context, parts []wire.Rows, vacate func(
 // score is ScoreInSlot, with a trace to pass on to the server. shared says that other batches may hold other rows of its queries.
 // vacate may be nil.
 func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared bool, vacate func()) (scores []byte, by wire.Model, err error) {
+	const tries = 2 // most reloads change nothing
+	for range tries {
+		mark := m.reloads.Mark()
+		scores, by, err = m.scoreOnce(ctx, parts, trace, shared, vacate)
+		if err != nil {
+			return nil, by, err
+		}
+		reloaded, err := m.client.Reloaded(ctx, m.reloads, m.setup, mark)
+		if err != nil {
+			return nil, by, aside(err)
+		} else if !reloaded {
+			return scores, by, nil
+		}
+		vacate = nil
+	}
+	return nil, by, errReloading
+}
+
+var errReloading = fmt.Errorf("%w, or may have: it keeps loading it again", errChanged)
+
+func (m *Model) scoreOnce(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared bool, vacate func()) (scores []byte, by wire.Model, err error) {
 	var last *oip.Response
 	run := m.RunUnsplit
 	if shared {

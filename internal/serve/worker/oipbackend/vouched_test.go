@@ -1,12 +1,16 @@
 package oipbackend_test
 
 import (
+	"errors"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/mocktriton"
 	"larkspur/lab/tiny"
 )
 
@@ -48,5 +52,36 @@ func TestAServerThatStopsNamingItsVersionAnswersAsUnknown(t *testing.T) {
 			}
 			return weight == 2
 		})
+	})
+}
+
+func TestNoBatchCountsThatWasScoredUnderAnEditThatWasPutBack(t *testing.T) { editAndPutBack(t, true) }
+
+func editAndPutBack(t *testing.T, statistics bool) {
+	inVirtualTime(t, func(t *testing.T) {
+		var edits atomic.Bool
+		b := &sharedBox{T: t}
+		reload := func(c mocktriton.Config) {
+			if err := errors.Join(b.Repository.Configure("a", c), b.Load("a", "")); err != nil {
+				t.Error(err)
+			}
+		}
+		b.startServer(mocktriton.Options{Statistics: statistics, Repository: mocktriton.Repository(t.TempDir()), Wrap: func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, "/infer") && edits.Swap(false) {
+					reload(mocktriton.Config{Bias: otherBias})
+					defer reload(mocktriton.Config{})
+				}
+				next.ServeHTTP(w, r)
+			})
+		}})
+		b.put("a", 1, mocktriton.Weights{})
+		reload(mocktriton.Config{})
+		f := newFront(t, "http://"+b.HTTP+"/v2/models/a").await(features(1, 1))
+		version, score := f.namedWeight()
+		edits.Store(true)
+		if laterVersion, later := f.namedWeight(); laterVersion != version || later != score {
+			t.Errorf("version %s scored %v, and then %v", version, score, later)
+		}
 	})
 }
