@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/configs"
 	"larkspur/internal/control/store"
+	"larkspur/lab/known"
 )
 
 func TestNoRetiredVersionTakesAnotherConfigurationAfterARestore(t *testing.T) {
@@ -37,4 +38,15 @@ func TestNoRetiredVersionTakesAnotherConfigurationAfterARestore(t *testing.T) {
 	r.expect(takes("40", firstFile) && !takes("40", changedFile), "the informant wasn't heard")
 	r.expect(!takes("1", changedFile), "the oldest version takes whichever configuration its machines then have")
 	r.expect(takes("42", changedFile), "a version that never ran takes no configuration")
+}
+
+func TestKnownIssueAVersionThatLeftLongAgoKeepsItsConfiguration(t *testing.T) {
+	known.Issue(t, "the settings keep the digests of 4,096 versions that have left the list")
+	var s store.Settings
+	for i := range 4097 {
+		s.RememberConfigs("ranker", configs.Saved{wire.ConfigKey(fmt.Sprint(i), "cpu"): firstFile}, nil)
+	}
+	if !s.Remembers(catalog.ModelID{Model: "ranker", Version: "0"}) {
+		t.Error("the oldest version would take whichever configuration its machines then have")
+	}
 }
