@@ -73,8 +73,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: >-
-            A restore rents nothing and accepts no tenant's token until the registrars confirm it. Start them on their old folders, or
-            check the budget and the tenants, and run 'larkspur confirm-restore'.
+            After a restore, or a restart of most controllers, nothing is rented and no earlier token is accepted until the registrars
+            confirm the state. Start them on their old folders, or check the budget and the tenants, and run 'larkspur confirm-restore'.
+      - alert: LarkspurLimitsUnwitnessed
+        expr: max by (job) (larkspur_limits_unwitnessed) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            Most registrars have yet to sync a cut, a revocation or a raised price, so it could be lost with the controllers' disks.
+            Start those that 'larkspur status' names, or mend their disks. Until then, keep a new 'larkspur backup'.
       - alert: LarkspurOtherConfiguration
         expr: max by (job) (larkspur_other_configs) > 0
         labels: {severity: page}

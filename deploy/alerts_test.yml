@@ -143,6 +143,18 @@ tests:
           - {labels: '{alertname="LarkspurOtherConfiguration",job="a"}', value: 1}
       - {expr: ALERTS, eval_time: 1m, exp_samples: []}
 
+  - name: a cut that the registrars lack pages after a minute
+    interval: 15s
+    input_series:
+      - {series: 'larkspur_controller_leading{job="a"}', values: 1+0x8}
+      - {series: 'larkspur_limits_unwitnessed{job="a"}', values: 1+0x6 0 0}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30s, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 75s
+        exp_samples:
+          - {labels: '{alertname="LarkspurLimitsUnwitnessed",job="a"}', value: 1}
+
   - name: kept IDs add up, and are released
     interval: 1m
     input_series:

@@ -12,7 +12,7 @@ import (
 func init() {
 	register("backup", groupOperate, "Write everything that the controllers have saved to a file.", &backupCommand{})
 	register("restore", groupOperate, "Restart the controllers' history from a backup, or from one survivor.", &restoreCommand{})
-	register("confirm-restore", groupOperate, "Let a restored cluster rent, and accept the backup's tokens, without the registrars' word.", &confirmRestoreCommand{})
+	register("confirm-restore", groupOperate, "Let restored or restarted controllers rent, and accept their tokens, without the registrars' word.", &confirmRestoreCommand{})
 }
 
 type backupCommand struct {
@@ -59,7 +59,7 @@ func (c *restoreCommand) Run() error {
 		if r.Confirmed {
 			t.row("You have confirmed those. A later cut or revocation holds only once the controllers hear of it.")
 		} else {
-			t.row("Nothing will be rented, and no tenant's token accepted, until every registrar confirms those, so start them on their " +
+			t.row("Nothing will be rented, and no earlier token accepted, until every registrar confirms those, so start them on their " +
 				"old folders. If the folders are lost, repeat any later cut or revocation once the controllers run, and then run 'larkspur confirm-restore'.")
 		}
 	})

@@ -50,7 +50,7 @@ func (f *jsonFlag) print(result any, err error, show func(table)) error {
 	case f.JSON && err != nil:
 		failure := admin.Error{Message: err.Error()}
 		if refusal, ok := errors.AsType[*admin.Error](err); ok {
-			failure.Code, failure.Fields = refusal.Code, refusal.Fields
+			failure.Code, failure.Fields, failure.Result = refusal.Code, refusal.Fields, refusal.Result
 		}
 		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(failure))
 	case f.JSON:

@@ -40,6 +40,9 @@ func showStatus(t table, s telemetry.Status) {
 	if s.RestoreUnconfirmed != "" {
 		t.row("restore\tunconfirmed: %s", s.RestoreUnconfirmed)
 	}
+	if s.LimitsUnwitnessed != "" {
+		t.row("limits\tunwitnessed: %s", s.LimitsUnwitnessed)
+	}
 	showOtherConfigs(t, s.OtherConfigs)
 	if left := s.CountsInSeconds; left != nil && *left > 0 {
 		t.row("renting\twaits %v more, until the cloud must have listed every machine from before the founding, the restore or the restart. "+

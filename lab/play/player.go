@@ -64,6 +64,7 @@ type Player struct {
 	history
 	replacements replacements
 	blank        []node.Peer // registrars that have lost their folders, and don't vote yet
+	doubts       doubts
 
 	leader    string
 	term      uint64

@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/admin"
 	"larkspur/internal/control/members"
+	"larkspur/lab/record"
 	"larkspur/lab/scenario"
 )
 
@@ -18,6 +19,7 @@ const vouchEvery = 1200 * time.Millisecond
 // Registrars that come back without their folders wait for the operator's word, unless enough others have theirs. The player has
 // killed the old processes, so it can truthfully give that word. Simulated registrars have no folders, and never wait for it.
 func (p *Player) noteRevival(n node.Peer, disk scenario.Disk) (ready func()) {
+	p.noteDoubt(n, disk)
 	if n.Role != node.Registrar || disk == scenario.DiskKept || p.opts.Simulated {
 		return func() {}
 	}
@@ -34,5 +36,28 @@ func (p *Player) vouch() {
 		p.stage.Change(admin.Change{Members: &members.Edit{Forget: true}, BaseVersion: new(p.latest().Version)}, func(error) {
 			p.after(vouchEvery, p.vouch)
 		})
+	}
+}
+
+// doubts is what the player has done that can leave restarted controllers with no proof of their disks.
+type doubts struct {
+	restarts, lostFolders int  // of controllers, and of registrars
+	lostDisks             bool // of controllers
+}
+
+// noteDoubt has the player confirm the controllers' state once most of them may have restarted together, and most registrars may be
+// blank. It can truthfully do so only if it has left the controllers their disks.
+func (p *Player) noteDoubt(n node.Peer, disk scenario.Disk) {
+	d := &p.doubts
+	switch isLost := disk != scenario.DiskKept; {
+	case n.Role == node.Controller:
+		d.restarts, d.lostDisks = d.restarts+1, d.lostDisks || isLost
+	case n.Role == node.Registrar && isLost:
+		d.lostFolders++
+	default:
+		return
+	}
+	if 2*d.restarts > p.scenario.Controllers && 2*d.lostFolders > Registrars && !d.lostDisks {
+		p.insistOn(&record.Fault{Kind: "confirmation"}, "confirmation", admin.Change{ConfirmRestore: true})
 	}
 }

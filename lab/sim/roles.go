@@ -40,7 +40,7 @@ func (s *stage) Start(player *play.Player) {
 	controllers, dispatchers := names(node.Controller, sc.Controllers), names(node.Dispatcher, s.opts.Dispatchers)
 	s.add(s.world.Main(), cloudPeer, "", s.bootCloud)
 	for i, name := range names(node.Registrar, registrars) {
-		s.add(pick(s.lanes.registrars, i), node.Peer{Role: node.Registrar, Name: name}, sc.ZoneOf(node.Registrar, i), s.bootRegistrar)
+		s.add(pick(s.lanes.registrars, i), node.Peer{Role: node.Registrar, Name: name}, sc.ZoneOf(node.Registrar, i), s.registrarHost())
 	}
 	for i, name := range controllers {
 		c := &controllerHost{stage: s, peers: controllers, index: i, disk: &consensus.MemoryDisk{}}
@@ -62,13 +62,27 @@ func (s *stage) bootCloud(p *process, _ scenario.Disk) (err error) {
 	return err
 }
 
-func (s *stage) bootRegistrar(p *process, _ scenario.Disk) error {
+// registrarHost returns the boot of a registrar whose folder holds only its keepsakes.
+func (s *stage) registrarHost() func(*process, scenario.Disk) error {
+	kept := virtual.Keepsakes{}
+	return func(p *process, disk scenario.Disk) error {
+		if disk != scenario.DiskKept {
+			kept = virtual.Keepsakes{}
+		}
+		return s.bootRegistrar(p, kept)
+	}
+}
+
+func (s *stage) bootRegistrar(p *process, kept registrar.Keepsakes) error {
 	if s.costs != nil { // where work takes no time, a pace would stand for the length of every turn
 		p.SetPace(registrar.Pace)
 	}
-	_, err := registrar.New(p.Node, registrar.Options{
+	r, err := registrar.New(p.Node, registrar.Options{
 		Listen: p.Self().Name, Fresh: s.founds(p), MaxKeys: cmp.Or(s.opts.MaxKeys, registrar.MaxKeys), OnVoting: func() { s.becomeReady(p) },
 	})
+	if err == nil {
+		r.KeepKeepsakesIn(kept)
+	}
 	return err
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 func (s *stage) StartSuccessor(old, next node.Peer, done func(oldAddr, newAddr string)) {
-	boot := s.bootRegistrar
+	boot := s.registrarHost()
 	if c := s.controllers[old.Name]; c != nil {
 		host := &controllerHost{stage: s, peers: slices.Clone(c.peers), index: c.index, disk: &consensus.MemoryDisk{}, old: &consensus.MemoryDisk{}}
 		host.peers[c.index], s.controllers[next.Name], boot = next.Name, host, host.boot

@@ -32,6 +32,8 @@ type Status struct {
 	AllIn      catalog.AllIn `json:"all_in"`
 	// RestoreUnconfirmed is set while a restore rents nothing and accepts no token from its backup. It says how to end that.
 	RestoreUnconfirmed string `json:"restore_unconfirmed,omitempty"`
+	// LimitsUnwitnessed is set while most registrars have yet to sync a cut, a revocation or a raised price. It says which ones.
+	LimitsUnwitnessed string `json:"limits_unwitnessed,omitempty"`
 	// OtherConfigs lists the configurations that aren't known to be their versions' own, and wait for the operator's word.
 	OtherConfigs []OtherConfig `json:"other_configs,omitempty"`
 	// InsureZone says that the pool is to meet the demand without any one zone.

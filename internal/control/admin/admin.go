@@ -104,9 +104,12 @@ type Machine struct {
 
 // Error is a request's failure, and the body of every response that isn't 200.
 type Error struct {
-	// Code is the HTTP status. 409 and 503 mean that nothing was saved, and 504 that the change may have been.
+	// Code is the HTTP status. 409 and 503 mean that nothing was saved, and 504 that the change may have been. 424 means that
+	// it is saved and in force, but that too few registrars have synced it.
 	Code    int    `json:"code"`
 	Message string `json:"error"`
+	// Result is set with 424.
+	Result *Result `json:"result,omitempty"`
 	// Fields is set if an Apply was refused for some of them.
 	Fields *manifest.Report `json:"fields,omitempty"`
 	// SlackSeconds is how much longer than usual the controllers wait for each other, because their disks are slow.

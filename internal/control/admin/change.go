@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/telemetry"
+	"larkspur/internal/control/controller"
 	"larkspur/internal/control/edits"
 )
 
@@ -47,18 +50,23 @@ func (s *Service) change(q request, done func(reply)) {
 			before.Pool[t.Name] = t.Machines
 		}
 	}
-	s.Change(edit, c.DryRun, func(o edits.Outcome, err error) {
+	s.Command(edit, c.DryRun, func(o edits.Outcome, err error) {
 		release()
-		if err != nil {
+		if err != nil && !errors.Is(err, controller.ErrUnwitnessed) {
 			done(s.failure(err))
 			return
 		}
 		limits := telemetry.Limits{RatedQPS: o.Plan.RatedQPS, BudgetUSD: o.Version.Budget.USD(), CommittedUSD: o.Plan.Price.USD()}
 		repeat := o.Report != nil && o.Report.Repeat
-		done(value(Result{
+		result := Result{
 			Saved: !c.DryRun && !repeat, Fields: o.Report, Version: brief(o.Version), Before: before, After: Pool{limits, o.Plan.Pool},
 			Token: token, Short: o.Plan.Short, NoCloud: s.noCloud, CutPending: !c.DryRun && s.CutPending(),
-		}))
+		}
+		if err != nil {
+			done(reply{Error: &Error{Code: http.StatusFailedDependency, Message: err.Error(), Result: &result}})
+			return
+		}
+		done(value(result))
 	})
 }
 

@@ -195,7 +195,7 @@ func absent(err error) bool {
 
 // failed returns the error of an exchange whose last try was refused. That proves nothing about an earlier one.
 func (x *exchange) failed(last *Error) error {
-	if x.maybeSaved == nil {
+	if x.maybeSaved == nil || last.Result != nil {
 		return last
 	}
 	return errorf(http.StatusGatewayTimeout, "the change may or may not be saved: %v. When it was sent again: %v", x.maybeSaved, last)

@@ -49,5 +49,8 @@ func (c *Client) ChangeTenant(ctx context.Context, change Change) (Result, error
 	if r.Saved {
 		r.Token = token
 	}
+	if failure, failed := errors.AsType[*Error](err); failed && failure.Result != nil && token != "" { // the old one is void already
+		failure.Result.Token, failure.Message = token, failure.Message+". The new token, which is shown only this once, is "+token
+	}
 	return r, err
 }

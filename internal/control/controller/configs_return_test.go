@@ -125,7 +125,8 @@ func TestControllersThatMayBeOnOldDisksGiveNoVersionItsFirstConfiguration(t *tes
 	state, err := store.Open(r.leader().Snapshot())
 	r.must(err)
 	d := store.NewDraft(&state.Config)
-	state.AwaitRegistrars(d)
+	state.Settings.Registrars, state.Settings.Members.Unidentified = []string{"r0"}, false
+	state.AwaitRegistrars(d, nil)
 	r.must(state.SaveDraft(d))
 	r.expect(historyOfConfigs(state, time.Hour) == configs.Awaited, "the next machine to report would decide")
 }

@@ -81,10 +81,12 @@ type Status struct {
 	consensus.Status
 	// LedgerRate is the most that the cloud can be billing for an hour, as far as it knows.
 	LedgerRate catalog.Money `json:"ledger_rate"`
-	// Unconfirmed says what a restore waits for, until the registrars or the operator have confirmed it.
+	// Unconfirmed says what a state that may be behind waits for, until the registrars or the operator have confirmed it.
 	Unconfirmed string `json:"unconfirmed,omitempty"`
 	// The rest is known only while it leads.
 
+	// Unwitnessed says that most registrars have yet to sync a cut, a revocation or a raised price.
+	Unwitnessed string `json:"unwitnessed,omitempty"`
 	// CloudAnswers says whether the cloud can be reached.
 	CloudAnswers bool `json:"cloud_answers"`
 	// CountsIn is set while nothing may be rented. It is the time until a listing can count the cloud.
@@ -177,6 +179,7 @@ func (c *Controller) Status() Status {
 		if mayRent := counted && l.ledger.Listed(); c.opts.Provider != nil && !mayRent {
 			s.CountsIn = new(l.ledger.CountsIn())
 		}
+		s.Unwitnessed = l.awaitedWitnesses()
 		s.Dispatchers = map[string]uint64{}
 		s.Ready = c.state.Ready()
 		for _, link := range l.links {

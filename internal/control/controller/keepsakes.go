@@ -37,7 +37,7 @@ func (l *leader) askFormerRegistrars() {
 }
 
 // vetKeepsake judges the version that a registrar holds, which the roll call may have missed. It reports whether the leader goes on.
-// If the registrar has news, or confirms a restore, another roll call saves that before the keepsake is replaced.
+// If the registrar has news, or confirms the state, another roll call saves that before the keepsake is replaced.
 func (l *leader) vetKeepsake(addr string, data []byte) bool {
 	s := &l.state
 	used := s.ReadKeepsake(data)
@@ -59,16 +59,6 @@ func (l *leader) vetKeepsake(addr string, data []byte) bool {
 	l.rollCall = newRollCall(l.Controller)
 	l.rollCall.inEpoch, l.rollCall.informants[used.Hash+atARegistrar], l.rollCall.keepsakes[addr] = true, used, used
 	return false
-}
-
-// hearAnswers ends the waits for which any answer will do, once enough registrars have shown all that they know.
-func (l *leader) hearAnswers(d *store.Draft) {
-	switch s := &l.state; {
-	case s.AwaitsRegistrars() && l.members.Vetted(members.Most):
-		s.ConfirmRestart(d)
-	case s.AwaitsAnyAnswer() && l.members.Vetted(members.All):
-		s.NoteAnswers(d)
-	}
 }
 
 // atARegistrar sorts a keepsake after any dispatcher that has its version, which knows more.

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"encoding/json"
 	"testing"
 	"time"
@@ -59,18 +58,6 @@ func TestKnownIssueABackupFromBeforeTheFirstRolloutTakesALaterVersionsFeatures(t
 	r.RunFor(time.Minute)
 	features := r.restoredState(backup, nil, r.knowledge().dispatcher).ConfigSnapshot().Models[0].Features
 	r.expect(features == 0 || features == 8, "only version 2 has machines, and queries must have %d features", features)
-}
-
-func TestKnownIssueARaiseInOnlyOneLogOfAnEarlierReleaseIsDroppedAtTheWord(t *testing.T) {
-	known.Issue(t, "the operator's word keeps the raise")
-	t.Parallel()
-	s := &startOldLogs(t, 1, "3d8 lost lost").state
-	d := store.NewDraft(&s.Config)
-	s.ConfirmRestore(d)
-	limits := cmp.Or(d.Change.Limits, &s.Limits)
-	if got := min(d.Settings().Budget, limits.Budget.Amount); got != 3*catalog.Dollar {
-		t.Errorf("the budget is $%v, though $3 was the last to be saved", got.USD())
-	}
 }
 
 // The rig fails at a rent over the budget.

@@ -152,7 +152,6 @@ func (l *leader) round() {
 		d.MendTypes(l.opts.Initial.Catalog.Types)
 		l.enrol(d)
 		l.stepMembers(d)
-		l.hearAnswers(d)
 		l.presence.Judge(&l.state.Membership, now)
 		l.fleet.ReviewTroubles(d, now)
 		l.fleet.ReplaceStrays(d)
@@ -231,6 +230,7 @@ func (l *leader) conclude(d *store.Draft, r *request, p plan.Plan) {
 	if l.fleet.AwaitsMachines() && d.Settings().Budget < d.Base.Settings.Budget {
 		ch.CutUnmet, ch.CutFrom = true, d.Base.Settings.Budget
 	}
+	ch.Witnessed = l.members.Witnessed()
 	loosens := d.LoosensLimits()
 	l.propose(ch, func(result any, err error) {
 		l.endRound()

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -110,5 +111,21 @@ func TestAnEarlierReleasesOnlyLogGivesNoUnsavedRaise(t *testing.T) {
 	c := startOldLogs(t, 1, "3d8 lost lost") // the lost ones ended before the raise
 	if !c.state.Unconfirmed() || c.state.Counted() || c.state.Restoration.Fallback == nil {
 		t.Errorf("the raise can be spent, or no late informant could take it back: %+v", c.state.Restoration)
+	}
+}
+
+func TestARaiseInOnlyOneLogOfAnEarlierReleaseIsDroppedAtTheWord(t *testing.T) {
+	t.Parallel()
+	s := &startOldLogs(t, 1, "3x8o lost lost").state
+	d := store.NewDraft(&s.Config)
+	s.ConfirmRestore(d)
+	if tenants := d.Settings().Tenants; !tenants[tenants.Index(config.DefaultTenant)].Revoked {
+		t.Error("the default tenant is back")
+	}
+	s = &startOldLogs(t, 1, "3d8 lost lost").state
+	d = store.NewDraft(&s.Config)
+	s.ConfirmRestore(d)
+	if got := min(d.Settings().Budget, cmp.Or(d.Change.Limits, &s.Limits).Budget.Amount); got != 3*catalog.Dollar {
+		t.Errorf("the budget is $%v, though $3 was the last to be saved", got.USD())
 	}
 }

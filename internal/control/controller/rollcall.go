@@ -183,20 +183,6 @@ func (r *rollCall) silent() (names []string) {
 	return names
 }
 
-// enoughAnswered reports whether a quorum of the dispatchers has kept running, or a quorum of the registrars has answered. One running dispatcher
-// among several isn't enough, since it may have been cut off before the lost versions.
-func (r *rollCall) enoughAnswered(quorum members.Quorum) bool {
-	s := &r.c.state
-	keptRunning := len(r.vouching) > 0 && quorum(len(r.vouching), len(s.Membership.Dispatchers))
-	return keptRunning || r.trail.Answered(s.Settings.MemberLists(), quorum)
-}
-
-// mayMissLoss reports whether too few have answered to show that the controllers are on old disks. Registrars that have never run know
-// of no version, so a cluster that does without them needn't wait.
-func (r *rollCall) mayMissLoss() bool {
-	return !r.enoughAnswered(members.Most) && !r.c.state.Settings.MemberLists().Unidentified
-}
-
 // conclude saves a version that begins a new epoch and keeps what the informants know, and then starts to lead.
 func (r *rollCall) conclude(silent []string) {
 	c, s := r.c, &r.c.state
@@ -204,8 +190,8 @@ func (r *rollCall) conclude(silent []string) {
 	if !r.inEpoch && s.Version.Number > 0 {
 		r.beginEpoch(d, silent)
 		s.DoubtFirstVersion(d)
-		if !s.Restoration.Unheard && r.mayMissLoss() {
-			s.AwaitRegistrars(d)
+		if !s.Restoration.Unheard {
+			s.AwaitRegistrars(d, r.keepsakes)
 		}
 	}
 	for _, hash := range sets.Sorted(r.informants) {
@@ -214,7 +200,7 @@ func (r *rollCall) conclude(silent []string) {
 	end, _ := r.followTrail()
 	s.HearRegistrars(d, end)
 	s.HearWitnesses(d, r.keepsakes)
-	s.DropFallback(d)
+	s.EndFallback(d)
 	if d.Empty() {
 		c.lead()
 		r.close()
@@ -257,8 +243,7 @@ func (r *rollCall) beginEpoch(d *store.Draft, silent []string) {
 		ch.Key = r.c.newKey()
 	}
 	if s.Restoration.Unheard {
-		restoration := s.EditRestoration(d)
-		restoration.Unheard, restoration.Answered = false, r.enoughAnswered(members.All)
+		s.EditRestoration(d).Unheard = false
 	}
 }
 

@@ -1,39 +1,40 @@
 package members
 
-// Quorum reports whether so many nodes are enough, out of a number.
-type Quorum func(have, of int) bool
+import "slices"
 
-// Most is the Quorum of over half.
-func Most(have, of int) bool { return 2*have > of }
+// synced returns the latest version whose keepsake this leader has left with the registrar at an address, and that it has synced.
+func (d *Driver) synced(addr string) uint64 {
+	if c := d.contact(addr); c != nil {
+		return c.synced
+	}
+	return 0
+}
 
-// All is the Quorum that leaves none out.
-func All(have, of int) bool { return have >= of }
+// Witnessed returns the latest version whose keepsake, or a later one's, most voters have synced. It is 0 until they have said so.
+func (d *Driver) Witnessed() uint64 {
+	var versions []uint64
+	for _, addr := range d.lineup.Voters() {
+		versions = append(versions, d.synced(addr))
+	}
+	if len(versions) == 0 {
+		return 0
+	}
+	slices.Sort(versions)
+	return versions[(len(versions)-1)/2]
+}
 
-// metBy reports whether enough of some addresses pass a test. With none, there is nobody to wait for.
-func (q Quorum) metBy(addrs []string, passes func(addr string) bool) bool {
-	passed := 0
-	for _, addr := range addrs {
-		if passes(addr) {
-			passed++
+// Lacking returns the voters that aren't known to have synced a version.
+func (d *Driver) Lacking(version uint64) []string {
+	return slices.DeleteFunc(slices.Clone(d.lineup.Voters()), func(addr string) bool { return d.synced(addr) >= version })
+}
+
+// HurryWitnesses asks those again, if they are connected.
+func (d *Driver) HurryWitnesses(version uint64) {
+	for _, addr := range d.Lacking(version) {
+		if c := d.contact(addr); c != nil && c.heard {
+			c.hurry()
 		}
 	}
-	return len(addrs) == 0 || q(passed, len(addrs))
-}
-
-// Answered reports whether a quorum of the voters has answered the trail.
-func (t Trail) Answered(l Lists, q Quorum) bool {
-	return q.metBy(l.lineup().Voters(), func(addr string) bool {
-		reply, replied := t.registrars.replies[addr]
-		return replied && reply.err == nil
-	})
-}
-
-// Vetted reports whether a quorum of the voters answers the leader, and no registrar has shown a keepsake that it has yet to judge.
-func (d *Driver) Vetted(q Quorum) bool {
-	return !d.HasKeepsakes() && q.metBy(d.lineup.Voters(), func(addr string) bool {
-		c := d.contact(addr)
-		return c != nil && c.answers()
-	})
 }
 
 // KeepsakesAt asks some registrars about once a second, and returns the keepsakes that they have shown so far, by address.

@@ -187,31 +187,72 @@ func TestOneStaleDispatcherDoesNotVouchForOldDisks(t *testing.T) {
 	c.expectUnconfirmed()
 }
 
-func TestAPowerCutNeedsNoOperatorThoughTheRegistrarsComeLastAndBlank(t *testing.T) {
+func TestAPowerCutNeedsNoOperatorThoughTheRegistrarsComeLastAndOneIsLost(t *testing.T) {
 	c := newDisaster(t)
-	c.folders = nil
-	c.start("c0", "c1", "c2", "d0", "r0")
+	c.folders["r2"] = newFolders(1)["r0"]
+	c.start("c0", "c1", "c2", "d0", "r0", "r2")
 	c.expectUnconfirmed()
 	c.start("r1")
 	c.expectConfirmed()
 }
 
+// The controllers go on saving versions for a while, so their disks are ahead of every keepsake.
+func TestAPowerCutNeedsNoOperatorThoughItTookTheRegistrarsFirst(t *testing.T) {
+	for _, restores := range []bool{false, true} {
+		c := newDisaster(t)
+		c.start("c0", "c1", "c2", "d0", "r0", "r1", "r2")
+		c.expectConfirmed()
+		c.must(c.send(edits.Edit{DemandQPS: new(6.0)}))
+		c.kill(firstRegistrars...)
+		c.must(c.send(edits.Edit{DemandQPS: new(7.0)}))
+		c.must(c.send(edits.Edit{Budget: new(3 * catalog.Dollar)}))
+		if restores {
+			c.restoreAndStart(c.controllers[c.leader()].Snapshot())
+		} else {
+			c.start("c0", "c1", "c2", "d0")
+		}
+		c.expectUnconfirmed()
+		c.start(firstRegistrars...)
+		c.expectConfirmed()
+	}
+}
+
+func TestAPowerCutThatLeavesTheRegistrarsBlankEndsWithTheOperatorsWord(t *testing.T) {
+	c := newDisaster(t)
+	c.folders = nil
+	for range 2 { // the second time, they hold the first wait's keepsakes
+		c.start("c0", "c1", "c2", "d0")
+		if !c.nodes["r0"].Alive() {
+			c.start(firstRegistrars...)
+		}
+		c.expectUnconfirmed()
+	}
+	const accepts = "a budget of $3.00 an hour, and the tokens of default, kept"
+	if waits := c.controllers[c.leader()].Status().Unconfirmed; !strings.Contains(waits, "'larkspur confirm-restore'. That accepts "+accepts) {
+		t.Errorf("the status says %q", waits)
+	}
+	c.must(c.send(edits.Edit{ConfirmRestore: true}))
+	if reason := c.saved.Version.Reason; !strings.Contains(reason, accepts) {
+		t.Errorf("the word says %q", reason)
+	}
+	c.expectConfirmed()
+}
+
 // The backup has no tenants, so the cluster's client token is the only one that it admits.
-func TestARestoreWithholdsAClientTokenUntilTheRegistrarsHaveAnswered(t *testing.T) {
+func TestARestoreWithholdsAClientTokenUntilItIsConfirmed(t *testing.T) {
 	for folders, want := range map[string][]string{"kept": nil, "lost": {config.DefaultTenant}} {
 		t.Run(folders, func(t *testing.T) {
-			c := &disaster{cluster: newClusterWith(t, 1, 3, 1, newFolders(3))}
-			backup := c.controllers[c.leader()].Snapshot()
-			c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: "web", Add: true, TokenHash: strings.Repeat("a", 64)}}))
-			c.must(c.send(edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}}))
-			c.RunFor(time.Second)
-			c.kill(slices.Concat(firstRegistrars, []string{"d0"})...)
-			c.restoreAndStart(backup)
+			c := revokedClientToken(t)
+			c.restoreAndStart(c.backup)
 			c.expectUnconfirmed()
 			if folders == "lost" {
 				c.folders = nil
 			}
 			c.start(firstRegistrars...)
+			if folders == "lost" {
+				c.expectUnconfirmed()
+				c.must(c.send(edits.Edit{ConfirmRestore: true}))
+			}
 			c.RunFor(10 * time.Second)
 			if got := c.accepted(); !slices.Equal(got, want) || c.dispatchers["d0"].snapshot.Tenants.AnyWithheld() {
 				t.Errorf("the dispatcher accepts %v, of %+v", got, c.dispatchers["d0"].snapshot.Tenants)

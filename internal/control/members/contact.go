@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,8 +27,10 @@ type contact struct {
 	// confirmed the leader since the first.
 	account         registrar.Account
 	heard, mayBrief bool
-	stopped         bool   // by the last dial
-	left            uint64 // the latest version whose keepsake was sent on this connection
+	stopped         bool // by the last dial
+	// firstLeft and left are the first and the latest version whose keepsake was sent on this connection. synced is the latest of those
+	// that the registrar has synced.
+	firstLeft, left, synced uint64
 	// A connection first asks for the registrar's keepsake. That may be all that is left of a lost version, so it is replaced only once
 	// the leader has judged it. peeking says that the answer is due, and shown has it until then.
 	peeking bool
@@ -151,6 +154,7 @@ func (c *contact) ask() {
 	q := registrar.Inquiry{Lineup: d.lineup, You: c.addr, Brief: c.mayBrief, Copy: copies, MayLackIdentities: d.cluster.Lists().mayLackIdentities()}
 	if c.owesKeepsake() {
 		c.left, q.Keepsake = d.keepsake.Version, &d.keepsake
+		c.firstLeft = cmp.Or(c.firstLeft, c.left)
 	}
 	node.SendJSON(c.conn, registrar.KindInquiry, q)
 	c.timer.Set(d.env.Now() + silentAfter)
@@ -161,7 +165,8 @@ func (c *contact) hangUp(redialAt time.Duration) {
 		c.conn.Close()
 	}
 	c.conn, c.asking, c.heard, c.mayBrief = nil, false, false, false
-	c.stopped, c.left, c.shown = false, 0, nil
+	c.stopped, c.shown = false, nil
+	c.firstLeft, c.left, c.synced = 0, 0, 0
 	c.timer.Set(redialAt)
 }
 
@@ -190,6 +195,9 @@ func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
 		return
 	}
 	c.account, c.heard, c.asking, c.stopped = account, true, false, false
+	if c.firstLeft <= account.Synced && account.Synced <= c.left { // any other may be of a lost history
+		c.synced = account.Synced
+	}
 	c.timer.Set(c.nextAskAt())
 	if c.owesKeepsake() {
 		c.hurry()

@@ -168,7 +168,8 @@ func (out sink) cluster(s *telemetry.Status) {
 		pending = 1
 	}
 	out.gauge("budget_cut_pending", "1 while the cloud may still bill above a budget that was cut.", pending)
-	out.gauge("restore_unconfirmed", "1 while a restore waits for the registrars, or for 'larkspur confirm-restore'.", one(s.RestoreUnconfirmed != ""))
+	out.gauge("restore_unconfirmed", "1 while a restore, or a restart of most controllers, waits for the registrars, or for 'larkspur confirm-restore'.", one(s.RestoreUnconfirmed != ""))
+	out.gauge("limits_unwitnessed", "1 while most registrars have yet to sync a cut, a revocation or a raised price.", one(s.LimitsUnwitnessed != ""))
 	out.gauge("other_configs", "Configurations on machines that aren't known to be their versions' own, and wait for 'larkspur accept-config'.", float64(len(s.OtherConfigs)))
 	out.gauge("rated_qps", "The saved rating. With several models it is their sum, so compare each load with model_version_rated_qps.", s.RatedQPS)
 	out.gauge("dispatchers_limit_rating", "1 while too few dispatchers hold the rating below the machines'.", one(s.MachinesRatedQPS > 0 && !s.RegistrarsLimitRating))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,30 +12,31 @@ import (
 	"larkspur/internal/serve/uplink"
 )
 
-// A backup can't show whether the operator cut the budget or revoked a token after it was taken, and nor can a registrar that is down
-// or has a blank folder. So every restore begins unconfirmed: the leader rents nothing, and dispatchers aren't given the backup's tokens.
-// The machines that already run keep serving, and most edits are refused (edits/waiting.go). Time never ends that wait. Either of these does:
+// Neither a backup nor a disk can show whether the operator has since cut the budget, revoked a token or raised a price. So a state that
+// may be behind starts unconfirmed: that of a restore, and that of controllers which have restarted together, and may be on old disks.
+// The leader then rents nothing, dispatchers get none of the state's tokens, and most edits are refused (edits/waiting.go). The machines
+// that run are kept. Time never ends that wait. Either of these does:
 //
-//   - Every registrar has shown its keepsake (keepsake.go), and the restore has taken over the limits in it. A majority isn't enough:
-//     a cut waits for no registrar, so the one that is silent may be the only one that was up at the time.
+//   - Enough registrars show their keepsakes (keepsake.go). A command that tightens a limit succeeds only once most registrars have synced
+//     it (witnessed.go), so any majority has one that knows of it. That one halts controllers on old disks, and tells a restore what to keep.
+//     A restore needs them all, since it also keeps what waits for no registrar, such as a rollback or an earlier release's cut.
 //   - The operator says so, with `restore --confirm` or `confirm-restore`.
 //
-// Controllers that have restarted together may be on old disks, which is a restore that nobody has announced. If neither most
-// dispatchers nor most registrars can be asked, they wait in the same way, until most registrars have answered. Even a blank one counts
-// then, since a power cut must need no operator. One that knows of a lost version halts the controllers.
+// Nothing else is proof. A registrar that is blank, or whose folder is older than the state knows most to have been, may have lost the
+// change. A dispatcher may have been cut off before it.
 //
-// The wait is saved state, so it outlasts leaders and restarts. journal/confirming-a-restore.md has the options that lost.
+// The wait is saved state, so it outlasts leaders and restarts. journal/one-wait.md has the options that lost.
 
 // ConfirmationSetting names the operator's word on a restore among the settings that an edit can set.
 const ConfirmationSetting = "confirmation of the restore"
 
-// unconfirmed is the state of a restore that nobody has confirmed yet. It is never changed in place.
+// unconfirmed is the wait of a state that may be behind. It is never changed in place.
 type unconfirmed struct {
-	// Since is the backup's version. A registrar whose keepsake is older has missed versions, so it may have missed a later cut too.
+	// Since is the oldest version that a registrar's keepsake may have, if it is to count.
 	Since uint64 `json:"since"`
-	// Tokens has the limits.Token of each of the backup's tenants, by name. The default tenant's is "".
+	// Tokens has the limits.Token of each tenant at the start of the wait, by name.
 	Tokens map[string]string `json:"tokens,omitempty"`
-	// Witnesses has the addresses of the registrars that have confirmed the restore so far.
+	// Witnesses has the addresses of the registrars that have confirmed the state so far.
 	Witnesses []string `json:"witnesses,omitempty"`
 	// Needs is a version that the cloud shows. The registrars' word counts only once some informant knows it (missed.go).
 	Needs uint64 `json:"needs,omitempty"`
@@ -42,9 +44,9 @@ type unconfirmed struct {
 	AfterRestart bool `json:"after_restart,omitempty"`
 }
 
-// newUnconfirmed returns the wait for a restore of this state. If the state was itself waiting, the same registrars can end the new wait.
-func (s *State) newUnconfirmed() *unconfirmed {
-	u := &unconfirmed{Since: s.Version.Number, Tokens: map[string]string{}}
+// newUnconfirmed returns a wait with no witnesses. If the state was itself waiting, the same registrars can end the new wait.
+func (s *State) newUnconfirmed(since uint64) *unconfirmed {
+	u := &unconfirmed{Since: since, Tokens: map[string]string{}}
 	if earlier := s.Restoration.Unconfirmed; earlier != nil {
 		u.Since, u.Needs = earlier.Since, earlier.Needs
 	}
@@ -54,40 +56,91 @@ func (s *State) newUnconfirmed() *unconfirmed {
 	return u
 }
 
-// Unconfirmed reports whether a restore waits for the registrars or the operator to confirm it.
+// noteEarlierRestore takes the format of the change or snapshot that was just read. The restores of the first releases saved no wait, so
+// one that has yet to run gets it here.
+func (s *State) noteEarlierRestore(format int) {
+	const waitsFrom = 8
+	if r := &s.Restoration; format < waitsFrom {
+		r.Unconfirmed = nil
+		if r.Unheard || (s.Restored > 0 && s.Restored == s.Version.Number) {
+			r.Unconfirmed, r.KnownUpTo = s.newUnconfirmed(r.Source), r.Source
+		}
+	}
+}
+
+// Unconfirmed reports whether the state waits for the registrars or the operator to confirm it.
 func (s *State) Unconfirmed() bool { return s.Restoration.Unconfirmed != nil }
 
-// AwaitedConfirmation tells the operator what such a restore waits for, and how to end the wait. Otherwise it returns "".
+// AwaitsEveryRegistrar reports whether that wait is a restore's.
+func (s *State) AwaitsEveryRegistrar() bool {
+	return s.Unconfirmed() && !s.Restoration.Unconfirmed.AfterRestart
+}
+
+// AwaitedConfirmation tells the operator what such a state waits for, and how to end the wait. Otherwise it returns "".
 func (s *State) AwaitedConfirmation() string {
 	if !s.Unconfirmed() {
 		return ""
 	}
-	if s.AwaitsRegistrars() {
-		return "the controllers have restarted together, and may be on old disks. Nothing is rented, and no tenant's token is accepted, " +
-			"until a majority of the registrars answers. Start them. If they can't be started, check the budget and the tenants, and run 'larkspur confirm-restore'"
+	r, lacking := &s.Restoration, "These are silent, blank or behind: "+strings.Join(s.MissingWitnesses(), ", ")
+	why := "every registrar confirms that the restore lacks no later cut or revocation. " + lacking
+	if r.lacksWhatCloudShows() {
+		why = fmt.Sprintf("the restore hears of version %d, which the cloud shows. It knows only those up to %d", r.Unconfirmed.Needs, r.KnownUpTo)
+	} else if r.Unconfirmed.AfterRestart {
+		why = "most registrars confirm that the controllers, which have restarted together, aren't on old disks. " + lacking
 	}
-	if r := &s.Restoration; r.lacksWhatCloudShows() {
-		return fmt.Sprintf("the cloud shows a version %d, and the restore knows only those up to %d, so a later cut or revocation may be missing. "+
-			"Nothing is rented, and no tenant's token from the backup is accepted. Start every registrar on its old folder. If that doesn't end the wait, "+
-			"check the budget and the tenants, repeat any later change, and run 'larkspur confirm-restore'", r.Unconfirmed.Needs, r.KnownUpTo)
-	}
-	return fmt.Sprintf("nothing is rented, and no tenant's token from the backup is accepted, until every registrar confirms that "+
-		"no later cut or revocation is missing. These are silent, or have no record as recent as the backup: %s. Start them on their old folders. "+
-		"If those are lost, check the budget and the tenants, repeat any later change, and run 'larkspur confirm-restore'",
-		strings.Join(s.MissingWitnesses(), ", "))
+	d := NewDraft(&s.Config)
+	s.dropUnsure(d)
+	return fmt.Sprintf("nothing is rented, and no earlier token is accepted, until %s. Start the registrars on their old folders. If those are lost, "+
+		"repeat any later change, and run 'larkspur confirm-restore'. That accepts %s", why, d.limitsInWords())
 }
 
-// MissingWitnesses returns the registrars that could yet confirm a restore. They are the latest from before it, even if it has named others.
+// limitsInWords says what a draft lets the cluster spend, and whom it lets in.
+func (d *Draft) limitsInWords() string {
+	const mostNamed = 20
+	var names []string
+	for _, t := range d.Settings().Tenants {
+		if !t.Revoked && (t.TokenHash != "" || t.Name == config.DefaultTenant) {
+			names = append(names, t.Name)
+		}
+	}
+	tokens := "the tokens of " + cmp.Or(strings.Join(names[:min(len(names), mostNamed)], ", "), "no tenant")
+	if len(d.Settings().Tenants) == 0 {
+		tokens = "the client token"
+	} else if len(names) > mostNamed {
+		tokens += fmt.Sprintf(" and %d more", len(names)-mostNamed)
+	}
+	return fmt.Sprintf("a budget of $%.2f an hour, and %s", d.limitedBudget().USD(), tokens)
+}
+
+// askedIn returns the registrars that can end a wait. A restore's are the latest from before it, even if it has named others.
+func (s *State) askedIn(r *restoration) []string {
+	if r.Unconfirmed.AfterRestart {
+		return s.Settings.MemberLists().Keepers().Voters
+	}
+	return r.Voters
+}
+
+// missingIn returns those of them that have yet to confirm the state.
+func (s *State) missingIn(r *restoration) []string {
+	return slices.DeleteFunc(slices.Clone(s.askedIn(r)), func(addr string) bool { return slices.Contains(r.Unconfirmed.Witnesses, addr) })
+}
+
+// MissingWitnesses returns the registrars that could yet confirm the state.
 func (s *State) MissingWitnesses() []string {
-	r := &s.Restoration
-	if !s.Unconfirmed() || s.AwaitsRegistrars() {
+	if !s.Unconfirmed() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(r.Voters), func(addr string) bool { return slices.Contains(r.Unconfirmed.Witnesses, addr) })
+	return s.missingIn(&s.Restoration)
 }
 
-// admittedTenants returns the tenants as dispatchers get them: without the backup's tokens, while the restore is unconfirmed.
-// A token that the operator has issued since the restore is good at once.
+// isProven reports whether a wait has the witnesses that it needs.
+func (s *State) isProven(r *restoration) bool {
+	asked, missing := len(s.askedIn(r)), len(s.missingIn(r))
+	return 2*missing < asked && (missing == 0 || r.Unconfirmed.AfterRestart) && !r.lacksWhatCloudShows()
+}
+
+// admittedTenants returns the tenants as dispatchers get them. During the wait, only a token that was issued in it is good. The client
+// token isn't, even if the state has no tenants, since the operator may have added one and revoked the default.
 func (s *State) admittedTenants() config.Tenants {
 	u := s.Restoration.Unconfirmed
 	if u == nil {
@@ -95,12 +148,9 @@ func (s *State) admittedTenants() config.Tenants {
 	}
 	tenants := slices.Clone(s.Settings.Tenants)
 	for i, t := range tenants {
-		if token, inBackup := u.Tokens[t.Name]; inBackup && token == limits.Token(t.TokenHash) {
+		if token, isEarlier := u.Tokens[t.Name]; isEarlier && token == limits.Token(t.TokenHash) {
 			tenants[i].TokenHash, tenants[i].Withheld = "", true
 		}
-	}
-	if !s.withholdsClientToken() {
-		return tenants
 	}
 	if len(tenants) == 0 {
 		tenants = config.Tenants{{Name: config.DefaultTenant, Weight: 1}}
@@ -109,38 +159,17 @@ func (s *State) admittedTenants() config.Tenants {
 	return tenants
 }
 
-// withholdsClientToken reports whether the wait covers the default tenant.
-func (s *State) withholdsClientToken() bool {
-	_, hadTenants := s.Restoration.Unconfirmed.Tokens[config.DefaultTenant]
-	return hadTenants || s.AwaitsAnyAnswer()
+// IsNewWitness reports whether the version in a registrar's keepsake lets that registrar confirm the state, and it has yet to.
+func (s *State) IsNewWitness(addr string, kept *uplink.Used) bool {
+	return s.Unconfirmed() && s.Restoration.Unconfirmed.lacks(addr, kept)
 }
 
-// AwaitsEveryRegistrar reports whether a restore keeps even the client token waiting, since it has yet to hear from every registrar.
-func (s *State) AwaitsEveryRegistrar() bool {
-	return s.Unconfirmed() && !s.AwaitsRegistrars() && s.withholdsClientToken()
-}
-
-// AwaitsAnyAnswer reports whether a restore of a backup with no tenants withholds the client token. That token isn't in the backup,
-// but the operator may have added a tenant since, and revoked the default. So it waits for every registrar, or every dispatcher if all
-// have kept running, to tell what they know, even if that is nothing.
-func (s *State) AwaitsAnyAnswer() bool {
-	u := s.Restoration.Unconfirmed
-	return u != nil && len(u.Tokens) == 0 && !u.AfterRestart && !s.Restoration.Answered
-}
-
-// NoteAnswers writes the end of that wait into a draft.
-func (s *State) NoteAnswers(d *Draft) {
-	s.EditRestoration(d).Answered = true
-	d.Note("every registrar has answered, so the client token no longer waits")
-}
-
-// IsNewWitness reports whether the version in a registrar's keepsake lets that registrar confirm the restore, and it has yet to.
+// lacks is IsNewWitness for any wait.
 //
 // An unconfirmed leader leaves keepsakes too, even with blank registrars. Such a keepsake counts only at a registrar that had
 // confirmed before it got it. Otherwise the next leader would take its predecessor's word for the registrars'.
-func (s *State) IsNewWitness(addr string, kept *uplink.Used) bool {
-	u := s.Restoration.Unconfirmed
-	if u == nil || u.AfterRestart || kept.Version < u.Since || slices.Contains(u.Witnesses, addr) {
+func (u *unconfirmed) lacks(addr string, kept *uplink.Used) bool {
+	if kept.Version < u.Since || slices.Contains(u.Witnesses, addr) {
 		return false
 	}
 	left := LegacyOf(kept)
@@ -150,46 +179,52 @@ func (s *State) IsNewWitness(addr string, kept *uplink.Used) bool {
 	return slices.Contains(left.Registrars.Voters, addr) // one that was replaced has heard nothing since
 }
 
-// HearWitnesses writes into a draft which registrars confirm the restore, given their keepsakes by address, and ends the wait if all
+// with returns the wait with the witnesses among some registrars, given their keepsakes by address.
+func (u unconfirmed) with(kept map[string]*uplink.Used) *unconfirmed {
+	u.Witnesses = slices.Concat(u.Witnesses, slices.DeleteFunc(sets.Sorted(kept), func(addr string) bool { return !u.lacks(addr, kept[addr]) }))
+	return &u
+}
+
+// AwaitRegistrars writes into a draft the wait of controllers that have restarted together, unless those keepsakes end it at once.
+// A wait that is on already begins again, since these disks may be from the middle of it.
+func (s *State) AwaitRegistrars(d *Draft, kept map[string]*uplink.Used) {
+	r := *s.restorationIn(d)
+	r.Unconfirmed = s.newUnconfirmed(s.Witnessed).with(kept)
+	r.Unconfirmed.AfterRestart = !s.AwaitsEveryRegistrar()
+	if s.Unconfirmed() || (s.HasRegistrars() && !s.isProven(&r)) {
+		r.Restarted = d.Change.Base + d.Change.Skip + 1
+		d.Change.Restoration = &r
+		d.Note("nothing is rented, and no earlier token is accepted, until the registrars or the operator confirm this state")
+	}
+}
+
+// HearWitnesses writes into a draft which registrars confirm the state, given their keepsakes by address, and ends the wait if enough
 // do. The draft must already have heard those keepsakes as informants.
 func (s *State) HearWitnesses(d *Draft, kept map[string]*uplink.Used) {
-	if !s.Unconfirmed() || s.AwaitsRegistrars() {
+	r := *s.restorationIn(d)
+	if r.Unconfirmed == nil {
 		return
 	}
-	u := *s.Restoration.Unconfirmed
-	added := slices.DeleteFunc(sets.Sorted(kept), func(addr string) bool { return !s.IsNewWitness(addr, kept[addr]) })
-	u.Witnesses = slices.Concat(u.Witnesses, added)
-	voters := s.restorationIn(d).Voters
-	confirming := slices.DeleteFunc(slices.Clone(voters), func(addr string) bool { return !slices.Contains(u.Witnesses, addr) })
-	if len(confirming) == len(voters) && len(voters) > 0 && !s.restorationIn(d).lacksWhatCloudShows() {
+	earlier := len(r.Unconfirmed.Witnesses)
+	r.Unconfirmed = r.Unconfirmed.with(kept)
+	switch u := r.Unconfirmed; {
+	case s.isProven(&r):
 		s.EditRestoration(d).Unconfirmed = nil
-		s.endDoubts(d)
-		d.Note("the restore is confirmed by registrars %s", strings.Join(confirming, ", "))
-	} else if len(added) > 0 {
-		s.EditRestoration(d).Unconfirmed = &u
-		d.Note("the restore has heard registrar %s, and needs them all", strings.Join(added, ", "))
+		if !u.AfterRestart {
+			s.endDoubts(d)
+		}
+		d.Note("%s is confirmed by registrars %s", u.subject(), strings.Join(u.Witnesses, ", "))
+	case len(u.Witnesses) > earlier:
+		s.EditRestoration(d).Unconfirmed = u
+		d.Note("%s has heard registrar %s, and needs more", u.subject(), strings.Join(u.Witnesses[earlier:], ", "))
 	}
 }
 
-// AwaitRegistrars writes into a draft the wait of controllers that have restarted together, unless a restore waits already.
-func (s *State) AwaitRegistrars(d *Draft) {
-	if !s.Unconfirmed() {
-		u := s.newUnconfirmed()
-		r := s.EditRestoration(d)
-		u.AfterRestart, r.Unconfirmed, r.Restarted = true, u, d.Change.Base+d.Change.Skip+1
-		d.Note("nothing is rented, and no tenant's token is accepted, until most registrars answer")
+func (u *unconfirmed) subject() string {
+	if u.AfterRestart {
+		return "the restart"
 	}
-}
-
-// AwaitsRegistrars reports whether that wait is on.
-func (s *State) AwaitsRegistrars() bool {
-	return s.Unconfirmed() && s.Restoration.Unconfirmed.AfterRestart
-}
-
-// ConfirmRestart writes the end of that wait into a draft.
-func (s *State) ConfirmRestart(d *Draft) {
-	s.EditRestoration(d).Unconfirmed = nil
-	d.Note("most registrars have answered, and know of no lost version")
+	return "the restore"
 }
 
 // ConfirmRestore writes the operator's word into a draft. The registrars may have been quicker, so it is no error if nothing waits.
@@ -199,12 +234,11 @@ func (s *State) ConfirmRestore(d *Draft) {
 		d.Note("no restore was waiting to be confirmed")
 		return
 	}
-	r := s.EditRestoration(d)
-	r.Unconfirmed = nil
-	if !r.Unheard {
-		r.Fallback = nil
+	s.EditRestoration(d).Unconfirmed = nil
+	if !s.Restoration.Unheard { // or else an informant may yet show that the source's last entries were saved
+		s.dropUnsure(d)
 	}
-	d.Note("the restore is confirmed by the operator")
+	d.Note("%s is confirmed by the operator, with %s", s.Restoration.Unconfirmed.subject(), d.limitsInWords())
 }
 
 // Confirm adds the operator's word to a restore that has yet to start. It still keeps any cut or revocation that it hears of.

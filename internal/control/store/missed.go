@@ -2,9 +2,8 @@ package store
 
 import "larkspur/internal/serve/uplink"
 
-// If every registrar was down when the operator made a cut, none can know that it missed it, so they confirm a restore without it.
-// The cloud
-// can show that they did: a cut marks the machines that it leaves with the latest version, and each launch names one too.
+// The registrars confirm a restore without a cut that none of them has: one whose command failed, one of an earlier release, or one that
+// their folders have gone back before. The cloud can show that they did: a cut marks the machines that it leaves with the latest version, and each launch names one too.
 // So until the cloud has been counted, a version there that is above all that the source and the informants know outweighs the registrars' word.
 // For example, the registrars know version 5, and a machine is marked with version 7. The restore then waits for any informant that
 // knows version 7, such as a dispatcher, or for the operator.
@@ -28,8 +27,8 @@ func (s *State) HearCloud(d *Draft, version uint64) bool {
 	if r.KnownUpTo == 0 || version <= r.KnownUpTo || (s.Unconfirmed() && version <= r.Unconfirmed.Needs) {
 		return false
 	}
-	u := s.newUnconfirmed()
-	if s.Unconfirmed() && !s.AwaitsRegistrars() {
+	u := s.newUnconfirmed(s.Version.Number)
+	if s.Unconfirmed() {
 		*u = *r.Unconfirmed
 	} else {
 		u.Witnesses = r.Voters // they have confirmed it before

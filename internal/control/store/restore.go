@@ -22,12 +22,10 @@ type restoration struct {
 	Version uint64 `json:"version"`
 	// Unheard says that the dispatchers haven't had their roll call yet.
 	Unheard bool `json:"unheard,omitempty"`
-	// Unconfirmed is set until the registrars or the operator have confirmed the restore (confirm.go).
+	// Unconfirmed is set until the registrars or the operator have confirmed the state (confirm.go).
 	Unconfirmed *unconfirmed `json:"unconfirmed,omitempty"`
 	// Restarted is the version that began the latest wait after a restart of most controllers.
 	Restarted uint64 `json:"restarted,omitempty"`
-	// Answered says that every dispatcher, having kept running, or every registrar has told the restore what it knows.
-	Answered bool `json:"answered,omitempty"`
 	// See consensus.Identity.
 	Restores []uint64 `json:"restores,omitempty"`
 	Replaces []string `json:"replaces,omitempty"` // once for each folder
@@ -97,7 +95,9 @@ func Restore(source, folder []byte, now time.Time) (r Restored, err error) {
 	}
 	err = s.SaveDraft(d)
 	r.Snapshot, r.Version, r.Kept = s.Snapshot(), s.Version, d.Notes
-	r.Budget, r.Tenants = min(s.Settings.Budget, s.Limits.Budget.Amount), s.Settings.Tenants
+	sure := NewDraft(&s.Config)
+	s.dropUnsure(sure)
+	r.Budget, r.Tenants = sure.limitedBudget(), sure.Settings().Tenants
 	return r, err
 }
 
@@ -140,7 +140,7 @@ func (s *State) Renumber(version, id uint64) error {
 		Restores: append(slices.Clone(s.Restoration.Restores), id), Inherits: s.Restoration.Inherits,
 		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
 		SureUpTo: s.Restoration.SureUpTo, UnsureUpTo: s.Restoration.UnsureUpTo, Fallback: s.Restoration.Fallback,
-		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "", Unconfirmed: s.newUnconfirmed(),
+		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "", Unconfirmed: s.newUnconfirmed(cmp.Or(s.Witnessed, s.Version.Number)),
 		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number), Commanded: s.commanded(), Doubted: doubted,
 	}
 	s.Debts = s.owed()
@@ -222,6 +222,11 @@ func (s *State) EditRestoration(d *Draft) *restoration {
 
 // OwesCut reports whether the leader has yet to cut the budget to the operator's latest word, after a restore.
 func (c *Config) OwesCut() bool { return c.Limits.Budget.Amount < c.Settings.Budget }
+
+// limitedBudget returns a draft's budget once that cut has been made.
+func (d *Draft) limitedBudget() catalog.Money {
+	return min(d.Settings().Budget, cmp.Or(d.Change.Limits, &d.Base.Limits).Budget.Amount)
+}
 
 // KeepCut writes that cut into a draft, and reports whether it has.
 func (d *Draft) KeepCut() bool {

@@ -73,6 +73,8 @@ type Change struct {
 	Debts        *[]ledger.Debt       `json:"debts,omitempty"`
 	Orphaned     *bool                `json:"orphaned,omitempty"`
 	Predecessors *ledger.Predecessors `json:"predecessors,omitempty"`
+	// Witnessed raises annals.Witnessed.
+	Witnessed uint64 `json:"witnessed,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
 	// Undated says that a budget among those may be older than one that this history lacks. See limits.Budget.
@@ -114,6 +116,10 @@ type annals struct {
 	Key     string                  `json:"key,omitempty"`  // of the proofs of versions
 	Waits   Waits                   `json:"waits,omitzero"` // as a leader last gave them
 	Applied AppliedFile             `json:"applied,omitzero"`
+	// Tightened is the latest version in which an operator tightened a limit. Witnessed is the latest that most registrars are known to
+	// have synced (witnessed.go).
+	Tightened uint64 `json:"tightened,omitempty"`
+	Witnessed uint64 `json:"witnessed,omitempty"`
 	// Successions are the changes of the controllers before the latest.
 	Successions []members.Succession `json:"successions,omitempty"`
 }
@@ -226,6 +232,7 @@ func (s *State) Apply(command []byte) any {
 		s.Limits.Merge(oldformat.HeardIn(command))
 	}
 	s.noteSet(ch.Set)
+	s.noteWitnessed(&ch)
 	if ch.Applied != nil {
 		s.Applied = AppliedFile{manifest.Patched(s.Applied.Fields, *ch.Applied), v.Number, cmp.Or(s.Applied.First, v.Number)}
 	}
@@ -238,6 +245,7 @@ func (s *State) Apply(command []byte) any {
 		})
 	}
 	s.noteUnidentified(ch.Format)
+	s.noteEarlierRestore(ch.Format)
 	if ch.Rating != nil {
 		s.Rating = *ch.Rating
 	}
@@ -305,6 +313,7 @@ func (s *State) Restore(data []byte) error {
 	s.Settings = *ch.Settings
 	s.format = snap.Format
 	s.noteUnidentified(snap.Format)
+	s.noteEarlierRestore(snap.Format)
 	if len(s.Eras) == 0 {
 		for _, v := range s.History {
 			s.noteEra(0, v.Number)

@@ -10,8 +10,8 @@ import (
 )
 
 // An earlier release wrote nothing after a raise, so none of its folders may show that a last one was saved, however long ago that was.
-// A restore from such a log therefore keeps the raise, or a tenant's return, unless its informants speak against it. If none is left
-// to ask, the restore stays unconfirmed (confirm.go), so the raise buys nothing until the operator has seen it.
+// A restore from such a log therefore keeps the raise, or a tenant's return, only if another folder or an informant shows that it was saved.
+// Until then the restore is unconfirmed (confirm.go), so the raise buys nothing. It is taken back when that wait ends.
 
 // fallback has the limits that hold if the last entries of such a log weren't saved.
 type fallback struct {
@@ -37,10 +37,17 @@ func (s *State) fallBack(d *Draft, heard limits.Limits) {
 	s.setLimits(d, is)
 }
 
-// DropFallback ends the search for informants against the source's last entries, if a draft leaves the restore confirmed.
-func (s *State) DropFallback(d *Draft) {
-	if r := s.restorationIn(d); r.Fallback != nil && r.Unconfirmed == nil {
-		s.EditRestoration(d).Fallback = nil
+// dropUnsure takes back all of that, for want of an informant.
+func (s *State) dropUnsure(d *Draft) {
+	if f := s.restorationIn(d).Fallback; f != nil {
+		s.fallBack(d, f.Limits)
+	}
+}
+
+// EndFallback does so if a draft leaves the restore confirmed.
+func (s *State) EndFallback(d *Draft) {
+	if s.restorationIn(d).Unconfirmed == nil {
+		s.dropUnsure(d)
 	}
 }
 

@@ -24,6 +24,9 @@ type briefing struct {
 	// heard has the version of each dispatcher's membership, until the registrar is briefed.
 	heard    map[string]uint64
 	keepsake *Keepsake
+	// lastKept has the versions of the latest keepsakes that it has been left, oldest first.
+	lastKept []uint64
+	labDisk  Keepsakes // see KeepKeepsakesIn
 	// soonAskedAt is an address by which a controller reached it within introducedWithin of its start.
 	soonAskedAt string
 }
@@ -198,6 +201,8 @@ type Account struct {
 	Kept Kept    `json:"kept,omitzero"`
 	// Led says that a leader is connected, and has lately sent it a lineup.
 	Led bool `json:"led,omitempty"`
+	// Synced is the version of the latest keepsake that it has been left and has synced.
+	Synced uint64 `json:"synced,omitempty"`
 	// Keepsake goes only to an Inquiry without a lineup.
 	Keepsake *Keepsake `json:"keepsake,omitempty"`
 }
@@ -229,10 +234,12 @@ func (n *session) account(q Inquiry) Account {
 		s.reviewTenure()
 	}
 	var shown *Keepsake
+	var synced uint64
 	if n.word == nil {
 		shown = s.keepsakeFor(q.Cluster)
-	} else if isOwn && q.Keepsake != nil {
+	} else if isOwn {
 		s.keep(q.Keepsake)
+		synced = s.syncedVersion()
 	}
 	leadsOwn := func(o *session) bool { return o.leads() && o.word.Lineup.Founded == s.briefing.lineup.Founded }
 	return Account{
@@ -240,7 +247,7 @@ func (n *session) account(q Inquiry) Account {
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 		Voting: s.Voting() && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
 		Identity: s.identityToSave(), Candidate: s.tenure.candidate, Blank: s.isBlank(), Kept: s.outlets.kept(),
-		Uptime: s.env.Now() - s.started, IsRestart: s.isRestart(),
+		Uptime: s.env.Now() - s.started, IsRestart: s.isRestart(), Synced: synced,
 	}
 }
 

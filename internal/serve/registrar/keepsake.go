@@ -11,22 +11,72 @@ type Keepsake struct {
 	Data    json.RawMessage `json:"data"`
 }
 
-// keep takes a leader's keepsake. It may replace the last run's whatever its version, since the leader has first judged that one.
+// Keepsakes is the part of a Disk that holds them.
+type Keepsakes interface {
+	KeepKeepsake(cluster string, data []byte)
+	Keepsake(cluster string) []byte
+}
+
+// KeepKeepsakesIn gives a lab's registrar that much of a Disk. Call it at once after New.
+func (s *Server) KeepKeepsakesIn(k Keepsakes) { s.briefing.labDisk = k }
+
+// keepsakes returns nil if the registrar has nowhere to keep one.
+func (s *Server) keepsakes() Keepsakes {
+	if s.opts.Disk != nil {
+		return s.opts.Disk
+	}
+	return s.briefing.labDisk
+}
+
+// SyncingDisk is a Disk on which a keepsake takes time to be synced.
+type SyncingDisk interface {
+	// UnsyncedKeepsakes returns how many have been kept for a cluster since the last that was synced.
+	UnsyncedKeepsakes(cluster string) int
+}
+
+// maxLastKept bounds briefing.lastKept. It covers a disk that is a minute behind the leader's top rate.
+const maxLastKept = 256
+
+// keep takes a leader's keepsake, if there is one. It may replace the last run's whatever its version, since the leader has first
+// judged that one.
 func (s *Server) keep(k *Keepsake) {
-	if kept := s.briefing.keepsake; kept != nil && kept.Cluster == k.Cluster && k.Version <= kept.Version {
+	b := &s.briefing
+	switch {
+	case k == nil:
+		return
+	case b.keepsake == nil || b.keepsake.Cluster != k.Cluster:
+		b.lastKept = nil
+	case k.Version <= b.keepsake.Version:
 		return
 	}
-	s.briefing.keepsake = k
-	if s.opts.Disk != nil && k.Cluster != "" {
-		s.opts.Disk.KeepKeepsake(k.Cluster, k.Data)
+	b.keepsake, b.lastKept = k, append(b.lastKept[max(0, len(b.lastKept)+1-maxLastKept):], k.Version)
+	if disk := s.keepsakes(); disk != nil && k.Cluster != "" {
+		disk.KeepKeepsake(k.Cluster, k.Data)
 	}
+}
+
+// syncedVersion returns that of the latest keepsake which no restart can make an earlier one, or 0. A registrar with no disk restarts
+// blank, and then vouches for nothing, so its memory will do.
+func (s *Server) syncedVersion() uint64 {
+	b := &s.briefing
+	if b.keepsake == nil {
+		return 0
+	}
+	synced := len(b.lastKept)
+	if disk, takesTime := s.keepsakes().(SyncingDisk); takesTime {
+		synced -= disk.UnsyncedKeepsakes(b.keepsake.Cluster)
+	}
+	if synced <= 0 {
+		return 0
+	}
+	return b.lastKept[synced-1]
 }
 
 // keepsakeFor returns what to show a controller of that cluster, or nil.
 func (s *Server) keepsakeFor(cluster string) *Keepsake {
 	kept := s.briefing.keepsake
-	if isAtHand := kept != nil && kept.Cluster == cluster; !isAtHand && s.opts.Disk != nil {
-		if data := s.opts.Disk.Keepsake(cluster); json.Valid(data) { // its seal shows any other damage
+	if isAtHand := kept != nil && kept.Cluster == cluster; !isAtHand && s.keepsakes() != nil {
+		if data := s.keepsakes().Keepsake(cluster); json.Valid(data) { // its seal shows any other damage
 			return &Keepsake{Cluster: cluster, Data: data}
 		}
 	}

@@ -14,13 +14,21 @@ import (
 const keepsakeSuffix = ".keepsake"
 
 // keepsake is one cluster's. It is never deleted, since it is small, and a restore may come at any time. Only the Folder's caller uses
-// latest and tried.
+// latest, kept and tried.
 type keepsake struct {
 	path    string
 	latest  []byte
-	unsaved atomic.Pointer[[]byte]
-	isDue   atomic.Bool // a chore will save it
-	tried   time.Time
+	unsaved atomic.Pointer[numbered]
+	// kept counts those that this run has been given, and synced is the number of the last that is on the disk.
+	kept   int64
+	synced atomic.Int64
+	isDue  atomic.Bool // a chore will save it
+	tried  time.Time
+}
+
+type numbered struct {
+	data   []byte
+	number int64
 }
 
 func (f *Folder) keepsakePath(cluster string) string {
@@ -48,8 +56,19 @@ func (f *Folder) KeepKeepsake(cluster string, data []byte) {
 	path := f.keepsakePath(cluster)
 	k := cmp.Or(f.keepsakes[path], &keepsake{path: path})
 	f.keepsakes[path], f.keepsake, k.latest = k, k, data
-	k.unsaved.Store(&data)
+	k.kept++
+	k.unsaved.Store(&numbered{data, k.kept})
 	f.saveKeepsake(0)
+}
+
+// UnsyncedKeepsakes implements registrar.SyncingDisk. It also tries again after a failure, for a registrar that is sent no IDs.
+func (f *Folder) UnsyncedKeepsakes(cluster string) int {
+	k := f.keepsakes[f.keepsakePath(cluster)]
+	if k == nil || f.dir == "" {
+		return 0
+	}
+	f.saveKeepsake(syncEvery)
+	return int(k.kept - k.synced.Load())
 }
 
 // saveKeepsake has the latest one written and synced, unless it has been, or that was tried within so long. A slow disk skips those
@@ -62,13 +81,14 @@ func (f *Folder) saveKeepsake(triedWithin time.Duration) {
 	k.tried = time.Now()
 	isQueued := f.later(func() error {
 		k.isDue.Store(false)
-		data := k.unsaved.Load()
-		if data == nil {
+		next := k.unsaved.Load()
+		if next == nil {
 			return nil
 		}
-		err := durable.WriteFile(k.path, *data)
+		err := durable.WriteFile(k.path, next.data)
 		if err == nil {
-			k.unsaved.CompareAndSwap(data, nil)
+			k.unsaved.CompareAndSwap(next, nil)
+			k.synced.Store(next.number)
 		}
 		return err
 	})
