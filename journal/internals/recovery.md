@@ -32,8 +32,8 @@ and leave the cloud alone. Running dispatchers keep serving, but one that restar
 Restarts don't end a halt. Restore from the latest that you have: a disk that turned up, a backup, or any controller's folder
 as it is, which accepts the loss. If the cloud was the only evidence, check the budget, which it doesn't record.
 
-That evidence must come in time. So if most controllers restart, at least half of the dispatchers have restarted too or are silent, and most registrars don't answer, the cluster rents nothing and accepts no tenant's token until most registrars do.
-Any answer counts, so a power cut needs no operator. A cluster with no tenants serves meanwhile, and one whose registrars have never run doesn't wait. `larkspur status` and `LarkspurRestoreUnconfirmed` show the wait, and `larkspur confirm-restore` ends it if the registrars can't be started.
+That evidence must come in time. So if most controllers restart, the cluster rents nothing and accepts no earlier token until most registrars have shown [a keepsake that counts](../one-wait.md).
+One whose registrars have never run doesn't wait. `larkspur status` and `LarkspurRestoreUnconfirmed` show the wait, and `larkspur confirm-restore` ends it if the registrars can't be started.
 
 After a majority has restarted, over 1,000,000 version numbers are skipped, so that none is used twice. A loss that leaves no evidence goes unnoticed.
 
@@ -57,7 +57,7 @@ To get that money back, restore the lost cluster's backup, or end its machines a
 
 The file holds the settings and the last versions, and nothing that lets anyone connect. It is at most 1 GiB. The command won't replace a backup whose version the controllers have lost, or another cluster's. To restore, stop **every** controller, and run
 
-A majority isn't enough, since a cut waits for no registrar: the one that is silent may be the only one that heard of it.
+A majority isn't enough, since a rollback, or an earlier release's cut, waits for no registrar: the one that is silent may be the only one that heard of it.
 The machines that already run keep serving, and a budget cut is carried out. If the registrars are running, they confirm it before any dispatcher hears of the restore, and you have nothing to do.
 
 | case | what happens |
@@ -68,16 +68,16 @@ The machines that already run keep serving, and a budget cut is carried out. If 
 | You apply a file during the wait | It is refused if it changes the budget or a price, lets a revoked tenant in, or raises a version's weight, since it may be from before a cut or a rollback. Apply it again afterwards, or use a command or `--overwrite`, which count as your latest word |
 | A change by HTTP has no ticket or base version during the wait | It is refused, unless it is a budget cut or a revocation |
 | Such a cut, or a file, sets the budget after a restore, and the cluster then hears of a budget that it lacked | The lower of the two holds, since nothing shows which you gave last. To raise it again, use a command or `--overwrite` |
-| Callers use the cluster's own client token, or none | They wait too, since you may have revoked the tenant `default`. If the backup lists no tenants, they wait only until every registrar has answered, even a blank one, and not at all if every dispatcher has kept running |
+| Callers use the cluster's own client token, or none | They wait too, since you may have revoked the tenant `default`. |
 | A tenant calls during the wait | It gets `unavailable`, and is served again once the restore is confirmed. A Go client can't connect with a tenant's token, and its queries with the client token are refused |
 | A machine is lost during the wait | It isn't replaced until the restore is confirmed |
 | A registrar or a dispatcher turns up after the confirmation, and knows of a cut or a revocation | That takes effect then |
-| Every registrar was down or cut off from a change until the controllers were lost | They confirm the restore. If the cloud then shows a later version, as it does after a cut that released some of the machines, the wait begins again before anything is rented. Otherwise the change holds only once a controller's folder or a running dispatcher tells of it. So take a backup after a change that you make with no registrar up |
+| Every registrar was down or cut off from a change until the controllers were lost | Its command failed, and they confirm the restore. If the cloud then shows a later version, as it does after a cut that released some of the machines, the wait begins again before anything is rented. Otherwise the change holds only once a controller's folder or a running dispatcher tells of it. So take a backup after a change that you make with no registrar up |
 
 ## What a restore keeps
 
 - Choose the survivor with the latest version. A backup that is older than the folder's log, or from another cluster, is refused without `--force`.
-  A restore from a backup sets a damaged log aside. A raise of the budget that a survivor's log doesn't show as saved holds only if another folder, a dispatcher or a registrar does. An earlier release's log can't show that, so there the raise holds once the restore is confirmed, unless they show that it wasn't saved.
+  A restore from a backup sets a damaged log aside. A raise of the budget that a survivor's log doesn't show as saved holds only if another folder, a dispatcher or a registrar does. An earlier release's log can't show that, so there the raise is kept while the restore waits, and dropped at its end unless they have shown it.
 - **A budget cut stays cut, and a revoked or replaced token stays void,** through any number of restores, while the backup, any controller's or registrar's folder, or any running dispatcher knows of it. So leave those as they are.
   The operator's latest word holds, but a restore never raises the backup's budget or lets anyone in. A tenant whose token was replaced needs a new one. `larkspur versions` names what was kept.
 - **So do the other facts,** whenever their witness turns up: that the model is real, the default model's name, the tags that machines may have, raised prices of on-demand instance types, and launches that may still land. Those keep their money.

@@ -116,16 +116,24 @@ func TestAnEarlierReleasesOnlyLogGivesNoUnsavedRaise(t *testing.T) {
 
 func TestARaiseInOnlyOneLogOfAnEarlierReleaseIsDroppedAtTheWord(t *testing.T) {
 	t.Parallel()
-	s := &startOldLogs(t, 1, "3x8o lost lost").state
-	d := store.NewDraft(&s.Config)
-	s.ConfirmRestore(d)
-	if tenants := d.Settings().Tenants; !tenants[tenants.Index(config.DefaultTenant)].Revoked {
-		t.Error("the default tenant is back")
-	}
-	s = &startOldLogs(t, 1, "3d8 lost lost").state
-	d = store.NewDraft(&s.Config)
-	s.ConfirmRestore(d)
-	if got := min(d.Settings().Budget, cmp.Or(d.Change.Limits, &s.Limits).Budget.Amount); got != 3*catalog.Dollar {
-		t.Errorf("the budget is $%v, though $3 was the last to be saved", got.USD())
+	for _, c := range []struct {
+		last      string
+		inAdvance bool
+	}{{"8", false}, {"8", true}, {"o", false}, {"o", true}} {
+		last, inAdvance := c.last, c.inAdvance
+		s := &startOldLogs(t, 1, "3x"+last+" lost lost").state
+		s.Restoration.Unheard = inAdvance
+		d := store.NewDraft(&s.Config)
+		s.ConfirmRestore(d)
+		if inAdvance {
+			s.EndFallback(d) // as the roll call does
+		}
+		budget, tenants := min(d.Settings().Budget, cmp.Or(d.Change.Limits, &s.Limits).Budget.Amount), d.Settings().Tenants
+		if budget > 3*catalog.Dollar {
+			t.Errorf("the budget is $%v, though no other log shows that raise", budget.USD())
+		}
+		if !defaultRevoked(tenants) {
+			t.Error("the default tenant is back")
+		}
 	}
 }
