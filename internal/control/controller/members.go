@@ -28,8 +28,6 @@ func (s savedMembers) KeepsakeName() string { return s.config.KeepsakeName() }
 
 func (s savedMembers) Version() uint64 { return s.config.Version.Number }
 
-func (s savedMembers) AwaitsEveryRegistrar() bool { return s.config.AwaitsEveryRegistrar() }
-
 func (s savedMembers) Epoch() uint64 { return s.config.Epoch }
 
 func (s savedMembers) Lists() members.Lists { return s.config.Settings.MemberLists() }

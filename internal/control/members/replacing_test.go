@@ -12,7 +12,6 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
-	"larkspur/internal/control/edits"
 	"larkspur/internal/control/members"
 	"larkspur/internal/control/store"
 	"larkspur/internal/serve/registrar"
@@ -211,8 +210,6 @@ func (s *splitter) mend() {
 			s.t.Logf("%v: giving the word, for %s", s.Now(), change.WaitsFor)
 			releases := strings.Contains(change.WaitsFor, "release-ids") // which is true too, since every earlier dispatcher has been killed
 			s.must(s.edit(members.Edit{Forget: !releases, ReleaseIDs: releases}))
-		case s.leader() != "" && s.controllers[s.leader()].Status().Unconfirmed != "": // a blank registrar confirms no restore
-			s.must(s.send(edits.Edit{ConfirmRestore: true}))
 		case change == nil && slices.ContainsFunc(s.attempts[len(s.attempts)-len(splitDispatchers):], func(a *attempt) bool { return a.verdict == won }):
 			return
 		}

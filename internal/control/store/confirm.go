@@ -71,11 +71,6 @@ func (s *State) noteEarlierRestore(format int) {
 // Unconfirmed reports whether the state waits for the registrars or the operator to confirm it.
 func (s *State) Unconfirmed() bool { return s.Restoration.Unconfirmed != nil }
 
-// AwaitsEveryRegistrar reports whether that wait is a restore's.
-func (s *State) AwaitsEveryRegistrar() bool {
-	return s.Unconfirmed() && !s.Restoration.Unconfirmed.AfterRestart
-}
-
 // AwaitedConfirmation tells the operator what such a state waits for, and how to end the wait. Otherwise it returns "".
 func (s *State) AwaitedConfirmation() string {
 	if !s.Unconfirmed() {
@@ -190,7 +185,7 @@ func (u unconfirmed) with(kept map[string]*uplink.Used) *unconfirmed {
 func (s *State) AwaitRegistrars(d *Draft, kept map[string]*uplink.Used) {
 	r := *s.restorationIn(d)
 	r.Unconfirmed = s.newUnconfirmed(s.Witnessed).with(kept)
-	r.Unconfirmed.AfterRestart = !s.AwaitsEveryRegistrar()
+	r.Unconfirmed.AfterRestart = !s.Unconfirmed() || s.Restoration.Unconfirmed.AfterRestart
 	if s.Unconfirmed() || (s.HasRegistrars() && !s.isProven(&r)) {
 		r.Restarted = d.Change.Base + d.Change.Skip + 1
 		d.Change.Restoration = &r
