@@ -30,7 +30,7 @@ const (
 
 	// bookkeeping describes the log and its restores, and nothing outside them.
 	bookkeeping = `
-		snapshot.Format snapshot.Patch Config.Founding Config.Rebuilding Config.Gathering Config.CutUnmet Config.CutFrom annals.Successions State.ByRestore State.SilentStopped
+		snapshot.Format snapshot.Patch Config.Founding Config.Rebuilding Config.Gathering Config.CutUnmet Config.CutFrom annals.Successions State.ByRestore State.SilentStopped State.Reidentified
 		annals.History annals.Edits annals.SetIn annals.Restored annals.Loss annals.Key annals.Tightened annals.Witnessed
 		restoration.Epoch restoration.Version restoration.Unheard restoration.Restores restoration.Replaces restoration.Unnamed
 		restoration.Source restoration.Informed restoration.Restarted restoration.Commanded restoration.Doubted restoration.KnownUpTo restoration.SureUpTo restoration.UnsureUpTo restoration.Fallback`
