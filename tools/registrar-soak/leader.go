@@ -23,9 +23,8 @@ type inquirer struct {
 }
 
 // lead starts a leader, and returns the lineup that it founds.
-func lead(env node.Env, addrs []string) config.Lineup {
+func lead(env node.Env, addrs []string, founded uint64) config.Lineup {
 	const askEvery = 250 * time.Millisecond
-	founded := uint64(env.WallClock())
 	l := &leader{config.Lineup{Addrs: addrs, Handover: config.Handover{Founded: founded, Number: founded}}}
 	for _, addr := range addrs {
 		q := &inquirer{leader: l, addr: addr}

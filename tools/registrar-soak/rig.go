@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,23 +20,23 @@ import (
 	"larkspur/internal/serve/registrar"
 )
 
-const registrars = 3
-
 // rig is one run's processes and loops.
 type rig struct {
 	*options
 	dir       string
 	began     time.Time // the load
-	processes [registrars]atomic.Pointer[process]
+	processes []atomic.Pointer[process]
 	counts    counts
+	salts     []uint64      // of each sender's keys
+	firstDue  time.Duration // the wall clock of each sender's first ID
 	running   sync.WaitGroup
 }
 
 // process is one run of a registrar.
 type process struct {
-	cmd           *exec.Cmd
-	started       time.Time
-	voting, ended chan struct{}
+	cmd                   *exec.Cmd
+	started               time.Time
+	loaded, voting, ended chan struct{}
 }
 
 func (r *rig) credentials() string { return filepath.Join(r.dir, "credentials") }
@@ -51,8 +52,16 @@ func (r *rig) say(format string, a ...any) {
 // begin founds the cluster, and starts the load once it votes.
 func (r *rig) begin(ctx context.Context) error {
 	r.began = time.Now()
+	founded := time.Duration(r.began.UnixNano())
+	r.firstDue = founded - r.Aged
+	for range r.Loops {
+		r.salts = append(r.salts, rand.Uint64())
+	}
+	if err := r.writeFolders(uint64(founded)); err != nil {
+		return err
+	}
 	var addrs []string
-	for i := range registrars {
+	for i := range r.Registrars {
 		addrs = append(addrs, r.addr(i))
 		if err := r.start(i); err != nil {
 			return err
@@ -62,7 +71,7 @@ func (r *rig) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lineup := lead(loop, addrs)
+	lineup := lead(loop, addrs, uint64(founded))
 	r.runLoop(ctx, loop)
 	if err := sleep(ctx, time.Second); err != nil { // so the registrars are older than the cluster's first ID
 		return err
@@ -76,8 +85,12 @@ func (r *rig) begin(ctx context.Context) error {
 		senders = append(senders, newSender(loop, r, lineup, i))
 		r.runLoop(ctx, loop)
 	}
-	for i := range registrars {
+	for i := range r.Registrars {
 		if err := r.awaitVoting(ctx, i); err != nil {
+			return err
+		}
+		// A first run doesn't wait for its folder.
+		if err := r.await(ctx, i, r.processes[i].Load().loaded, "has its folder's IDs"); err != nil {
 			return err
 		}
 	}
@@ -100,7 +113,7 @@ func (r *rig) runLoop(ctx context.Context, loop *netloop.Loop) {
 func (r *rig) end(cancel func()) {
 	cancel()
 	r.running.Wait()
-	for i := range registrars {
+	for i := range r.Registrars {
 		r.stop(i, syscall.SIGTERM)
 	}
 }
@@ -109,22 +122,31 @@ func (r *rig) start(i int) error {
 	keys := min(registrar.KeysFor(1.05*float64(r.Rate)), registrar.MaxKeys)
 	cmd := exec.Command(r.Bin, "registrar", "--fresh", "--always-tls", "--credentials", r.credentials(), "--name", fmt.Sprint("r", i),
 		"--listen", r.addr(i), "--dir", r.folder(i), "--max-keys", fmt.Sprint(keys))
-	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	out, err := cmd.StdoutPipe()
 	if err != nil {
 		return err
 	}
-	p := &process{cmd, time.Now(), make(chan struct{}), make(chan struct{})}
+	cmd.Stderr = cmd.Stdout
+	p := &process{cmd, time.Now(), make(chan struct{}), make(chan struct{}), make(chan struct{})}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	r.processes[i].Store(p)
 	go func() {
-		sayVoting := sync.OnceFunc(func() { close(p.voting) })
+		sayLoaded, sayVoting := sync.OnceFunc(func() { close(p.loaded) }), sync.OnceFunc(func() { close(p.voting) })
+		if r.Aged == 0 {
+			sayLoaded()
+		}
 		for lines := bufio.NewScanner(out); lines.Scan(); {
 			if strings.Contains(lines.Text(), `"voting":true`) {
 				sayVoting()
+				continue
 			}
+			if strings.Contains(lines.Text(), "read its folder") {
+				sayLoaded()
+			}
+			fmt.Fprintln(os.Stderr, lines.Text())
 		}
 		_ = cmd.Wait() // it may have been killed
 		close(p.ended)
@@ -141,10 +163,14 @@ func (r *rig) stop(i int, signal syscall.Signal) {
 }
 
 func (r *rig) awaitVoting(ctx context.Context, i int) error {
+	return r.await(ctx, i, r.processes[i].Load().voting, "votes")
+}
+
+func (r *rig) await(ctx context.Context, i int, event chan struct{}, what string) error {
 	p := r.processes[i].Load()
 	select {
-	case <-p.voting:
-		r.say("r%d votes %.1f s after its start", i, time.Since(p.started).Seconds())
+	case <-event:
+		r.say("r%d %s %.1f s after its start, and has used %.1f s of CPU", i, what, time.Since(p.started).Seconds(), p.cpu().Seconds())
 	case <-p.ended:
 		return fmt.Errorf("r%d has exited", i)
 	case <-ctx.Done():
@@ -161,7 +187,7 @@ func (r *rig) restart(ctx context.Context, i int, signal syscall.Signal) error {
 }
 
 func (r *rig) roll(ctx context.Context) error {
-	for i := range registrars {
+	for i := range r.Registrars {
 		if err := r.restart(ctx, i, syscall.SIGTERM); err != nil {
 			return err
 		}

@@ -23,10 +23,9 @@ type sender struct {
 	hold      registrar.Hold
 	timer     node.Timer
 
-	gap         float64       // between two IDs, in nanoseconds
-	began, wall time.Duration // as the first was due
-	next        uint64
-	resends     uint64
+	began   time.Duration // as the first ID was due
+	next    uint64
+	resends uint64
 	// won has a bit for each ID that has won. wonLater has when, if a resend did.
 	won      []uint64
 	wonLater map[uint64]time.Duration
@@ -34,7 +33,7 @@ type sender struct {
 }
 
 func newSender(loop *netloop.Loop, r *rig, lineup config.Lineup, index int) *sender {
-	s := &sender{loop: loop, rig: r, salt: rand.Uint64(), gap: float64(time.Second) * float64(r.Loops) / float64(r.Rate), wonLater: map[uint64]time.Duration{}}
+	s := &sender{loop: loop, rig: r, salt: r.salts[index], wonLater: map[uint64]time.Duration{}}
 	version := &config.Snapshot{}
 	version.Registrars, version.Handover = lineup.Addrs, lineup.Handover
 	for i := index; i < r.Dispatchers; i += r.Loops {
@@ -48,22 +47,38 @@ func newSender(loop *netloop.Loop, r *rig, lineup config.Lineup, index int) *sen
 }
 
 func (s *sender) begin() {
-	s.began, s.wall = s.loop.Now(), s.loop.WallClock()
+	since := s.loop.WallClock() - s.rig.firstDue
+	s.began, s.next = s.loop.Now()-since, s.rig.dueBy(since) // those of the time that starting took are left to resends
+	s.resends, s.won = uint64(s.rig.Resend*float64(s.next)), make([]uint64, (s.next+63)/64)
+	stored := s.rig.dueBy(s.rig.Aged)
+	for i := range (stored + 63) / 64 {
+		s.won[i] = math.MaxUint64 >> (64 - min(stored-64*i, 64))
+	}
 	s.send()
 }
 
+// gap returns the nanoseconds between two of a sender's IDs.
+func (o *options) gap() float64 { return float64(time.Second) * float64(o.Loops) / float64(o.Rate) }
+
 // due returns when an ID was first due, from the beginning.
-func (s *sender) due(n uint64) time.Duration { return time.Duration(float64(n) * s.gap) }
+func (s *sender) due(n uint64) time.Duration { return time.Duration(float64(n) * s.rig.gap()) }
+
+// dueBy returns how many of a sender's IDs are due before a time.
+func (o *options) dueBy(t time.Duration) uint64 { return uint64(math.Ceil(float64(t) / o.gap())) }
+
+func keyOf(salt, n uint64) registrar.Key {
+	var hash rand.PCG
+	hash.Seed(salt, n)
+	return registrar.Key{Hash: hash.Uint64(), Rest: uint32(hash.Uint64())}
+}
 
 func (s *sender) request(n uint64, attempt uint32, now time.Duration) registrar.Request {
-	var hash rand.PCG
-	hash.Seed(s.salt, n)
 	r := registrar.Request{
-		Key: registrar.Key{Hash: hash.Uint64(), Rest: uint32(hash.Uint64())}, Attempt: attempt, Sender: uint32(n), Stock: true,
+		Key: keyOf(s.salt, n), Attempt: attempt, Sender: uint32(n), Stock: true,
 		SentAfter: now - registrar.LeastCover, By: now + s.rig.Within,
 	}
 	if s.rig.Timed {
-		r.Born = uint32((s.wall + s.due(n)) / time.Second)
+		r.Born = uint32((s.rig.firstDue + s.due(n)) / time.Second)
 	}
 	return r
 }
@@ -72,7 +87,7 @@ func (s *sender) request(n uint64, attempt uint32, now time.Duration) registrar.
 func (s *sender) send() {
 	const inARow, mostAtOnce = 16, 1 << 15
 	now := s.loop.Now()
-	for end := s.next + mostAtOnce; s.next < end && s.due(s.next) <= now-s.began; s.next++ {
+	for end := min(s.next+mostAtOnce, s.rig.dueBy(now-s.began)); s.next < end; s.next++ {
 		if s.next%64 == 0 {
 			s.won = append(s.won, 0)
 		}
@@ -80,6 +95,9 @@ func (s *sender) send() {
 	}
 	for ; float64(s.resends) < s.rig.Resend*float64(s.next); s.resends++ {
 		s.resend(now)
+	}
+	for i := 0; s.rig.Hurry && i < len(s.reservers); i++ {
+		s.reservers[i].Hurry()
 	}
 	s.rig.counts.take(&s.tally)
 	s.timer.Set(now + time.Millisecond)
