@@ -73,6 +73,6 @@ func (t *table) refreshAnchors(s *shard) {
 // regrant gives an entry to a holder as a plain key of now, on the disk too.
 func (t *table) regrant(e *entry, h holder) {
 	key := readKey(e.key[:])
-	*e = newEntry(key, h, plainKey, t.now)
+	e.set(key, h, plainKey, t.now)
 	t.note(key, h, 0)
 }

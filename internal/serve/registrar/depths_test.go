@@ -10,7 +10,7 @@ func (c *cluster) busy() {
 	for _, s := range c.servers {
 		s.keys.idleLimit = 0
 		for i := range s.keys.shards {
-			if shard := &s.keys.shards[i]; shard.used+shard.old > 0 {
+			if shard := &s.keys.shards[i]; len(shard.slots)+shard.old > 0 {
 				s.keys.sweep(shard)
 			}
 		}

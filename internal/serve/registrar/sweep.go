@@ -51,10 +51,10 @@ func (t *table) adoptOld(key Key, age int) bool {
 		return true
 	}
 	s, _ := t.home(key.Hash)
-	if s.used >= t.exactLimit(s) && (s.old-s.oldLeft > s.left/32 || s.used-s.left > s.left/32 || t.now-s.swept >= fullSweepTicks) {
+	if len(s.slots) >= t.exactLimit(s) && (s.old-s.oldLeft > s.left/32 || len(s.slots)-s.left > s.left/32 || t.now-s.swept >= fullSweepTicks) {
 		t.sweep(s)
 	}
-	if s.used >= t.exactLimit(s) {
+	if len(s.slots) >= t.exactLimit(s) {
 		return false
 	}
 	t.addOld(s, key, age)
@@ -64,18 +64,24 @@ func (t *table) adoptOld(key Key, age int) bool {
 
 // exactUpTo returns the age up to which a shard's keys stay exact. Those over exactFor never take the last quarter of its room, which copies need:
 // a key that is exact at one registrar and old at another is in both tiers for a while.
-func (t *table) exactUpTo(s *shard, entries []entry) int {
-	limit := min(t.idleLimit, t.exactLimit(s)*3/4)
-	if len(entries) <= limit {
+func (t *table) exactUpTo(s *shard) int {
+	spare := min(t.idleLimit, t.exactLimit(s)*3/4)
+	if len(s.slots) <= spare {
 		return memoryTicks
 	}
 	t.ages = t.ages[:0]
-	for i := range entries {
-		if age := t.age(&entries[i]); age > exactTicks {
-			t.ages = append(t.ages, age)
+	for i := len(s.slots) - 1; i >= 0 && spare >= 0; i-- { // the young come last
+		switch e := &s.slots[i]; {
+		case e.holder() == givenBack:
+		case t.age(e) <= exactTicks:
+			spare--
+		case t.age(e) <= memoryTicks:
+			t.ages = append(t.ages, t.age(e))
 		}
 	}
-	spare := limit - (len(entries) - len(t.ages))
+	if len(t.ages) <= spare {
+		return memoryTicks
+	}
 	if spare <= 0 {
 		return exactTicks
 	}
@@ -83,13 +89,13 @@ func (t *table) exactUpTo(s *shard, entries []entry) int {
 	return t.ages[spare] - 1
 }
 
-// shed returns the keys that stay exact. It moves the others to the old set, or drops them.
-func (t *table) shed(s *shard) []entry {
-	entries, n := t.within(s, memoryTicks), 0
-	exactUpTo := t.exactUpTo(s, entries)
+// shed leaves a shard only the keys that stay exact, which must then be indexed again. It moves the others to the old set, or drops them.
+func (t *table) shed(s *shard) {
+	entries, exactUpTo, n := s.slots, t.exactUpTo(s), 0
 	for i := range entries {
 		e := &entries[i]
 		switch age := t.age(e); {
+		case e.holder() == givenBack, age > memoryTicks:
 		case age <= min(exactUpTo, keepTicks), e.kind() == plainKey && (age <= exactUpTo || e.holder().isAnchored()):
 			entries[n] = *e
 			n++
@@ -101,37 +107,26 @@ func (t *table) shed(s *shard) []entry {
 			t.completeFrom = max(t.completeFrom, int64(t.now)-int64(age)+1)
 		}
 	}
-	return entries[:n]
+	s.slots = entries[:n]
 }
 
-// sweep tidies a shard, and fits its size to the keys that stay. A new size is drawn at random, or all shards would fill and be swept at once.
+// sweep tidies a shard, and fits its size to the keys that stay.
 func (t *table) sweep(s *shard) {
-	const spareSlots = 8
 	t.refreshAnchors(s)
-	from, to := t.partsOf(s)
-	if s.old > 0 && t.old.Expire(from, to, oldTicks, t.now) {
-		t.completeFrom = int64(t.now) - int64(keepTicks)
-	}
-	entries := t.shed(s)
-	if s.old > 0 {
+	t.shed(s)
+	if from, to := t.partsOf(s); s.old > 0 {
+		if t.old.Expire(from, to, oldTicks, t.now) {
+			t.completeFrom = int64(t.now) - int64(keepTicks)
+		}
 		t.old.Settle(from, to, t.now)
 		s.old = t.old.Len(from, to)
 	}
-	if load := float64(len(entries)) / float64(len(s.slots)-spareSlots); load >= leastLoad && load <= mostLoad {
-		clear(s.slots)
-	} else {
-		load = leastLoad + t.random.Float64()*(mostLoad-leastLoad)
-		s.slots = slices.Grow([]entry(nil), int(float64(len(entries))/load)+spareSlots)
-		s.slots = s.slots[:cap(s.slots)] // the allocator rounds sizes up
-	}
-	s.used, s.room, s.swept = len(entries), min(int(fullLoad*float64(len(s.slots))), t.exactLimit(s)), t.now
-	s.left, s.oldLeft = s.used, s.old
-	for k := range entries {
-		_, i := t.home(le.Uint64(entries[k].key[:]))
-		for s.slots[i].granted != 0 {
-			i = s.after(i)
-		}
-		s.slots[i] = entries[k]
+	s.resize(t.random)
+	s.room, s.swept = min(cap(s.slots), t.exactLimit(s)), t.now
+	s.left, s.oldLeft = len(s.slots), s.old
+	for slot := range s.slots {
+		_, at := t.home(le.Uint64(s.slots[slot].key[:]))
+		s.point(at, slot)
 	}
 }
 
@@ -147,7 +142,7 @@ func (t *table) noteFilling(s *shard) {
 }
 
 func (s *shard) isNearlyFull() bool {
-	return s.used >= s.room-(s.room-s.left)/16 && s.used-s.left > s.left/32
+	return len(s.slots) >= s.room-(s.room-s.left)/16 && len(s.slots)-s.left > s.left/32
 }
 
 // sweepDue sweeps the shards that are nearly full, if there are enough.

@@ -21,8 +21,6 @@ const (
 
 	// A shard has room for from smallShard to about largeShard keys, as near as can be to a table of usualShards.
 	smallShard, largeShard, usualShards = 1 << 12, 1 << 18, 1 << 12
-	// A shard is swept when it is fullLoad full. It keeps its size if that leaves it from leastLoad to mostLoad full.
-	leastLoad, mostLoad, fullLoad = 0.5, 0.62, 0.8
 	// fullSweepTicks spaces the sweeps of a shard that is at its limit, once they free next to nothing.
 	fullSweepTicks = 8
 	// Every shard is swept once in roundTicks at least, so that an idle table shrinks too.
@@ -36,7 +34,7 @@ const (
 // table is a set of keys. Nothing frees one until Keep after its last grant, but the loser that gives it back. With little load it
 // is kept for up to LongestMemory.
 //
-// It is many small hash tables with linear probing. One that fills is swept, which drops its old keys and fits its size to the
+// It is many small hash tables (shard.go). One that fills is swept, which drops its old keys and fits its size to the
 // rest. So memory follows the load, and no step is long. Every registrar sees the same keys, and what stalled one would stall all.
 type table struct {
 	random     *rand.Rand
@@ -64,19 +62,6 @@ type table struct {
 	anchors      int // in all shards
 }
 
-type shard struct {
-	slots      []entry
-	used, room int // slots, and how many may be before a sweep
-	left       int // were used after its last sweep
-	// swept is the tick of its last sweep.
-	swept   uint32
-	index   uint16
-	isDue   bool
-	anchors int // of its keys
-	old     int // keys that it has in the old set
-	oldLeft int // the same, after its last sweep
-}
-
 // entry is a key. Its fields are bytes, so that it takes 18 and has no padding.
 type entry struct {
 	key [keyBytes]byte
@@ -88,14 +73,13 @@ type entry struct {
 
 const inUse = 1 << 15
 
-func newEntry(key Key, h holder, k kind, tick uint32) (e entry) {
+func (e *entry) set(key Key, h holder, k kind, tick uint32) {
 	key.put(e.key[:])
 	le.PutUint32(e.by[:], uint32(h))
 	e.granted = uint16(tick) | inUse
 	if k == timedKey {
 		e.granted = uint16(tick)&^inUse | uint16(timedKey)
 	}
-	return e
 }
 
 func (e *entry) holder() holder { return holder(le.Uint32(e.by[:])) }
@@ -121,7 +105,7 @@ func (t *table) advance(tick uint32) {
 	t.births.advance(t.now, tick)
 	t.now = tick
 	for i := int(tick % roundTicks); i < len(t.shards); i += roundTicks {
-		if s := &t.shards[i]; s.used+s.old > 0 && tick-s.swept >= roundTicks/2 {
+		if s := &t.shards[i]; len(s.slots)+s.old > 0 && tick-s.swept >= roundTicks/2 {
 			t.sweep(s)
 		}
 	}
@@ -132,13 +116,11 @@ func (t *table) retains() time.Duration {
 	return min(time.Duration(int64(t.now)-t.completeFrom)*tickLength, LongestMemory)
 }
 
-// home returns a key's shard, and the slot at which the search for it starts.
-func (t *table) home(hash uint64) (*shard, int) {
+// home returns a key's shard, and the bits that place it there.
+func (t *table) home(hash uint64) (*shard, spot) {
 	high, place := bits.Mul64(hash, t.multiplier)
 	index, rest := bits.Mul64(place, uint64(len(t.shards))) // as the old set chooses its parts
-	s := &t.shards[index]
-	slot, _ := bits.Mul64(rest^high, uint64(len(s.slots)))
-	return s, int(slot)
+	return &t.shards[index], spot(rest ^ high)
 }
 
 // each visits a frame's keys. Each record of stride bytes starts with one.
@@ -158,8 +140,8 @@ func (t *table) warm(records []byte, stride int) {
 	hashes := t.hashes[:len(records)/stride]
 	for i := range hashes {
 		hashes[i] = le.Uint64(records[i*stride:])
-		index, _ := bits.Mul64(hashes[i]*t.multiplier, uint64(len(t.shards)))
-		prefetch.Value(&t.shards[index])
+		s, _ := t.home(hashes[i])
+		prefetch.Between(s, &s.swept)
 	}
 	for _, hash := range hashes {
 		t.warmSlot(hash)
@@ -168,9 +150,8 @@ func (t *table) warm(records []byte, stride int) {
 }
 
 func (t *table) warmSlot(hash uint64) {
-	const usualSearch = 10 // slots
-	s, i := t.home(hash)
-	prefetch.Slice(s.slots[i:min(i+usualSearch, len(s.slots))])
+	s, at := t.home(hash)
+	s.warm(at)
 }
 
 // age returns how many ticks ago a key was last granted.
@@ -180,22 +161,31 @@ func (t *table) age(e *entry) int {
 
 // find returns the key's slot. If it isn't found, that is a slot which it may take, or -1 if the shard has no room.
 func (t *table) find(key Key) (s *shard, slot int, found bool) {
-	s, i := t.home(key.Hash)
-	for ; len(s.slots) > 0 && s.slots[i].granted != 0; i = s.after(i) {
-		if e := &s.slots[i]; readKey(e.key[:]) == key {
-			return s, i, e.holder() != givenBack && t.age(e) <= memoryTicks
-		}
+	s, at := t.home(key.Hash)
+	if slot = s.search(at, key); slot >= 0 {
+		e := &s.slots[slot]
+		return s, slot, e.holder() != givenBack && t.age(e) <= memoryTicks
 	}
-	if s.used >= s.room {
+	if len(s.slots) >= s.room {
 		return s, -1, false
 	}
-	return s, i, false
+	return s, len(s.slots), false
+}
+
+// put fills a slot that find has returned for the key.
+func (t *table) put(s *shard, slot int, key Key, h holder, k kind, tick uint32) {
+	if slot == len(s.slots) {
+		_, at := t.home(key.Hash)
+		s.slots = s.slots[:slot+1]
+		s.point(at, slot)
+	}
+	s.slots[slot].set(key, h, k, tick)
 }
 
 // place is find, but makes room if it can.
 func (t *table) place(key Key) (s *shard, slot int, found bool) {
 	s, slot, found = t.find(key)
-	if slot < 0 && (s.room < t.exactLimit(s) || s.used-s.left > s.left/32 || t.now-s.swept >= fullSweepTicks) {
+	if slot < 0 && (s.room < t.exactLimit(s) || len(s.slots)-s.left > s.left/32 || t.now-s.swept >= fullSweepTicks) {
 		t.sweep(s)
 		return t.find(key)
 	}
@@ -235,7 +225,7 @@ func (t *table) grant(key Key, h holder, born birth, admit func() bool) (v vote,
 		}
 		h, k = h|shared, k&s.slots[slot].kind() // it stays timed only if both are
 	}
-	s.put(slot, newEntry(key, h, k, t.now))
+	t.put(s, slot, key, h, k, t.now)
 	t.note(key, h, k.at(0))
 	t.noteFilling(s)
 	if !isWinners && born != 0 && born <= t.births.floor() {
@@ -251,7 +241,7 @@ func (t *table) giveBack(key Key, tick uint32) bool {
 	if !found || t.now-tick != uint32(t.age(&s.slots[slot])) || s.slots[slot].holder()&shared != 0 {
 		return false
 	}
-	s.slots[slot] = newEntry(key, givenBack, plainKey, tick)
+	s.slots[slot].set(key, givenBack, plainKey, tick)
 	t.note(key, givenBack, 0)
 	return true
 }
@@ -283,7 +273,8 @@ func (t *table) merge(key Key, h holder, k kind, age int) (fit, isNews bool) {
 		return true, false
 	}
 	isNews = !found
-	if e := &s.slots[slot]; found {
+	if found {
+		e := &s.slots[slot]
 		k &= e.kind()
 		isNews, age = age < t.age(e)-settledTicks || k != e.kind(), min(age, t.age(e))
 		if met := e.holder(); met&renewed != 0 || (met^h)&(attemptMask|bare) == 0 {
@@ -292,32 +283,17 @@ func (t *table) merge(key Key, h holder, k kind, age int) (fit, isNews bool) {
 			h = bare | shared
 		}
 	}
-	s.put(slot, newEntry(key, h, k, t.now-uint32(age)))
+	t.put(s, slot, key, h, k, t.now-uint32(age))
 	return true, isNews
 }
 
 // within returns a shard's keys that are no older than so many ticks. They are valid until the table's next call.
 func (t *table) within(s *shard, ticks int) []entry {
-	t.entries = slices.Grow(t.entries[:0], s.used+1)
-	entries, n := t.entries[:s.used+1], 0
-	for i := range s.slots { // it has no branch that depends on a key, since none could be predicted
-		e := &s.slots[i]
-		entries[n] = *e
-		n += int(flag(e.granted != 0) & flag(t.age(e) <= ticks) & flag(e.holder() != givenBack))
+	t.entries = slices.Grow(t.entries[:0], len(s.slots))
+	for i := range s.slots {
+		if e := &s.slots[i]; t.age(e) <= ticks && e.holder() != givenBack {
+			t.entries = append(t.entries, *e)
+		}
 	}
-	return entries[:n]
-}
-
-func (s *shard) after(slot int) int {
-	if slot+1 == len(s.slots) {
-		return 0
-	}
-	return slot + 1
-}
-
-func (s *shard) put(slot int, e entry) {
-	if s.slots[slot].granted == 0 {
-		s.used++
-	}
-	s.slots[slot] = e
+	return t.entries
 }

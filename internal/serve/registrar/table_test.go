@@ -20,7 +20,7 @@ func newTestTable(maxKeys int) *table { return newTable(maxKeys, rand.New(rand.N
 
 func (t *table) bytes() (n int) {
 	for _, s := range t.shards {
-		n += len(s.slots) * int(unsafe.Sizeof(entry{}))
+		n += cap(s.slots)*int(unsafe.Sizeof(entry{})) + cap(s.pointers)*int(unsafe.Sizeof(pointer(0)))
 	}
 	return n + t.old.Bytes()
 }
@@ -287,4 +287,18 @@ func BenchmarkTable(b *testing.B) {
 			b.ReportMetric(float64(set.bytes())/float64(perSecond)/Keep.Seconds(), "B/key")
 		})
 	}
+}
+
+// BenchmarkFlood times a table that grows, in the first 20 s of 1,000,000 keys a second.
+func BenchmarkFlood(b *testing.B) {
+	const perSecond, length = 1_000_000, 20 * time.Second
+	memory.KeepHeapWarm(b.Context().Done(), MemoryFor(300_000))
+	rnd, keys := rand.New(rand.NewPCG(1, 1)), make([]byte, reservationBytes*perBatch)
+	for b.Loop() {
+		set := newTestTable(KeysFor(300_000))
+		for now := time.Duration(0); now < length; now += perBatch * time.Second / perSecond {
+			addBatch(set, now, rnd, keys)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*perSecond)/length.Seconds(), "ns/key")
 }

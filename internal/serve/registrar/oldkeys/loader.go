@@ -16,6 +16,7 @@ type Loader struct {
 	set *Set
 	// expected is how many entries a part will probably get, and most is how many it may have.
 	expected, most int
+	oldest         uint32 // as in a part, for all of them
 	overflowed     atomic.Bool
 }
 
@@ -57,26 +58,30 @@ func (l *Loader) Take(batches []*Batch, now uint32, goroutines int) {
 		return
 	}
 	if l.set.parts == nil {
-		l.set.parts = make([]part, Parts)
+		l.set.parts, l.oldest = make([]part, Parts), now
 	}
 	eachGroup(goroutines, func(group int, scratch *sorter) {
 		arriving := 1 // for each part
 		for _, b := range batches {
 			arriving += len(b.groups[group]) * groups / Parts
 		}
-		for _, p := range l.set.parts[group*Parts/groups:][:Parts/groups] {
+		parts := l.set.parts[group*Parts/groups:][:Parts/groups]
+		for _, p := range parts {
 			prefetch.Slice(p.entries[len(p.entries):min(len(p.entries)+arriving, cap(p.entries))])
 		}
 		for _, b := range batches {
 			for _, k := range b.groups[group] {
-				if p := &l.set.parts[k.part]; len(p.entries) < cap(p.entries) || l.makeRoom(p, scratch, now) {
-					p.add(k.entry, b.oldest)
+				if p := &parts[k.part%(Parts/groups)]; len(p.entries) < cap(p.entries) || l.makeRoom(p, scratch, now) {
+					p.entries = append(p.entries, k.entry)
 				}
 			}
 			b.groups[group] = b.groups[group][:0]
 		}
 	})
 	for _, b := range batches {
+		if b.isUsed && int32(b.oldest-l.oldest) < 0 {
+			l.oldest = b.oldest
+		}
 		b.isUsed = false
 	}
 }
@@ -108,6 +113,7 @@ func (l *Loader) Finish(now uint32, goroutines int) (fit bool) {
 			for i := range parts {
 				scratch.settle(&parts[i], now)
 				parts[i].trim()
+				parts[i].oldest = l.oldest
 			}
 		})
 	}

@@ -241,17 +241,10 @@ func (s *Set) Expire(from, to, ticks int, now uint32) (dropped bool) {
 		if len(p.entries) == 0 || int(int32(now-p.oldest)) <= ticks {
 			continue
 		}
-		s.scratch.settle(p, now)
 		// Those of so many epochs before the present one stay.
-		epochs, present, n := uint8((ticks+Grain-1-int(now%Grain))/Grain), uint8(now/Grain), 0
-		for _, e := range p.entries {
-			p.entries[n] = e
-			if present-uint8(e) <= epochs {
-				n++
-			}
-		}
-		dropped = dropped || n < len(p.entries)
-		p.entries, p.sorted, p.oldest = p.entries[:n], int32(n), now-now%Grain-uint32(epochs)*Grain+Grain-1
+		epochs := uint8((ticks + Grain - 1 - int(now%Grain)) / Grain)
+		dropped = s.scratch.merge(p, epochs, now) || dropped
+		p.oldest = now - now%Grain - uint32(epochs)*Grain + Grain - 1
 	}
 	return dropped
 }
