@@ -103,15 +103,20 @@ func (o *options) run(ctx context.Context) error {
 		return err
 	}
 	r.running.Go(func() { r.report(ctx) })
+	err = r.play(ctx, faults)
+	return errors.Join(err, r.judge())
+}
+
+func (r *rig) play(ctx context.Context, faults []fault) error {
 	for _, f := range faults {
-		if err := errors.Join(sleep(ctx, f.at-time.Since(r.began)), f.play(r, ctx)); err != nil {
+		if err := sleep(ctx, f.at-time.Since(r.began)); err != nil {
+			return err
+		}
+		if err := f.play(r, ctx); err != nil {
 			return err
 		}
 	}
-	if err := sleep(ctx, o.Length-time.Since(r.began)); err != nil {
-		return err
-	}
-	return r.judge()
+	return sleep(ctx, r.Length-time.Since(r.began))
 }
 
 func sleep(ctx context.Context, length time.Duration) error {

@@ -74,6 +74,11 @@ func (c *counts) slowest() time.Duration {
 func (r *rig) report(ctx context.Context) {
 	var had tally
 	cpu := map[*process]time.Duration{}
+	for i := range r.processes {
+		if p := r.processes[i].Load(); p != nil {
+			cpu[p] = p.cpu()
+		}
+	}
 	for next := r.Every; sleep(ctx, next-time.Since(r.began)) == nil; next += r.Every {
 		var usage []string
 		for i := range r.processes {

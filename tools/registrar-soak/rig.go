@@ -114,7 +114,7 @@ func (r *rig) end(cancel func()) {
 	cancel()
 	r.running.Wait()
 	for i := range r.Registrars {
-		r.stop(i, syscall.SIGTERM)
+		r.stop(i, syscall.SIGKILL) // or it would wait for another to copy it
 	}
 }
 

@@ -43,6 +43,8 @@ type File struct {
 	// Read returns as much as can be read, in that buffer if it likes, which it may overwrite. It may be slow. Several files are read at once,
 	// off the node's goroutine.
 	Read func(buffer []byte) []byte
+	// Summary is nil, or shared with the neighbours from which it was made too.
+	Summary *Summary
 }
 
 const (
@@ -92,7 +94,7 @@ func (s *Server) useDisk(cluster uint64) (identity []byte) {
 		server: s, from: node.Never, until: node.Never, outlets: map[uint64]*storedOutlet{},
 		lacked: longAgo, hasHadAll: s.archive.timer == nil,
 	}
-	s.archive = a
+	s.archive, s.keys.unread = a, nil
 	if s.opts.Disk != nil {
 		a.loading, a.timer = &loading{exactLeft: s.keys.idleLimit * len(s.keys.shards)}, s.env.NewTimer(a.load)
 		var list func() []File

@@ -23,7 +23,8 @@ type fakeDisk struct {
 	reboots   uint64 // of that host
 	rebootsAs uint64 // as in Options
 	failed    time.Duration
-	delay     time.Duration // before it gives its first file
+	delay     time.Duration       // before it gives its first file
+	arrange   func([]File) []File // if set, changes the list that it gives
 
 	keepsakes map[string][]byte
 }
@@ -31,7 +32,10 @@ type fakeDisk struct {
 func (d *fakeDisk) Use(uint64) ([]byte, func() []File) {
 	var files []File
 	for _, file := range slices.Backward(append(slices.Clone(d.files), make([][]byte, d.delay/virtual.WorkTime)...)) {
-		files = append(files, File{int64(len(file)), func([]byte) []byte { return file }})
+		files = append(files, File{Size: int64(len(file)), Read: func([]byte) []byte { return file }})
+	}
+	if d.arrange != nil {
+		files = d.arrange(files)
 	}
 	d.files = append(d.files, nil)
 	return d.identity, func() []File { return files }

@@ -2,8 +2,9 @@ package registrar
 
 import (
 	"runtime"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"larkspur/internal/serve/registrar/oldkeys"
 )
@@ -35,6 +36,11 @@ type loading struct {
 	expected time.Duration // the stamp of the block that should be loaded next
 	isSorted bool          // old has been finished
 	absorbed int           // shards that have their part of old
+
+	// preview is nil until the summaries have been read. While they are, no more files are read until restUntil.
+	preview      *preview
+	isPreviewing bool
+	restUntil    time.Duration
 }
 
 // reader reads one file at a time.
@@ -78,7 +84,15 @@ func (r *reader) read(l *loading, f File, now time.Duration, tick uint32) {
 
 // sift sorts out the changes of a block of so many ticks.
 func (r *reader) sift(k *block, ticks int, keepsExact bool, tick uint32) {
+	usualAge := ageOf(plainKey.at(0), ticks)
+	isUsuallyOld := usualAge > openTicks && usualAge <= oldTicks && !keepsExact
 	for at := len(k.changes) - changeBytes; at >= 0; at -= changeBytes {
+		// Nearly all are new plain keys, which need no more decoding.
+		b := (*[changeBytes]byte)(k.changes[at:])
+		if isUsuallyOld && le.Uint16(b[keyBytes+numberBytes:]) == 0 && holder(le.Uint32(b[keyBytes:])) != givenBack && len(r.givenBack) == 0 {
+			r.old.Add(readKey(b[:]).print(), usualAge, tick)
+			continue
+		}
 		key, h, l := k.change(at)
 		switch age, kind := ageOf(l, ticks), l.kind(); {
 		case l == markLabel:
@@ -97,7 +111,7 @@ func (r *reader) sift(k *block, ticks int, keepsExact bool, tick uint32) {
 }
 
 // readMore reads the next files, or after the last sorts what they had. It runs off the loop, and uses nothing that the loop does meanwhile.
-func (l *loading) readMore(t *table, now time.Duration, tick uint32) (fit bool) {
+func (l *loading) readMore(t *table, now time.Duration, tick uint32, cores int) (fit bool) {
 	if l.list != nil {
 		l.files, l.list = l.list(), nil
 		for _, f := range l.files {
@@ -108,22 +122,41 @@ func (l *loading) readMore(t *table, now time.Duration, tick uint32) (fit bool) 
 			l.readers = append(l.readers, &reader{givenBack: map[Key]bool{}, old: l.old.NewBatch()})
 		}
 	}
-	cores := min(runtime.GOMAXPROCS(0), mostReaders)
 	if len(l.files) == 0 {
 		l.readers, l.isSorted = nil, true
 		return l.old.Finish(tick, cores)
 	}
 	l.unloaded = l.readers[:min(len(l.readers), len(l.files))]
-	var running sync.WaitGroup
 	var batches []*oldkeys.Batch
-	for i, r := range l.unloaded {
-		running.Go(func() { r.read(l, l.files[i], now, tick) })
+	for _, r := range l.unloaded {
 		batches = append(batches, r.old)
 	}
-	running.Wait()
+	inParallel(len(l.unloaded), cores, func(i int) { l.unloaded[i].read(l, l.files[i], now, tick) })
 	l.old.Take(batches, tick, cores)
 	l.files = l.files[len(l.unloaded):]
 	return true
+}
+
+// inParallel does so many jobs, on at most so many goroutines at a time.
+func inParallel(jobs, goroutines int, do func(job int)) {
+	var running errgroup.Group
+	running.SetLimit(goroutines)
+	for job := range jobs {
+		running.Go(func() error {
+			do(job)
+			return nil
+		})
+	}
+	_ = running.Wait() // none fails
+}
+
+// cores returns how many the reading may keep busy. Once votes can count, it leaves half to them.
+func (l *loading) cores() int {
+	cores := runtime.GOMAXPROCS(0)
+	if l.preview != nil {
+		cores = max(cores/2, 1)
+	}
+	return min(cores, mostReaders)
 }
 
 // load goes on with the loading. It takes no longer than a piece of a copy does.
@@ -131,6 +164,9 @@ func (a *archive) load() {
 	s, l := a.server, a.loading
 	now := s.advance()
 	a.hearDisk()
+	if l.list != nil {
+		a.beginPreview(l.list())
+	}
 	switch {
 	case !a.takeBlocks(now) || (l.isSorted && !a.absorb()):
 		a.timer.Set(s.env.Now() + 1) // in the next turn
@@ -142,11 +178,17 @@ func (a *archive) load() {
 		if l.exactLeft <= 0 {
 			s.keys.noteThinned(0)
 		}
+		if s.archive == a {
+			s.keys.unread = nil
+		}
 		a.loading = nil
 		a.resumeTrails()
+	case l.isPreviewing && now < l.restUntil:
+		a.timer.Set(l.restUntil)
 	default:
-		fit, t, tick := false, s.keys, s.keys.now
-		s.env.Go(func() { fit = l.readMore(t, now, tick) }, func() {
+		fit, t, tick, cores := false, s.keys, s.keys.now, l.cores()
+		l.restUntil = now + previewRest
+		s.env.Go(func() { fit = l.readMore(t, now, tick, cores) }, func() {
 			a.overtaken = a.overtaken || !fit
 			a.load()
 		})

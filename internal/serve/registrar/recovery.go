@@ -26,9 +26,9 @@ type recovery struct {
 	handover         *copying // nil unless the leader has ordered one for the present lineup
 }
 
-// remembers returns how far back the table is known to be complete. It vouches for nothing until the disk's keys are in.
+// remembers returns how far back the table is known to be complete. It vouches for nothing until the disk's keys are in, or their summaries.
 func (r *recovery) remembers() time.Duration {
-	if r.server.isLoading() {
+	if r.server.isLoading() && !r.server.archive.isPreviewed() {
 		return 0
 	}
 	return min(r.env.Now()-r.horizon, r.server.keys.retains())

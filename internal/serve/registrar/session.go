@@ -182,7 +182,7 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 	own := standing{
 		uptime: now - s.started, remembers: s.recovery.remembers(), tick: s.keys.now, excess: uint16(s.strain.excess * wholeShare),
 		stranded: s.recovery.stranded(), ready: s.Voting(), briefed: s.counts() && s.mayVote(), survey: s.overall, oldest: s.oldest(now),
-		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(), seemsDeep: s.archive.loading == nil && s.hasKeysFor() >= Keep,
+		caughtUp: caughtUp, needed: !caughtUp && s.peers.needMe(), seemsDeep: s.seemsDeep(),
 		blank: s.isBlank(), high: s.keys.births.high, sinceUnknown: now - s.keys.births.unknown.until,
 		seat: s.roster.seatOf(&n.member, now-waited), introduced: s.roster.hasIntroduced(&n.member, now),
 		sinceLastRun: n.member.sinceLastRun(now), sinceNewcomer: now - s.roster.lastNewcomer, wallClock: s.env.WallClock(),

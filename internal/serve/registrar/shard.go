@@ -82,13 +82,17 @@ func after(pointers []pointer, i int) int {
 }
 
 // resize fits the shard to its entries, and leaves it no pointers. A new size is drawn at random, or all shards would fill and be swept at once.
-func (s *shard) resize(random *rand.Rand) {
-	const spareSlots = 6
+// A small shard that is filling fast leaps, or the first seconds of a flood would be spent on sweeps.
+func (s *shard) resize(random *rand.Rand, isFillingFast bool) {
+	const spareSlots, leapsUpTo = 6, 512
 	if load := fullLoad * float64(len(s.slots)) / float64(cap(s.slots)-spareSlots); load >= leastLoad && load <= mostLoad {
 		clear(s.pointers)
 		return
 	}
 	load := leastLoad + random.Float64()*(mostLoad-leastLoad)
+	if isFillingFast && len(s.slots) < leapsUpTo {
+		load = fullLoad / (2 + 2*random.Float64())
+	}
 	s.slots = append(slices.Grow([]entry(nil), int(fullLoad*float64(len(s.slots))/load)+spareSlots), s.slots...) // the allocator rounds sizes up
 	s.pointers = slices.Grow([]pointer(nil), int(float64(cap(s.slots))/fullLoad)+1)
 	s.pointers = s.pointers[:cap(s.pointers)]

@@ -121,7 +121,7 @@ func (t *table) sweep(s *shard) {
 		t.old.Settle(from, to, t.now)
 		s.old = t.old.Len(from, to)
 	}
-	s.resize(t.random)
+	s.resize(t.random, len(s.slots) == cap(s.slots) && t.now-s.swept <= fastFillTicks)
 	s.room, s.swept = min(cap(s.slots), t.exactLimit(s)), t.now
 	s.left, s.oldLeft = len(s.slots), s.old
 	for slot := range s.slots {

@@ -23,6 +23,8 @@ const (
 	smallShard, largeShard, usualShards = 1 << 12, 1 << 18, 1 << 12
 	// fullSweepTicks spaces the sweeps of a shard that is at its limit, once they free next to nothing.
 	fullSweepTicks = 8
+	// A shard fills fast if that takes no more than fastFillTicks.
+	fastFillTicks = 2
 	// Every shard is swept once in roundTicks at least, so that an idle table shrinks too.
 	roundTicks = 4096
 	// Keys that are older than exactFor stay exact only up to idleKeys in all, which take about 200 MB, and up to an idleDivisor of the table.
@@ -41,6 +43,7 @@ type table struct {
 	multiplier uint64  // random: clients choose their IDs, and could otherwise choose one shard
 	shards     []shard // a power of two
 	old        *oldkeys.Set
+	unread     []filter // of the files that are being read; see preview.go
 	births     births
 	limit      int    // each shard's part of the capacity
 	idleLimit  int    // each shard's part of idleKeys
@@ -147,6 +150,9 @@ func (t *table) warm(records []byte, stride int) {
 		t.warmSlot(hash)
 	}
 	t.old.Warm(hashes, t.guesses[:])
+	for i := range t.unread {
+		t.unread[i].warm(hashes)
+	}
 }
 
 func (t *table) warmSlot(hash uint64) {
@@ -162,7 +168,7 @@ func (t *table) age(e *entry) int {
 // find returns the key's slot. If it isn't found, that is a slot which it may take, or -1 if the shard has no room.
 func (t *table) find(key Key) (s *shard, slot int, found bool) {
 	s, at := t.home(key.Hash)
-	if slot = s.search(at, key); slot >= 0 {
+	if slot := s.search(at, key); slot >= 0 {
 		e := &s.slots[slot]
 		return s, slot, e.holder() != givenBack && t.age(e) <= memoryTicks
 	}
@@ -211,6 +217,8 @@ func (t *table) grant(key Key, h holder, born birth, admit func() bool) (v vote,
 		return used, 0
 	case !isWinners && born != 0 && born <= t.births.dropped:
 		return untimely, 0
+	case !isWinners && t.mayBeUnread(key):
+		return passed, 0
 	case !found && (slot < 0 || !admit()):
 		return full, 0
 	}

@@ -8,6 +8,9 @@ import (
 // keptBuffer is the largest buffer that a backlog uses again.
 const keptBuffer = 1 << 20
 
+// stampGrain is the most by which a file's time can be behind its last block's.
+const stampGrain = 10 * time.Millisecond
+
 // backlog has a shelf's blocks that have yet to reach the kernel. Those that wait go in one write, so a slow disk falls behind by only one.
 type backlog struct {
 	mu             sync.Mutex
@@ -19,6 +22,18 @@ type backlog struct {
 	behind int64
 	// lost is the wall clock at which a block was last lost for good, by this run or an earlier one.
 	lost int64
+	// written is the wall clock just after the last block that wasn't lost.
+	written int64
+}
+
+// now returns the time for a mark. It is after the last block even if the clock has been set back, or the mark would seem to be old news.
+func (b *backlog) now() int64 { return max(time.Now().UnixNano(), b.written+1) }
+
+// noteWritten takes the time of the last block.
+func (b *backlog) noteWritten(t time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.written = t.UnixNano()
 }
 
 // Append implements registrar.Disk.
@@ -46,7 +61,7 @@ func (s *shelf) enqueue(block []byte) (done chan struct{}, isPrompt bool) {
 		b.done = make(chan struct{})
 	}
 	if b.done == nil || ahead > maxQueued {
-		b.lost = time.Now().UnixNano()
+		b.lost = b.now()
 		return nil, false
 	}
 	b.waiting = append(b.waiting, block...)
@@ -83,7 +98,7 @@ func (s *shelf) noteBehind() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.waiting)+b.writing > 0 {
-		b.behind = time.Now().UnixNano()
+		b.behind = b.now()
 	}
 	s.reviewMark()
 }
@@ -93,6 +108,6 @@ func (s *shelf) noteLoss() {
 	b := &s.backlog
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.lost = time.Now().UnixNano()
+	b.lost = b.now()
 	s.reviewMark()
 }

@@ -2,7 +2,8 @@
 //
 // Each owner has a folder for each cluster that it has served, such as registrar@17.ids. That has numbered files of blocks, each of
 // which is only ever appended to, by the run that made it. It also has the files "identity", "outlets" and "failed", which belong to the one
-// process that has locked the folder. Beside those folders an owner has a keepsake for each cluster, which is replaced whole.
+// process that has locked the folder. Beside those folders an owner has a keepsake for each cluster, which is replaced whole. Under load the
+// files of blocks have summaries too (summaries.go).
 package keyfolder
 
 import (
@@ -14,8 +15,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -45,6 +46,7 @@ type Folder struct {
 	keep       time.Duration
 	log        *slog.Logger
 	patience   time.Duration     // promptWithin, but for tests
+	batching   batching          // usualBatching, but for tests
 	shelves    map[string]*shelf // by name
 	shelf      *shelf            // in use
 
@@ -60,6 +62,11 @@ type Folder struct {
 	// A third goroutine is told by marks that the mark of markDue has changed.
 	marks   chan struct{}
 	markDue atomic.Pointer[shelf]
+
+	// A fourth makes a summary now and then, until closing.
+	summing   sync.WaitGroup
+	isSumming atomic.Bool
+	closing   chan struct{}
 }
 
 // Open reads the identities that an owner has in a folder. Blocks are kept for at least keep. If dir is empty it uses the default folder, and if
@@ -81,10 +88,10 @@ func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, err
 		}
 	}
 	f := &Folder{
-		dir: dir, owner: owner, keep: keep, log: log, patience: promptWithin,
+		dir: dir, owner: owner, keep: keep, log: log, patience: promptWithin, batching: usualBatching,
 		shelves: map[string]*shelf{}, keepsakes: map[string]*keepsake{},
 		jobs: make(chan func(), maxJobs), chores: make(chan func() error, maxJobs), closed: make(chan struct{}),
-		marks: make(chan struct{}, 1),
+		marks: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
 	for _, name := range namesIn(dir, shelfSuffix) {
 		if strings.HasPrefix(name, f.owner+"@") {
@@ -108,6 +115,7 @@ func Open(dir, owner string, keep time.Duration, log *slog.Logger) (*Folder, err
 				f.warn(err)
 			}
 		}
+		f.summing.Wait()
 		_ = held.Close() // it may be nil
 		close(f.closed)
 	}()
@@ -171,11 +179,7 @@ func (f *Folder) Use(cluster uint64) (identity []byte, list func() []registrar.F
 			f.warn(left.writeMark())
 		}
 		f.warn(s.take())
-		var files []registrar.File
-		for _, file := range slices.Backward(s.files) {
-			files = append(files, registrar.File{Size: file.size, Read: func(buffer []byte) []byte { return f.read(file.path, buffer) }})
-		}
-		listed <- files
+		listed <- s.listFiles()
 		f.later(func() error { return f.tidy(ending) })
 	})
 	if !isQueued {
@@ -186,21 +190,28 @@ func (f *Folder) Use(cluster uint64) (identity []byte, list func() []registrar.F
 
 // read returns a file of blocks, in that buffer unless the disk fails.
 func (f *Folder) read(path string, buffer []byte) []byte {
-	if file, err := os.Open(path); err == nil {
-		defer file.Close()
-		b := bytes.NewBuffer(buffer[:0])
-		if info, err := file.Stat(); err == nil && int64(cap(buffer)) < info.Size()+bytes.MinRead {
-			b.Grow(int(info.Size() + info.Size()/16 + bytes.MinRead))
-		}
-		if _, err := b.ReadFrom(file); err == nil {
-			return b.Bytes()
-		}
+	if data, err := readWhole(path, buffer); err == nil {
+		return data
 	}
 	data, err := durable.ReadFile(path)
 	if !os.IsNotExist(err) { // or else it has expired meanwhile
 		f.warn(err)
 	}
 	return data
+}
+
+func readWhole(path string, buffer []byte) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	b := bytes.NewBuffer(buffer[:0])
+	if info, err := file.Stat(); err == nil && int64(cap(buffer)) < info.Size()+bytes.MinRead {
+		b.Grow(int(info.Size() + info.Size()/16 + bytes.MinRead))
+	}
+	_, err = b.ReadFrom(file)
+	return b.Bytes(), err
 }
 
 // KeepIdentity implements registrar.Disk.
@@ -244,6 +255,7 @@ func (f *Folder) later(chore func() error) bool {
 
 // Close syncs what has been appended, unless the disk is too slow. The mark then stays set.
 func (f *Folder) Close() {
+	close(f.closing)
 	close(f.jobs)
 	select {
 	case <-f.closed:

@@ -1,6 +1,8 @@
 package keyfolder
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -144,13 +146,16 @@ func TestTheListOfOutletsIsOverwrittenInPlaceAndChecked(t *testing.T) {
 
 func TestOldFilesAndAbandonedClustersAreDeleted(t *testing.T) {
 	dir, long := t.TempDir(), time.Now().Add(-2*abandonedAfter)
-	run(t, dir, "one", "")
 	shelf := filepath.Join(dir, "a@1.ids")
-	first := filepath.Join(shelf, "000000000000.keys")
-	check(t, os.Chtimes(first, long, long))
-	run(t, dir, "two", "me", "one")
-	run(t, dir, "three", "me", "two", "one") // the time in which no registrar ran didn't count
-	run(t, dir, "four", "me", "three", "two")
+	run(t, dir, "0", "")
+	want := []string{"me"}
+	for i := range int(time.Hour/fileAge) + 3 { // each seems hours after the last, as with an outage or a step of the clock
+		path, written := filepath.Join(shelf, fmt.Sprintf("%012d.keys", i)), long.Add(time.Duration(i-100)*5*time.Hour)
+		check(t, errors.Join(os.WriteFile(path, fmt.Append(nil, i), 0o600), os.Chtimes(path, written, written)))
+		want = slices.Insert(want, 1, fmt.Sprint(i))
+	}
+	run(t, dir, "next", want...)
+	run(t, dir, "last", slices.Insert(want[:len(want)-2], 1, "next")...) // only the time in which a registrar can have run has counted
 	for cluster, stays := range []bool{true, false} {
 		check(t, os.Chtimes(shelf, long, long))
 		f := open(t, dir, "b")

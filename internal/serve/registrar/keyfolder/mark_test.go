@@ -138,3 +138,19 @@ func TestAFolderSaysForHowLongItCannotRecordALoss(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockThatIsSetBackHidesNoLoss(t *testing.T) {
+	dir, ahead := t.TempDir(), time.Now().Add(time.Hour)
+	run(t, dir, "one", "")
+	check(t, os.Chtimes(filepath.Join(dir, "a@1.ids", "000000000000.keys"), ahead, ahead))
+	f := open(t, dir, "a")
+	expect(t, f, 1, "me", "one")
+	f.shelf.noteLoss()
+	f.Close()
+	f = open(t, dir, "a")
+	defer f.Close()
+	f.Use(1)
+	if failed := time.Unix(0, int64(f.FailedUntil())); !failed.After(ahead) {
+		t.Errorf("it failed at %v, and its last block is of %v", failed, ahead)
+	}
+}

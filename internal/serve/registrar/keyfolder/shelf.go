@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,15 +41,15 @@ type shelf struct {
 	mark        mark
 	outlets     outletList
 
-	lock     *os.File // nil unless it has been taken
-	isShared bool     // a namesake has had the lock
+	lock     *os.File  // nil unless it has been taken
+	taken    time.Time // when the files were listed
+	isShared bool      // a namesake has had the lock
 	identity []byte
 	isSaved  bool     // the identity
 	files    []file   // oldest first
 	next     uint64   // the next file's number
 	open     *os.File // the last of the files, or nil
 	opened   time.Time
-	size     int
 	synced   time.Time
 	failedAt time.Time
 }
@@ -55,7 +57,8 @@ type shelf struct {
 type file struct {
 	path    string
 	written time.Time
-	size    int64 // as it was listed
+	size    int64
+	summary *summary // or nil
 }
 
 func (f *Folder) newShelf(name string) *shelf {
@@ -141,14 +144,23 @@ func (s *shelf) take() (err error) {
 		path := filepath.Join(s.path, name)
 		number, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 10, 63)
 		if info, statErr := os.Stat(path); err == nil && statErr == nil {
-			s.files, s.next = append(s.files, file{path, info.ModTime(), info.Size()}), number+1
+			s.files, s.next = append(s.files, file{path: path, written: info.ModTime(), size: info.Size()}), number+1
 		}
 	}
 	// The time since the last write doesn't count towards a file's age, since the registrar has yet to read which of its keys must not
-	// expire. From here on the age goes by the monotonic clock.
-	for i, f := range s.files {
-		s.files[i].written = time.Now().Add(-max(s.files[len(s.files)-1].written.Sub(f.written), 0))
+	// expire. Nor does more than fileAge between two files, which is an outage or a step of the clock. From here on the age goes by the monotonic clock.
+	s.taken = time.Now()
+	var later time.Time
+	written := s.taken
+	for i, f := range slices.Backward(s.files) {
+		if i+1 < len(s.files) {
+			written = written.Add(-min(max(later.Sub(f.written), 0), fileAge))
+		} else {
+			s.backlog.noteWritten(f.written.Add(stampGrain))
+		}
+		s.files[i].written, later = written, f.written
 	}
+	s.listSummaries()
 	return nil
 }
 
@@ -196,7 +208,7 @@ func overwrite(path string, data []byte) error {
 
 func (s *shelf) append(blocks []byte) (err error) {
 	now := time.Now()
-	if s.size >= fileBytes || now.Sub(s.opened) >= fileAge {
+	if s.open != nil && (s.files[len(s.files)-1].size >= fileBytes || now.Sub(s.opened) >= fileAge) {
 		s.endFile()
 	}
 	if now.Sub(s.failedAt) < syncEvery {
@@ -218,7 +230,9 @@ func (s *shelf) append(blocks []byte) (err error) {
 	if s.mark.isUnwritten.Load() {
 		s.folder.warn(s.syncMark())
 	}
-	s.size, s.files[len(s.files)-1].written = s.size+len(blocks), now
+	s.backlog.noteWritten(now)
+	last := &s.files[len(s.files)-1]
+	last.size, last.written = last.size+int64(len(blocks)), now
 	if now.Sub(s.synced) >= syncEvery {
 		s.synced = now
 		s.syncBlocks(s.open.Name())
@@ -238,13 +252,17 @@ func (s *shelf) beginFile(now time.Time) (err error) {
 	for ; len(s.files) > 0 && now.Sub(s.files[0].written) > s.folder.keep+fileAge; s.files = s.files[1:] {
 		expired := s.files[0].path
 		s.folder.later(func() error { return os.Remove(expired) })
+		if len(s.files) == 1 || s.files[1].summary != s.files[0].summary {
+			s.dropSummary(s.files[0].summary)
+		}
 	}
 	if err := s.saveIdentity(); err != nil {
 		return err
 	}
 	s.folder.warn(s.saveOutlets())
-	var disk unix.Statfs_t
-	if unix.Statfs(s.path, &disk) == nil && disk.Blocks > 0 && disk.Bavail < min(leastFree/uint64(disk.Bsize), disk.Blocks/100) {
+	spare := spareBytes(s.path)
+	s.reviewSummaries(now, spare)
+	if spare < 0 {
 		return fmt.Errorf("%s: %w", s.path, unix.ENOSPC)
 	}
 	for err = os.ErrExist; os.IsExist(err); s.next++ { // a namesake may have taken the number
@@ -253,9 +271,19 @@ func (s *shelf) beginFile(now time.Time) (err error) {
 	if err != nil {
 		return err
 	}
-	s.files, s.opened, s.size = append(s.files, file{path: s.open.Name(), written: now}), now, 0
+	s.files, s.opened = append(s.files, file{path: s.open.Name(), written: now}), now
 	s.sync(s.path)
 	return nil
+}
+
+// spareBytes returns how many more a folder's disk may be given.
+func spareBytes(path string) int64 {
+	var disk unix.Statfs_t
+	if unix.Statfs(path, &disk) != nil || disk.Blocks == 0 {
+		return math.MaxInt64
+	}
+	block := uint64(disk.Bsize)
+	return int64(disk.Bavail*block) - int64(min(leastFree, disk.Blocks/100*block))
 }
 
 func (s *shelf) endFile() {
@@ -281,7 +309,7 @@ func (f *Folder) tidy(ending string) (failure error) {
 			continue
 		}
 		if held, err := lock(path, unix.LOCK_EX); err == nil {
-			for _, own := range append(namesIn(path, fileSuffix), identityFile, markFile, birthFile, outletsFile) {
+			for _, own := range slices.Concat(namesIn(path, fileSuffix), namesIn(path, summarySuffix), []string{identityFile, markFile, birthFile, outletsFile}) {
 				_ = os.Remove(filepath.Join(path, own)) // if any is left, the next step fails
 			}
 			failure = cmp.Or(failure, os.Remove(path), held.Close())
