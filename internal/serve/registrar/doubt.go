@@ -37,6 +37,8 @@ type FallibleDisk interface {
 	Disk
 	// LosesUnseen reports whether blocks are lost or overdue, and the disk has failed to record that.
 	LosesUnseen() bool
+	// UnsyncedOutlets counts the lists that have been kept since the last one that is synced.
+	UnsyncedOutlets() int
 }
 
 const isUnwritable = "disk takes no write at all. Until it does, it grants no new ID to a gateway or proxy"
@@ -45,6 +47,17 @@ const isUnwritable = "disk takes no write at all. Until it does, it grants no ne
 func (s *Server) losesUnseen() bool {
 	disk, knows := s.opts.Disk.(FallibleDisk)
 	return knows && disk.LosesUnseen()
+}
+
+// diskTrouble says why the disk keeps the registrar from granting IDs to some outlet, or returns "".
+func (s *Server) diskTrouble() string {
+	switch {
+	case s.losesUnseen():
+		return isUnwritable
+	case s.outlets.isStuck:
+		return isUnsynced
+	}
+	return ""
 }
 
 // reviewTrust puts the disk's outlets in doubt once it is known to lack some grants. An old disk that has lost its identity needs no

@@ -328,7 +328,8 @@ func TestAFailureThatCopiesHaveMadeUpForCausesNoLaterWait(t *testing.T) {
 
 type readOnlyDisk struct{ Disk }
 
-func (readOnlyDisk) LosesUnseen() bool { return true }
+func (readOnlyDisk) LosesUnseen() bool    { return true }
+func (readOnlyDisk) UnsyncedOutlets() int { return 0 }
 
 func TestRegistrarsThatCannotRecordALossGrantNothingNewToGateways(t *testing.T) {
 	c := newDiskCluster(t, 1, 3, 1)

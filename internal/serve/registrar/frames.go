@@ -252,6 +252,9 @@ const (
 	untimely      // not recorded, since a key of its birth may have been dropped, or that is ahead of the clock
 	// unvouched is a grant that doesn't count, since an earlier run may have granted a key of that birth. It is no sign of a repeat.
 	unvouched
+	// beingListed and unlisted are grants that don't count, since their outlet's name isn't synced. The first is worth asking for again.
+	beingListed
+	unlisted
 )
 
 var le = binary.LittleEndian

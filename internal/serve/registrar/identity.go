@@ -87,6 +87,9 @@ func (s *Server) enter(lineup config.Lineup, dialled string) string {
 		r = record{}
 	}
 	r = r.opened()
+	if s.opts.Disk != nil {
+		s.outlets.earlierList = s.opts.Disk.Outlets()
+	}
 	s.tenure = tenure{saved: r, kept: r.Identity, unrecorded: r.Unrecorded, known: map[string]config.Identity{}}
 	if r.IsSealed {
 		s.seal()

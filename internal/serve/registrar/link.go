@@ -288,8 +288,12 @@ func (l *link) record(b *batch, f []byte) bool {
 			return false
 		}
 		cl := &b.reservations[i]
-		if vote(r[4]) == unvouched {
+		switch v := vote(r[4]); v {
+		case unvouched:
 			cl.forgetful, cl.cause = cl.forgetful|l.bit, max(cl.cause, Untimely)
+			continue
+		case beingListed, unlisted:
+			cl.forgetful, cl.listing = cl.forgetful|l.bit, cl.listing.with(l.bit, v == beingListed)
 			continue
 		}
 		cl.refused |= l.bit

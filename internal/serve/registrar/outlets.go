@@ -64,6 +64,9 @@ type outlet struct {
 	trail   []*stretch
 	spare   []Key         // for the next stretch, so that steady load allocates little
 	noteAt  time.Duration // when its state should next be given to the disk
+	// firstList numbers the first of the disk's lists that has it, or is 0. That was made at listedAt.
+	firstList int
+	listedAt  time.Duration
 	// inherited has the keys of its trail while the registrar copies others. See unknownOf.
 	inherited map[Key]bool
 	// repeated has the stretch of each key that has been granted again while it lags. See renewals.go.
@@ -100,8 +103,7 @@ type outlets struct {
 	byID     map[uint64]*outlet
 	all      []*outlet // the same, in a fixed order
 	reviewed time.Duration
-	// listChanged says that the disk's list of them may be out of date, and isStopped that the registrar has stopped in good order.
-	listChanged, isStopped bool
+	listing
 	anchoring
 	// These are as of the last review.
 	silent, inDoubt int
@@ -239,6 +241,7 @@ func (ol *outlets) review(now time.Duration) {
 		}
 		return isForgotten
 	})
+	ol.reviewList(now)
 	ol.reviewDoubt()
 	ol.reviewShares(now)
 }

@@ -159,6 +159,7 @@ type spanReader struct {
 	spans  []byte
 	left   int     // keys in the present span
 	outlet *outlet // whose they are, or nil
+	worth  vote    // of a grant to that
 	noted  int     // the length of the table's changes as the span began
 }
 
@@ -173,6 +174,7 @@ func (r *spanReader) advance() {
 			}
 			r.left, r.spans, r.noted = int(le.Uint32(r.spans)), r.spans[spanBytes:], len(r.server.keys.changes)
 		}
+		r.worth = r.voteFor(r.outlet)
 	}
 	r.left--
 }

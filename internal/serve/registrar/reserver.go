@@ -111,6 +111,7 @@ type tally struct {
 	rivalled  voters // where that is rival's
 	refused   voters // where it wasn't granted, for any reason
 	forgetful voters // that may have forgotten an attempt sent within Window of this one
+	listing   voters // of those, the ones that will count once they have synced its outlet's name
 	byRoster  voters // that would be so, but for their last run's roster
 	// cause is the verdict that stands in for Unknown, if some refusal has a better reason.
 	cause Verdict

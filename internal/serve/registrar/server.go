@@ -139,7 +139,7 @@ func (s *Server) Addr() string { return s.addr }
 // Voting reports whether a rolling restart may go on: the registrar is briefed, is accepted, reaches the others, and has all that they can give it.
 // It is false while the disk keeps it from granting IDs to gateways.
 // It turns true a few heartbeats late: were the next registrar stopped before the reservers knew, they would see no majority.
-func (s *Server) Voting() bool { return s.voting && s.apartFor < apartAfter && !s.losesUnseen() }
+func (s *Server) Voting() bool { return s.voting && s.apartFor < apartAfter && s.diskTrouble() == "" }
 
 // whyNoTenure is for a registrar that awaitsIdentity.
 const whyNoTenure = "may have replaced one that still runs. It waits for the other registrars and the leading controller to accept it, " +
@@ -153,8 +153,8 @@ func (s *Server) Obstacle() string {
 	switch {
 	case s.Voting():
 		return ""
-	case s.losesUnseen():
-		return "its " + isUnwritable
+	case s.diskTrouble() != "":
+		return "its " + s.diskTrouble()
 	case s.voting:
 		return "it " + isApart
 	case len(s.briefing.lineup.Awaited) > 0:
@@ -200,8 +200,8 @@ func (s *Server) review() {
 			s.votingAt = now
 		}
 	}
-	if s.losesUnseen() {
-		s.warn(now, "this registrar's "+isUnwritable)
+	if trouble := s.diskTrouble(); trouble != "" {
+		s.warn(now, "this registrar's "+trouble)
 	} else if !s.voting && !s.retired && now >= s.votingAt {
 		s.voting = true
 		s.env.Log().Info("voting")

@@ -164,11 +164,15 @@ func (n *session) reserve(now, sent time.Duration, r report, spans, reservations
 		default:
 			v, rival = s.vote(key, h, born, sender, span.outlet, now)
 		}
+		isGrant := v == granted || v == unvouched
+		if v == granted && h&renewed == 0 {
+			v = span.worth
+		}
 		if v != granted {
 			refusals = le.AppendUint32(append(le.AppendUint32(refusals, uint32(i)), byte(v)), uint32(rival))
 		}
 		switch {
-		case span.outlet == nil, v != granted && v != unvouched:
+		case span.outlet == nil, !isGrant:
 		case h&(renewed|byClient) != 0:
 			s.outlets.addAgain(span.outlet, key, sender, now)
 		default:

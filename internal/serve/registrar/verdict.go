@@ -24,7 +24,7 @@ const (
 const (
 	// wait says that the votes which are still owed may decide it.
 	wait Verdict = verdicts + iota
-	// askAgain says that the votes have split, and that this is the attempt which goes on.
+	// askAgain says that the votes have split, and that this is the attempt which goes on. Or else its outlet is being listed.
 	askAgain
 )
 
@@ -33,6 +33,7 @@ const (
 // Won and Duplicate each need a majority's word. Whatever can't be shown either way ends Unknown, and then gets no
 // response, so that the caller's retry may have one.
 func (c *Reserver) judge(b *batch, cl *reservation, counted voters, now time.Duration) Verdict {
+	soon := counted & cl.listing
 	counted &^= cl.forgetful
 	grants, hoped, inTime := counted&^cl.refused, b.awaited&c.live, now < cl.by
 	switch {
@@ -42,10 +43,12 @@ func (c *Reserver) judge(b *batch, cl *reservation, counted voters, now time.Dur
 	case c.voters.metBy(cl.rivalled & counted):
 		return Duplicate
 	case hoped&(c.voters.members|c.recorders.members) != 0:
-		if inTime && c.voters.metBy(grants|cl.held|hoped) {
+		if inTime && c.voters.metBy(grants|cl.held|hoped|soon) {
 			return wait
 		}
 		return Unknown
+	case soon != 0 && inTime && c.voters.metBy(grants|soon):
+		return askAgain
 	case grants&c.firstOf(counted) != 0 && b.sent < cl.contestEnds && !b.renews:
 		if inTime && c.voters.metBy(grants|cl.held&counted) {
 			return askAgain

@@ -18,7 +18,8 @@ import (
 // something. It is set while any block is overdue, and stays set for one that is lost. Nothing else erases it: the registrar works out when a
 // loss no longer matters.
 //
-// The mark is overwritten in place, which needs no free space, and by a goroutine of its own, so it waits behind no block.
+// The mark is overwritten in place, which needs no free space, and by a goroutine of its own, so it waits behind no block. A disk that
+// has stalled takes no mark either, so it is first put in the host's memory (see echo.go).
 
 const (
 	markFile = "failed"
@@ -40,7 +41,11 @@ type mark struct {
 }
 
 func readMark(shelf string) int64 {
-	if b, _ := os.ReadFile(filepath.Join(shelf, markFile)); len(b) == 8 {
+	return max(readMarkAt(filepath.Join(shelf, markFile)), readEcho(shelf))
+}
+
+func readMarkAt(path string) int64 {
+	if b, _ := os.ReadFile(path); len(b) == 8 {
 		return int64(binary.LittleEndian.Uint64(b))
 	}
 	return 0
@@ -54,6 +59,7 @@ func (s *shelf) reviewMark() {
 		return
 	}
 	s.mark.wanted.Store(wanted)
+	echo(s.path, wanted)
 	s.folder.markDue.Store(s)
 	select {
 	case s.folder.marks <- struct{}{}:
@@ -92,7 +98,9 @@ func (s *shelf) disownMark() {
 	s.backlog.behind = 0
 	s.mark.wanted.Store(s.backlog.lost)
 	s.backlog.mu.Unlock()
-	if err := s.syncMark(); !os.IsNotExist(err) {
+	if err := s.syncMark(); err == nil || os.IsNotExist(err) {
+		echo(s.path, 0)
+	} else {
 		s.folder.warn(err)
 	}
 	s.mark.mu.Lock()
