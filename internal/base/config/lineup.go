@@ -28,9 +28,11 @@ type Handover struct {
 	// Awaited has the registrars that a restore has replaced without a handover. No vote counts until the operator has said that
 	// they have stopped, which empties it.
 	Awaited []string `json:"awaited,omitempty"`
-	// Released is the Number with which the operator last let the IDs of silent gateways and proxies expire. ReleasedAt is the leader's
-	// wall clock at that time. A registrar may hear of it much later, and must not apply it to those that have fallen silent since.
-	Released   uint64        `json:"released,omitempty"`
+	// Released is the Number with which the operator last let the IDs of silent gateways and proxies expire. A registrar may hear of it much
+	// later, and must not apply it to those that have fallen silent since. So ReleasedBy has, by run, an uptime that each had reached by then.
+	Released   uint64                   `json:"released,omitempty"`
+	ReleasedBy map[uint64]time.Duration `json:"released_by,omitempty"`
+	// ReleasedAt is only in versions that earlier releases have saved.
 	ReleasedAt time.Duration `json:"released_at,omitempty"`
 	// Identities has the latest that a leader knows of each registrar. They have an order of their own, so Number doesn't rise with them.
 	Identities []Identity `json:"identities,omitempty"`

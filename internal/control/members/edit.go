@@ -142,7 +142,7 @@ func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 		return d.withdraw(l)
 	case e.ReleaseIDs:
 		l = l.atStep(l.Handover.Step)
-		l.Handover.Released, l.Handover.ReleasedAt = l.Handover.Number, d.env.WallClock()-ago
+		l.Handover.Released, l.Handover.ReleasedBy = l.Handover.Number, d.uptimes(ago)
 		return l, "the IDs of silent gateways and proxies may expire", nil
 	case e.Forget:
 		next, note = d.forget(l)

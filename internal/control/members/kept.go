@@ -3,10 +3,22 @@ package members
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // releaseIDs is the command by which the operator says that every silent gateway and proxy has stopped for good.
 const releaseIDs = "'larkspur members release-ids'"
+
+// uptimes returns, by run, an uptime that each registrar had reached so long ago.
+func (d *Driver) uptimes(ago time.Duration) map[uint64]time.Duration {
+	reached := map[uint64]time.Duration{}
+	for _, c := range d.contacts {
+		if c.account.Run != 0 {
+			reached[c.account.Run] = c.account.Uptime - ago
+		}
+	}
+	return reached
+}
 
 // powerLossWaitsFor says what keeps queries with IDs waiting, after most registrars have lost power together with a gateway or proxy.
 // Otherwise it returns "". Package registrar has the rule.

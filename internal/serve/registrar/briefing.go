@@ -89,8 +89,8 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 	}
 	s.tenure.hearSaved(lineup)
 	s.followRenaming(lineup, addr)
-	if !isFirst && lineup.Released > b.lineup.Released {
-		s.outlets.release(s.env.Now() - (s.env.WallClock() - lineup.ReleasedAt))
+	if uptime, isForThisRun := lineup.ReleasedBy[s.run]; isForThisRun && lineup.Released > b.lineup.Released {
+		s.outlets.release(s.started + uptime)
 	}
 	votes := slices.Contains(lineup.Voters(), addr)
 	lacksKeys := isOthers || (votes && s.wasHandedNothing(lineup))

@@ -42,9 +42,18 @@ func (c *cluster) joinIn(name string, slot lifetime.Slot) int {
 	return who
 }
 
+// wordAs returns what the leader saves of a 'release-ids' that is given now.
+func (c *cluster) wordAs(number uint64) config.Handover {
+	h := config.Handover{Number: number, Released: number, ReleasedBy: map[uint64]time.Duration{}}
+	for _, s := range c.running() {
+		h.ReleasedBy[s.run] = s.env.Now() - s.started
+	}
+	return h
+}
+
 func (c *cluster) giveWord() {
 	number := c.servers[0].briefing.lineup.Number + 1
-	c.tell(config.Lineup{Addrs: c.addrs, Handover: config.Handover{Number: number, Released: number, ReleasedAt: c.Now()}})
+	c.tell(config.Lineup{Addrs: c.addrs, Handover: c.wordAs(number)})
 }
 
 func (c *cluster) expectKept(want int) {
@@ -191,7 +200,12 @@ func TestASilentGatewaysIDsExpireOnTheOperatorsWord(t *testing.T) {
 
 func TestAWordThatComesLateReleasesNothingOfAGatewayThatWasHeardAfterIt(t *testing.T) {
 	c := pausedWithAnAnswer(t)
-	c.tell(config.Lineup{Addrs: c.addrs, Handover: config.Handover{Number: 1, Released: 1, ReleasedAt: time.Second}})
+	word := c.wordAs(1)
+	for run := range word.ReleasedBy {
+		word.ReleasedBy[run] = time.Second
+	}
+	c.setClocks(-time.Hour, c.registrars...) // by which it would seem new
+	c.tell(config.Lineup{Addrs: c.addrs, Handover: word})
 	c.RunFor(time.Minute)
 	c.expectKept(1)
 }
@@ -379,7 +393,7 @@ func TestAWordThatReachesACutOffRegistrarLateReleasesNothingAtTheOthers(t *testi
 		c.answer(0, 6)
 		c.cut(1, c.registrars[2], slices.Concat(c.nodes, c.registrars[:2])...)
 		c.RunFor(time.Minute)
-		word := config.Lineup{Addrs: c.addrs, Handover: config.Handover{Number: 1, Released: 1, ReleasedAt: c.Now()}}
+		word := config.Lineup{Addrs: c.addrs, Handover: c.wordAs(1)}
 		c.RunFor(time.Second)
 		c.disks[0].isFull, c.disks[1].isFull = disksAreFull, disksAreFull
 		c.answer(0, 7)

@@ -137,7 +137,7 @@ func (r *recorder) spoilFolder(i int) (isSound bool) {
 func (r *recorder) vouch() {
 	r.rules++
 	number := uint64(r.rules)
-	saved := config.Lineup{Addrs: r.addrs, Handover: config.Handover{Number: number, Released: number, ReleasedAt: today + r.Now()}}
+	saved := config.Lineup{Addrs: r.addrs, Handover: r.wordAs(number)}
 	for _, s := range r.servers {
 		if i := cmp.Or(s.tenure.held, s.tenure.candidate, s.claim()); i.ID != 0 {
 			saved.Identities = append(saved.Identities, i)
