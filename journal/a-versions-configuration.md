@@ -211,6 +211,6 @@ So it misses thresholds, which are what such settings often hold, and refuses so
 
 **A type's runtime is the one that its first machine reads.** If only `backend`, `platform`, `runtime` or `optimization` is edited before that, the type runs the version with the same settings on the edited runtime. No machine of that type has answered otherwise, and the result is the same as a file that was written that way. Refusing it would make the first start of every mixed pool wait for a word. Nor does time tell the two apart, since the planner may first rent a type weeks later. `TestKnownIssueATypesFirstMachineTakesNoEditedRuntime` shows it.
 
-**A restore with no folder, dispatcher, registrar or shared worker left** has lost the digest with the other changes since the backup. If the machines that then report all have the changed file, it becomes the version's. The same holds from the operator's `--confirm` until a registrar that knows the digest is back: one run gave 231 wrong answers in that time, and none after it. A word for each version that has no digest would end that only for the versions in the backup, and would stop every model after the restore of an earlier release's backup, which has no digests. `TestKnownIssueARestoreThatNobodyInformsKeepsAVersionsConfiguration` shows it.
+**A restore with no folder, dispatcher, registrar or shared worker left** has lost the digest with the other changes since the backup. If the machines that then report all have the changed file, it becomes the version's. The same holds from the operator's `--confirm` until a registrar that knows the digest is back: one run gave 231 wrong answers in that time, and none after it. A word for each version that has no digest would end that only for the versions in the backup, and would stop every model after the restore of an earlier release's backup, which has no digests.
 
 **A version that left the list more than 4,096 versions ago** has no digest either. The bound keeps a snapshot's share of them to about 400 kB for each type.

@@ -137,8 +137,8 @@ func TestKnownIssueATypesFirstMachineTakesNoEditedRuntime(t *testing.T) {
 	r.expect(!r.savedConfigs()["1 gpu"].Has(otherBackend), "the edited backend is taken for the version's")
 }
 
-func TestKnownIssueARestoreThatNobodyInformsKeepsAVersionsConfiguration(t *testing.T) {
-	known.Issue(t, "the digest was saved after the only backup, and nothing that knew it is left")
+func TestARestoreThatNobodyInformsTakesNoChangedConfiguration(t *testing.T) {
+	t.Parallel()
 	r := withFile(t)
 	backup := r.leader().Snapshot()
 	r.runOnly("1")
