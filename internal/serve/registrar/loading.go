@@ -150,11 +150,12 @@ func inParallel(jobs, goroutines int, do func(job int)) {
 	_ = running.Wait() // none fails
 }
 
-// cores returns how many the reading may keep busy. Once votes can count, it leaves half to them.
-func (l *loading) cores() int {
+// readingCores returns how many the reading may keep busy. It gives way to votes that are needed.
+func (a *archive) readingCores() int {
+	const forVotes = 2
 	cores := runtime.GOMAXPROCS(0)
-	if l.preview != nil {
-		cores = max(cores/2, 1)
+	if a.isPreviewed() && a.server.peers.needMe() {
+		cores = max((cores-forVotes)/2, 1)
 	}
 	return min(cores, mostReaders)
 }
@@ -186,7 +187,7 @@ func (a *archive) load() {
 	case l.isPreviewing && now < l.restUntil:
 		a.timer.Set(l.restUntil)
 	default:
-		fit, t, tick, cores := false, s.keys, s.keys.now, l.cores()
+		fit, t, tick, cores := false, s.keys, s.keys.now, a.readingCores()
 		l.restUntil = now + previewRest
 		s.env.Go(func() { fit = l.readMore(t, now, tick, cores) }, func() {
 			a.overtaken = a.overtaken || !fit

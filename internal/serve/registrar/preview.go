@@ -34,11 +34,11 @@ type Summary struct {
 
 // divide splits files into those that share a summary. It returns nil unless so many have one that a preview is worth its time.
 func divide(files []File) (groups [][]File) {
-	const mostUnsummed = 32 // files in a group
+	mostUnsummed := max(32, len(files)/16) // in a group. Each is made on one core, and is then searched for every key
 	var size, unsummed int64
 	for i, f := range files {
 		n := len(groups)
-		if n > 0 && f.Summary == files[i-1].Summary && (f.Summary != nil || len(groups[n-1]) < max(mostUnsummed, len(files)/mostUnsummed)) {
+		if n > 0 && f.Summary == files[i-1].Summary && (f.Summary != nil || len(groups[n-1]) < mostUnsummed) {
 			groups[n-1] = files[i-len(groups[n-1]) : i+1]
 		} else {
 			groups = append(groups, files[i:i+1])

@@ -49,11 +49,8 @@ func (f *filter) add(hashes []uint64) {
 
 func (f *filter) mayHave(hash uint64) bool {
 	line, places := f.locate(hash)
-	has := uint64(1)
-	for at := 0; at < lineBytes; at, places = at+8, places>>6 {
-		has &= le.Uint64(line[at:]) >> (places & 63)
-	}
-	return has != 0
+	has := func(word int) uint64 { return le.Uint64(line[8*word:]) >> (places >> (6 * word) & 63) }
+	return has(0)&has(1)&has(2)&1 != 0 && has(3)&has(4)&has(5)&has(6)&has(7)&1 != 0 // the first three end nearly every search
 }
 
 type summary struct {

@@ -30,8 +30,8 @@ type batching struct {
 	span                  time.Duration
 }
 
-// usualBatching gives 16 summaries at most, but for copies. Each is searched for every key, and the files that have none are read at a restart.
-var usualBatching = batching{128 << 20, 2 << 30, 2 * time.Minute}
+// usualBatching gives 8 summaries at most, but for copies. Each is searched for every key, and the files that have none are read at a restart.
+var usualBatching = batching{128 << 20, 4 << 30, 4 * time.Minute}
 
 type summary struct {
 	path  string

@@ -98,7 +98,7 @@ func TestFilesAreSummarizedInFewBatches(t *testing.T) {
 		files     int
 		every     time.Duration
 		summaries int
-	}{"light load": {30, time.Minute, 0}, "the peak": {2400, 770 * time.Millisecond, 15}, "a copy": {2400, 10 * time.Millisecond, 4}} {
+	}{"light load": {30, time.Minute, 0}, "the peak": {2400, 770 * time.Millisecond, 7}, "a copy": {2400, 10 * time.Millisecond, 2}} {
 		var files []file
 		made := 0
 		for i := range c.files {
