@@ -5,8 +5,9 @@
 //
 //	harm = (queueing delay ÷ the delay that is tolerated) × the share of admitted queries that were missed
 //
-// So neither delay nor misses cut the limit alone. A policy refuses what the delay would make late, so goodput that a
-// rise of the limit has lost counts as missed too. With step as the size of the next rise:
+// So neither delay nor misses cut the limit alone. Under half of the tolerated delay there is no harm, whatever is missed: stalls
+// miss queries at any limit. A policy refuses what the delay would make late, so goodput that a rise of the limit has lost
+// counts as missed too. With step as the size of the next rise:
 //
 //	harm over minHarm:  share ×= max(minCut, maxCut − cutGain × harm); step ÷= 16, once for each run of such reviews
 //	otherwise:          share += min(step, maxRise); step grows by a third of that rise, up to 1
@@ -32,6 +33,9 @@ const (
 	minCut, maxCut, cutGain = 0.5, 0.97, 0.15
 	// minHarm is the harm of the tolerated delay with 1% of the queries missed. A cut would cost more than that.
 	minHarm = 0.01
+	// harmlessDelay makes no query late. Without it, stalls that miss a tenth of the queries would hold the limit down to a tenth of the
+	// tolerated delay, which only idle hosts have.
+	harmlessDelay = 0.5
 	// The first cut needs more than the tolerated delay, and the share firstMissed of the queries missed. Shared hosts
 	// that lose less than that were measured to do worse for any cut.
 	firstMissed = 0.25
@@ -42,6 +46,7 @@ const (
 	// drain any queue of the cell's own making.
 	trialReviews = 10
 	// forgetting is how much futility falls at each review, so that within two minutes a failed trial bars no new one.
+	// The goodput to beat rises by as much while queries are missed, since it may be from a collapse that is long over.
 	forgetting = 0.001
 )
 
@@ -80,6 +85,9 @@ func (l *Limit) Review(s Sample, floor float64) {
 		l.bestShare, l.bestGoodput = share, s.Goodput
 	}
 	floor, harm, step := max(floor, MinShare), s.Delay*max(s.Missed, l.bestGoodput-s.Goodput), 1-l.stepCut
+	if s.Delay < harmlessDelay {
+		harm = 0
+	}
 	l.futility = max(0, l.futility-forgetting)
 	if s.Missed <= minHarm {
 		l.futility /= 2 // what the limit couldn't cure seems to be over
@@ -108,6 +116,9 @@ func (l *Limit) Review(s Sample, floor float64) {
 		l.uncured++
 	default:
 		l.uncured += 2
+	}
+	if l.Engaged() && s.Missed > minHarm {
+		l.before += forgetting
 	}
 	madeWorse := l.Engaged() && l.reviews >= trialReviews && l.goodput < l.before
 	switch {

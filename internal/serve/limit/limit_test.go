@@ -140,3 +140,18 @@ func TestALimitThatWasLiftedStillMeetsACollapse(t *testing.T) {
 		t.Error("the hosts are overloaded, and it isn't engaged")
 	}
 }
+
+// The hosts carry the whole load, with a little delay that grows with it. Some of them stall, and miss queries at any limit.
+func TestStallsDoNotHoldTheLimitDownAfterACollapse(t *testing.T) {
+	const missed = 0.15
+	var l Limit
+	for range trialReviews / 2 {
+		l.Review(Sample{5, 1, 0}, 0)
+	}
+	for range 5 * trialReviews {
+		l.Review(Sample{0.8 * (l.Share() - 0.5), missed, l.Share() * (1 - missed)}, 0)
+	}
+	if l.Engaged() {
+		t.Errorf("the share is still %.2f", l.Share())
+	}
+}
