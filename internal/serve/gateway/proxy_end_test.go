@@ -16,6 +16,7 @@ import (
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/proxy"
 	"larkspur/internal/serve/registrar"
+	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
@@ -72,11 +73,11 @@ func (h showsToken) Opened(c node.Conn) {
 	h.Handler.Opened(c)
 }
 
-// startProxy returns the URL of a ready proxy with that token of its own, and a function that stops it in good order.
-func startProxy(t *testing.T, c *tiny.Cluster, token string) (url string, stop func()) {
+// startProxy returns the URL and the node of a ready proxy with that token of its own, and a function that stops it in good order.
+func startProxy(t *testing.T, c *tiny.Cluster, token string) (url string, n tiny.Node, stop func()) {
 	var g *gateway.Gateway
 	var backend *proxy.Backend
-	n := tiny.StartNode(t, node.Client, func(env node.Env) {
+	n = tiny.StartNode(t, node.Client, func(env node.Env) {
 		var err error
 		g, err = gateway.Listen(gateway.Options{HTTP: "127.0.0.1:0", Process: tiny.ProcessOf(env)})
 		if err != nil {
@@ -89,7 +90,7 @@ func startProxy(t *testing.T, c *tiny.Cluster, token string) (url string, stop f
 	})
 	tiny.Eventually(t, "the proxy is ready", g.Ready)
 	rest, _ := g.Addrs()
-	return "http://" + rest, func() {
+	return "http://" + rest, n, func() {
 		n.Post(backend.Close)
 		time.Sleep(time.Second)
 		n.Kill()
@@ -100,7 +101,7 @@ func TestAProxyThatStopsInGoodOrderLeavesNoIDsBehind(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		c := start(t, tiny.Options{BatchTime: 100 * time.Millisecond})
 		c.Dispatchers[1].Kill()
-		url, stop := startProxy(t, c, "")
+		url, _, stop := startProxy(t, c, "")
 		ask := func(id string, deadline time.Duration) {
 			if code, text := fetchOnce(t, http.DefaultClient, url+inferPath, body(id, deadline)); code != http.StatusOK {
 				t.Errorf("got %d %s", code, text)
@@ -126,7 +127,7 @@ func TestATokenThatEndsLeavesNoIDsOfItsProxyBehind(t *testing.T) {
 				web, list := auth.NewTenantToken(), config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: "web", Weight: 1}}
 				list[1].IssueSecretly(auth.Hash(web))
 				c := start(t, tiny.Options{Tenants: list})
-				url, _ := startProxy(t, c, map[string]string{"the proxy's own": web}[whose])
+				url, _, _ := startProxy(t, c, map[string]string{"the proxy's own": web}[whose])
 				if code := pollAs(t, url, "before", web); code != http.StatusOK {
 					t.Fatalf("got %d", code)
 				}
@@ -145,4 +146,20 @@ func TestATokenThatEndsLeavesNoIDsOfItsProxyBehind(t *testing.T) {
 		}
 	}
 	eachInVirtualTime(t, cases)
+}
+
+func TestKnownIssueAProxyThatIsPausedAsItsTokenEndsLeavesNoIDsBehind(t *testing.T) {
+	known.Issue(t, "once it wakes, no dispatcher lets it say that it is done")
+	inVirtualTime(t, func(t *testing.T) {
+		web, list := auth.NewTenantToken(), config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: "web", Weight: 1}}
+		list[1].IssueSecretly(auth.Hash(web))
+		c := start(t, tiny.Options{Tenants: list})
+		url, n, _ := startProxy(t, c, "")
+		pollAs(t, url, "before", web)
+		thaw := n.Freeze(t)
+		c.SetTenants(list[:1])
+		time.Sleep(20 * time.Second)
+		thaw()
+		expectNothingKept(t, c)
+	})
 }

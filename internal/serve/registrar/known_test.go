@@ -170,3 +170,52 @@ func TestKnownIssueTimedIDsAreServedWhileMostDisksAreReadOnly(t *testing.T) {
 		c.servers[i].opts.Disk = readOnlyDisk{c.disks[i]}
 	}
 }
+
+func TestKnownIssueRegistrarsThatAllReturnOnOldDisksMakeNoSecondMajority(t *testing.T) {
+	known.Issue(t, "they and their dispatchers see just what they would after a power cut that the controllers haven't survived")
+	c := newDiskCluster(t, 1, 3, 2)
+	c.RunFor(2 * time.Second)
+	old := []*fakeDisk{c.disks[0].copy(), c.disks[1].copy(), c.disks[2].copy()}
+	c.cut(1, c.nodes[0], c.registrars...)
+	for i := range old {
+		c.disks[i] = new(fakeDisk)
+		c.RunUntil(Recent, c.restart(i).Voting)
+	}
+	c.returnBehindAPartition(old, c.nodes[0])
+	c.RunFor(time.Minute)
+	if c.stockVerdict(0, 7, 0) == Won {
+		c.expectNoSecondWin(0)
+	}
+}
+
+func TestKnownIssueARestartedRegistrarServesWithNoLeaderWhileAnotherIsDead(t *testing.T) {
+	known.Issue(t, "it may have a successor behind a partition")
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(2 * time.Second)
+	c.led = nobody
+	c.registrars[2].Kill()
+	c.restart(0)
+	c.RunFor(time.Minute)
+	c.expect(0, 7, Won, ms)
+}
+
+func TestKnownIssueARegistrarThatLosesPowerServesWhileAnotherIsDead(t *testing.T) {
+	known.Issue(t, "it looks like a clone of a host that runs on with the other")
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(2 * time.Second)
+	c.registrars[2].Kill()
+	c.disks[0].reboots++
+	c.restart(0)
+	c.RunFor(time.Minute)
+	c.expect(0, 7, Won, ms)
+}
+
+func TestKnownIssueANewProxyIsServedWhileMostDisksSyncNothing(t *testing.T) {
+	known.Issue(t, "after a stop, no folder would know of it")
+	c := newDiskCluster(t, 1, 3, 1)
+	c.RunFor(2 * LookBack)
+	c.syncIn(time.Hour)
+	if v := c.connectProxy(0, 1, nil).askWithin(7, time.Second).verdicts[0]; v != Won {
+		t.Errorf("it gets %v", v)
+	}
+}

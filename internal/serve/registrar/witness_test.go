@@ -121,11 +121,17 @@ func TestABlankRegistrarIsNoWitness(t *testing.T) {
 	c.expectWait(LookBack)
 }
 
+// The clone's folder doesn't have the dispatcher on the original's side, or it would wait for that in any case.
 func TestACloneOfOneRunningHostMakesNoSecondMajority(t *testing.T) {
 	c := newDiskCluster(t, 1, 3, 1)
 	c.RunFor(2 * time.Second)
+	c.nodes[0].Post(c.reservers[0].Close)
+	c.RunFor(time.Second)
 	clone := c.disks[0].copy()
 	clone.reboots++
+	c.nodes, c.reservers = nil, nil
+	c.joinAs("second")
+	c.RunFor(time.Second)
 	c.replaceBehindAPartition(2, 1, clone)
 	if won := c.race(0, 1, time.Minute); won[0] == 0 {
 		t.Error("the old majority doesn't serve")
