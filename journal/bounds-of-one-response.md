@@ -94,3 +94,11 @@ An independent reader judged the arguments on folders, moves and outages, and pl
 Waiting for the old registrars' dispatchers was broken in three ways, and [new identities now wait for the operator](registrar-identities.md). That closes case 4, but for a clone. Case 3 is closed past K by [keeping a silent gateway's IDs](silent-gateways.md), and stays through a loss.
 
 [A gateway's and a proxy's IDs now stay until there is proof](silent-gateways.md#trails-that-end-only-on-proof), through resets, stopped dispatchers and losses of power. So what is left of case 3 takes an untrue word, or old folders that look like the latest.
+
+## Refusing undated IDs after a loss
+
+A review said that case 2 has a fix: refuse undated IDs until the memory has grown back. **Tried, and dropped.** [The patch](refusing-undated-ids.patch) refuses them whenever no majority is deep. On real processes, two registrars were then restarted on full disks, and 0 of 5,003 undated queries were answered from 15 to 40 s later, against all of them without it. With one restarted beside a dead one it was 0 of 5,004. A tester had reported just that outage as a bug, and it would last 30 minutes.
+
+No rule can do better. Take a loss that costs the majority an ID, and an undated request on a new connection 10 s later. In one history it is a copy of the lost ID, and in the other it is new. Every node sees the same in both. Promise 2 demands an answer in the second, and promise 1 exempts the first, beyond 3 s. So any refusal breaks a promise in order to exceed another. After a loss of power it wouldn't even be complete, since folders that have lost their last second look deep unless a witness has outlived them.
+
+A sync before each answer would make a loss of power no loss. It puts two disks' stalls into every query, and does nothing for a disk that is full or lost. A timed ID or a date closes the case at no cost.

@@ -100,3 +100,52 @@ No ID was then won twice in 400 seeds.
 It costs availability only with no leader: a registrar that is restarted in good order, while another is down or restarting, then waits for one. Crashes and rolling restarts need none. If it is stopped again while it waits, its folder stays tied to that host.
 
 The leader's part is as good as its log. A restore from a backup that predates the original's start forgets it, and the copy could then be recorded too, beside a peer that had missed the first start. So a restored leader records no start until every registrar has answered, or the operator has confirmed the restore. Queries with the client token wait for that anyway. What is left is that confirmation, or a partition that parts the registrars from each other and not from the leader.
+
+## A restart needs a witness
+
+An independent tester played the old folders of "What is left": 100 of 100 IDs got two responses. A restart after a crash had needed only a majority, and two old folders are one.
+
+**The invariant: a new identity votes only once the leader and enough peers both have it, and a restart asks one or the other** (`registrar/witness.go`). The first half was missing from our first plan. With the leader on the old hosts' side, the replacements would have voted on their peers' word, and the old hosts on the leader's.
+
+| option | verdict |
+| --- | --- |
+| A peer that has run on is a witness | It may itself have been replaced, and its only informant may be the registrar whose disk was rolled back. `TestAReplacedRegistrarThatRunsOnIsNoWitness` |
+| Peers sync a successor's identity before they acknowledge it | It doesn't help against a disk that is rolled back. The witness covers a loss of power too |
+| Any three processes that answer are witnesses | A blank one knows nothing. Each must show an identity |
+| Always the leader | It closes the case in which all three are old. But IDs would then never return after a power cut that the controllers haven't survived |
+| Every start counts the identity on | Each crash would need a write that outlasts the next one, and a second crash on a stalled disk would cost the identity |
+| After an orderly stop too, every registrar will do | The originals could then restart with no leader, while two copies are recorded by it. So that start still needs the leader or holders |
+| **The leader, or every other registrar** | Kept |
+
+Two cases take the leader's word away. In both, the registrar keeps its identity while it waits, and asks for a new one beside it. So `members forget`, `status` and the alert needed no new case.
+
+- **A restore** may have lost identities. `confirm-restore` used to end that doubt, though it is about budgets and tokens. It now lasts until the leader has seen every voter hold one, or until `forget`. The registrar applies the rule, so a partition among the registrars that the leader doesn't see can't defeat it.
+- **A new boot, beside a peer that has outlived the last run,** is what a clone of one host shows. On the same boot the folder's lock proves that the last run has ended. A wrong guess: our first test of this passed without the rule, since the clone was waiting for a gateway on the original's side. The rule matters where its folder lists none there.
+
+A registrar also stops accepting a holder whose successor it has heard of. That holder may never hear of it.
+
+| the rule that was taken out | tests that fail |
+| --- | --- |
+| A restart needs a witness | 6, and 11 of the 16 seeds of `TestNoIDIsWonTwiceWhenReplacedHostsReturnOnOldDisks` |
+| The leader saves a new identity first | `TestOldFoldersThatReturnBehindAPartitionMakeNoSecondMajority`. No seed finds it |
+| A superseded holder isn't accepted | `TestAReplacedRegistrarThatRunsOnIsNoWitness` |
+| A restored leader is no witness alone | `TestARestoreRecordsNoSecondStartOfACopiedFolder` |
+| Nor is any leader for a possible clone | `TestACloneOfOneRunningHostMakesNoSecondMajority` |
+
+### Costs
+
+- With no leader, a replacement doesn't vote. Nor does a registrar that crashes while another is down.
+- One that loses power while another is dead waits for that one, or for `forget`. So does any restart beside a dead peer after a restore.
+- A restore saves one more version.
+
+### What is left now
+
+In each case one side sees exactly what a cluster sees that has to serve.
+
+| case | what it looks like |
+| --- | --- |
+| An untrue `forget` | A true one. No message crosses the partition, and the old side has to serve without controllers |
+| All registrars return on old disks | A power cut after which the controllers are still down |
+| Most registrars and most controllers do | A power cut after which one host stays dead |
+| A clone with the same boot ID, as of a suspended virtual machine | A crash of the process beside a dead peer |
+| Clones of most registrars, or of one whose peer in reach has restarted too | A power cut after which one host stays dead |

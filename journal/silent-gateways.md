@@ -123,3 +123,25 @@ In each case the first answer waits in a paused kernel, and the copy has a new d
 | Most registrars are killed while their disks are stalled, and nobody that heard them during the stall is left | Each folder is just that of a registrar which was paused and then killed |
 
 A Go client whose host stops between its last check and its return was listed here too. Its answer has reached the caller's host by then, so the query has ended, and its ID is covered for the usual 30 minutes.
+
+## A grant waits for the name
+
+The last two rows above rested on "waiting for a sync would refuse a proxy's first query". It needn't: the reserver can ask again.
+
+**A grant to a gateway or proxy now counts only once that registrar has synced a list with its name.** Any later majority then has a folder that can be put in doubt for it. That closes a loss of power just after its arrival, an arrival during a stall, and a list that doesn't fit on a full disk. The key is still recorded, so that the registrar can name duplicates. The reserver asks again every 8 ms, until its deadline. After 1 s the registrar says that this isn't worth it, so a stalled disk causes no storm.
+
+The other half was the mark of an overdue block, which a stalled disk doesn't take either.
+
+| option | verdict |
+| --- | --- |
+| Put every listed gateway in doubt after any unclean stop | It closes the case. But one dead zone and one crash would then stop all IDs until a person comes, on sound disks |
+| Hold the votes until the block or the mark is written | A stall of the file system's journal holds up both. Registrars that share a disk would all stop, for the Go client too. Not built |
+| **Put the mark in shared memory first** | Kept. It only has to outlast the process, since after a reboot every folder is in doubt. It costs a write to `/dev/shm` as the mark changes |
+
+It costs a new session's first query one sync and up to 8 ms. While most disks sync nothing, new gateways and proxies get no IDs, and the others are served.
+
+| what is left | the argument |
+| --- | --- |
+| Old copies of most folders, from before the gateway came | They are those of a cluster that never had it, unless someone in reach heard them later |
+| A kill on stalled disks, a next run with another `/dev/shm`, and no witness | Only the first option above closes it |
+| A loss of power tears the list as it is overwritten, and no synced block names the gateway | It takes a list of more than one sector. Two lists that are written in turn would close it, and weren't built |

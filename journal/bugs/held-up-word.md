@@ -18,7 +18,7 @@ Listing each silent proxy in the lineup was the second, but there may be thousan
 A second tester held the word up with a partition. A registrar that was cut off had heard no proxy, so it released them all, up to the word's arrival. The others copied that as proof, and an ID was answered twice.
 A release now settles nothing from after it was given, and little more than the grants that the registrar knows of: `TestAWordThatReachesACutOffRegistrarLateReleasesNothingAtTheOthers`.
 
-**Cost.** A program that posts a word needs one more request. The moment of a `release_ids` still reaches the registrars as the leader's wall clock, so a leader whose clock is ahead covers that much more.
+**Cost.** A program that posts a word needs one more request. The moment of a `release_ids` reached the registrars as the leader's wall clock at first. [It is now each one's own uptime](../a-folders-clock.md#other-uses-of-the-wall-clock).
 
 **Tests.** `TestAForgetThatWasHeldUpEndsNoLaterWait`, `TestAForgetWhoseQuestionWasHeldUpIsNotAboutLaterRegistrars`, `TestAReleaseThatWasHeldUpReleasesNoGatewayThatFellSilentLater`
 and `TestAWordMustSayWhenItWasGivenAndOfWhom`.
