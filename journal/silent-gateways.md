@@ -128,7 +128,7 @@ A Go client whose host stops between its last check and its return was listed he
 
 The last two rows above rested on "waiting for a sync would refuse a proxy's first query". It needn't: the reserver can ask again.
 
-**A grant to a gateway or proxy now counts only once that registrar has synced a list with its name.** Any later majority then has a folder that can be put in doubt for it. That closes a loss of power just after its arrival, an arrival during a stall, and a list that doesn't fit on a full disk. The key is still recorded, so that the registrar can name duplicates. The reserver asks again every 8 ms, until its deadline. After 1 s the registrar says that this isn't worth it, so a stalled disk causes no storm.
+**A grant to a gateway or proxy now counts only once that registrar has synced a list with its name.** Any later majority then has a folder that can be put in doubt for it. That closes a loss of power just after its arrival, an arrival during a stall, and a list that doesn't fit on a full disk. The key is still recorded, so that the registrar can name duplicates. The reserver asks again every 8 ms, until its deadline. After 1 s the registrar says that this isn't worth it, so a stalled disk causes no storm. A list that a loss of power has torn used to read as empty. It now stands for one outlet that is never heard, so the registrar needs copies or the word.
 
 The other half was the mark of an overdue block, which a stalled disk doesn't take either.
 
@@ -144,4 +144,3 @@ It costs a new session's first query one sync and up to 8 ms. While most disks s
 | --- | --- |
 | Old copies of most folders, from before the gateway came | They are those of a cluster that never had it, unless someone in reach heard them later |
 | A kill on stalled disks, a next run with another `/dev/shm`, and no witness | Only the first option above closes it |
-| A loss of power tears the list as it is overwritten, and no synced block names the gateway | It takes a list of more than one sector. Two lists that are written in turn would close it, and weren't built |

@@ -88,7 +88,7 @@ func (s *Server) enter(lineup config.Lineup, dialled string) string {
 	}
 	r = r.opened()
 	if s.opts.Disk != nil {
-		s.outlets.earlierList = s.opts.Disk.Outlets()
+		s.outlets.earlierList = mended(s.opts.Disk.Outlets())
 	}
 	s.tenure = tenure{saved: r, kept: r.Identity, unrecorded: r.Unrecorded, known: map[string]config.Identity{}}
 	if r.IsSealed {

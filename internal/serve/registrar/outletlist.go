@@ -30,6 +30,16 @@ type listing struct {
 
 func isList(b []byte) bool { return len(b) >= listHeader && (len(b)-listHeader)%listedBytes == 0 }
 
+// mended replaces a list that is damaged, as by a loss of power while it was overwritten. Any outlet may have been in it. So one that is never
+// heard stands for those, and is in doubt until the copies or the operator's word end that.
+func mended(list []byte) []byte {
+	const unknownOutlet = 1
+	if len(list) == 0 || isList(list) {
+		return list
+	}
+	return outletState{inDoubt: true}.appendState(le.AppendUint64(make([]byte, listHeader), unknownOutlet))
+}
+
 // saveList gives the disk the list, if that may have changed. Until all of the disk has been read, it only adds to the earlier run's.
 func (a *archive) saveList() {
 	s, ol := a.server, &a.server.outlets

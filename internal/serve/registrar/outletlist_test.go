@@ -102,3 +102,20 @@ func TestARegistrarThatIsStillLoadingListsNewcomersBesideTheEarlierOutlets(t *te
 		t.Errorf("%d are listed", listed)
 	}
 }
+
+func TestATornListOfOutletsIsMadeUpForByCopiesOrByTheWord(t *testing.T) {
+	for torn, want := range map[int]Verdict{1: Won, 2: Unknown} {
+		c := newDiskCluster(t, 1, 3, 1)
+		c.RunFor(2 * LookBack)
+		for i, d := range c.disks[:torn] {
+			d.outlets = []byte{0}
+			c.restart(i)
+		}
+		c.RunFor(2 * LookBack)
+		c.registrars[2].Kill()
+		c.expect(0, 7, want, 100*ms)
+		c.giveWord()
+		c.RunFor(2 * time.Second)
+		c.expect(0, 8, Won, ms)
+	}
+}

@@ -138,7 +138,7 @@ func TestTheListOfOutletsIsOverwrittenInPlaceAndChecked(t *testing.T) {
 		}
 		was = list
 		if list == "damaged" {
-			file[outletsHeader], was = 0, ""
+			file[outletsHeader], was = 0, "\x00" // which no list is
 			check(t, os.WriteFile(path, file, 0o600))
 		}
 	}

@@ -35,7 +35,7 @@ type numberedList struct {
 	number int64
 }
 
-// readOutlets returns an empty one if the file is missing or damaged.
+// readOutlets returns an empty one if the file is missing, and one of a single byte if it is damaged.
 func readOutlets(shelf string) (list numberedList) {
 	b, _ := os.ReadFile(filepath.Join(shelf, outletsFile))
 	if len(b) < outletsHeader {
@@ -43,7 +43,7 @@ func readOutlets(shelf string) (list numberedList) {
 	}
 	size, sum, rest := binary.LittleEndian.Uint32(b), binary.LittleEndian.Uint32(b[4:]), b[outletsHeader:]
 	if int(size) > len(rest) || crc32.ChecksumIEEE(rest[:size]) != sum {
-		return list
+		return numberedList{data: []byte{0}}
 	}
 	return numberedList{data: rest[:size]}
 }
