@@ -58,7 +58,7 @@ groups:
           summary: >-
             Registrars wait for your word that some nodes have stopped for good, and queries that name an ID may all fail until then.
             See which with 'larkspur members', and make sure that they aren't merely cut off or paused. Then run the command that it
-            names: 'larkspur members forget' for replaced registrars, or 'larkspur members release-ids' after a loss of power.
+            names: 'larkspur members forget' for replaced or restarted registrars, or 'larkspur members release-ids' after a loss of power.
       - alert: LarkspurKeptIDsAddUp
         # From 1/32 of the memory on, new IDs may be refused. This is half of that.
         expr: max by (job) (larkspur_registrar_kept_ratio) > 1 / 64
@@ -190,7 +190,9 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: No controller leads, so nothing is saved or rented. Dispatchers keep serving on what they have.
+          summary: >-
+            No controller leads, so nothing is saved or rented. Dispatchers keep serving on what they have. A registrar that restarts
+            or is replaced meanwhile may not vote until one leads.
       - alert: LarkspurControllerMissing
         expr: larkspur_controller_recovering == 1 or (up == 0 and on (job) larkspur_controller_term)
         for: 1m
