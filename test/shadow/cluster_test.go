@@ -1,5 +1,5 @@
-// Package shadow_test plays shadow traffic, and the rollout of a new input, on whole clusters in virtual time. They have a controller, registrars,
-// gateways, and workers of the operator's own whose models declare their tensors.
+// Package shadow_test plays changes of a model's versions on whole clusters in virtual time: shadow traffic, the rollout of a new input, and in
+// drawn_test.go, any mix of changes. The clusters have a controller, registrars, gateways, and workers of the operator's own.
 package shadow_test
 
 import (
@@ -33,6 +33,7 @@ import (
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/rollout"
 	"larkspur/internal/control/settings"
+	"larkspur/internal/control/store"
 	"larkspur/internal/serve/colocate"
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/gateway"
@@ -129,6 +130,7 @@ func (b *backend) Start(j *worker.Job) {
 type cluster struct {
 	t           *testing.T
 	world       *bubble.World
+	first       store.Settings
 	leader      *controller.Controller
 	leaderNode  *bubble.Node
 	dispatchers []config.Dispatcher
@@ -138,11 +140,13 @@ type cluster struct {
 	service     pb.GRPCInferenceServiceClient
 
 	// mu guards the rest.
-	mu       sync.Mutex
-	usage    map[string]*config.VersionUsage // by NAME/VERSION
-	offered  uint64
-	outcomes [wire.Outcomes]uint64
-	sent     int
+	mu sync.Mutex
+	// hidesMeasures keeps the queries' sizes and the machines' times from the leader, which would spend seconds of CPU on rehearsing each change.
+	hidesMeasures bool
+	usage         map[string]*config.VersionUsage // by NAME/VERSION
+	offered       uint64
+	outcomes      [wire.Outcomes]uint64
+	sent          int
 }
 
 func (c *cluster) must(err error) {
@@ -180,40 +184,51 @@ func file(models string) input.File { return input.Bytes("shop.yaml", []byte(hea
 func play(t *testing.T, models string, test func(*cluster)) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, world: bubble.Of(t), models: map[string]*model{}, usage: map[string]*config.VersionUsage{}}
-		var founding settings.Cluster
-		err := input.ReadYAML(file(models), founding.ReadValue)
-		c.must(err)
-		first := founding.FirstVersion("pack", nil)
-		for i := range 3 {
-			c.start(node.Registrar, fmt.Sprint("r", i), func(n *bubble.Node) {
-				r, err := registrar.New(n, registrar.Options{Listen: "127.0.0.1:0", Fresh: true})
-				c.must(err)
-				first.Registrars = append(first.Registrars, r.Addr())
-			})
-		}
-		controllers := []string{"127.0.0.1:7000"}
-		c.leaderNode = c.start(node.Controller, "c0", func(n *bubble.Node) {
-			c.leader, err = controller.New(n, controller.Options{
-				Consensus: consensus.Options{Peers: controllers, Disk: new(consensus.MemoryDisk), NewCluster: true}, Initial: first, Dispatchers: 2, OnSummary: c.hear,
-			})
-			c.must(err)
-		})
-		for i := range 2 {
-			c.start(node.Dispatcher, fmt.Sprint("d", i), func(n *bubble.Node) {
-				g, err := gateway.Listen(gateway.Options{HTTP: "127.0.0.1:0", GRPC: "127.0.0.1:0", Process: n.Process})
-				c.must(err)
-				t.Cleanup(g.Close)
-				d, err := dispatch.New(n, dispatch.Options{Listen: "127.0.0.1:0", Controllers: controllers})
-				c.must(err)
-				colocate.Serve(n, g, d, nil)
-				rest, grpc := g.Addrs()
-				c.dispatchers = append(c.dispatchers, config.Dispatcher{Name: n.Self().Name, Addr: d.Addr(), HTTP: rest, GRPC: grpc})
-			})
-		}
-		time.Sleep(5 * time.Second)
-		c.callers = []caller{c.byRouter(), c.byREST(), c.byGRPC()}
+		c := found(t, file(models))
+		c.callers = []caller{c.byRouter(), scoresOf(c.byREST()), scoresOf(c.byGRPC())}
 		test(c)
+	})
+}
+
+var controllers = []string{"127.0.0.1:7000"}
+
+// found starts a cluster that has no machines yet.
+func found(t *testing.T, f input.File) *cluster {
+	c := &cluster{t: t, world: bubble.Of(t), models: map[string]*model{}, usage: map[string]*config.VersionUsage{}}
+	var founding settings.Cluster
+	c.must(input.ReadYAML(f, founding.ReadValue))
+	c.first = founding.FirstVersion("pack", nil)
+	for i := range 3 {
+		c.start(node.Registrar, fmt.Sprint("r", i), func(n *bubble.Node) {
+			r, err := registrar.New(n, registrar.Options{Listen: "127.0.0.1:0", Fresh: true})
+			c.must(err)
+			c.first.Registrars = append(c.first.Registrars, r.Addr())
+		})
+	}
+	c.startController(new(consensus.MemoryDisk))
+	for i := range 2 {
+		c.start(node.Dispatcher, fmt.Sprint("d", i), func(n *bubble.Node) {
+			g, err := gateway.Listen(gateway.Options{HTTP: "127.0.0.1:0", GRPC: "127.0.0.1:0", Process: n.Process})
+			c.must(err)
+			t.Cleanup(g.Close)
+			d, err := dispatch.New(n, dispatch.Options{Listen: "127.0.0.1:0", Controllers: controllers})
+			c.must(err)
+			colocate.Serve(n, g, d, nil)
+			rest, grpc := g.Addrs()
+			c.dispatchers = append(c.dispatchers, config.Dispatcher{Name: n.Self().Name, Addr: d.Addr(), HTTP: rest, GRPC: grpc})
+		})
+	}
+	time.Sleep(5 * time.Second)
+	return c
+}
+
+func (c *cluster) startController(disk *consensus.MemoryDisk) {
+	c.leaderNode = c.start(node.Controller, "c0", func(n *bubble.Node) {
+		var err error
+		c.leader, err = controller.New(n, controller.Options{
+			Consensus: consensus.Options{Peers: controllers, Disk: disk, NewCluster: c.leader == nil}, Initial: c.first, Dispatchers: 2, OnSummary: c.hear,
+		})
+		c.must(err)
 	})
 }
 
@@ -229,6 +244,19 @@ func (c *cluster) hear(_ string, s *config.Summary) {
 	}
 	for o, n := range s.Outcomes {
 		c.outcomes[o] += n
+	}
+	if c.hidesMeasures {
+		s.Offered = nil
+		for i := range s.Machines {
+			m := &s.Machines[i].Model
+			m.Signature = tensor.Brief(m, false, 0)
+		}
+		for i := range s.Types {
+			s.Types[i].Correction = nil
+		}
+		for i := range s.Pipelines {
+			s.Pipelines[i].Offered = nil
+		}
 	}
 }
 
@@ -257,9 +285,13 @@ func (c *cluster) run(m *model, workers int) (nodes []*bubble.Node) {
 
 func (c *cluster) change(e edits.Edit) {
 	c.t.Helper()
+	c.must(c.try(e))
+}
+
+func (c *cluster) try(e edits.Edit) error {
 	done := make(chan error, 1)
 	c.leaderNode.Post(func() { c.leader.Change(e, false, func(_ edits.Outcome, err error) { done <- err }) })
-	c.must(<-done)
+	return <-done
 }
 
 func (c *cluster) apply(models string) {
@@ -295,24 +327,34 @@ func (c *cluster) awaitEnd() rollout.Rollout {
 // A caller sends a request by one protocol, and returns its scores and the NAME/VERSION that gave them.
 type caller func(oip.Request) (scores []float32, by string, err error)
 
+// A sender is a caller that returns the whole response.
+type sender func(oip.Request) (*oip.Response, error)
+
+func scoresOf(send sender) caller {
+	return func(r oip.Request) ([]float32, string, error) { return readResponse(send(r)) }
+}
+
+func parameter(r *oip.Response, name string) string {
+	for _, p := range r.Parameters {
+		if p.Name == name {
+			return p.Value
+		}
+	}
+	return ""
+}
+
 func readResponse(r *oip.Response, err error) (scores []float32, by string, _ error) {
 	if err != nil {
 		return nil, "", err
 	}
 	scores, err = client.Values[float32](r.Outputs, "scores")
-	by = r.Model + "/" + r.Version
-	for _, p := range r.Parameters {
-		if p.Name == "scored_by" {
-			by = p.Value
-		}
-	}
-	return scores, by, err
+	return scores, cmp.Or(parameter(r, "scored_by"), r.Model+"/"+r.Version), err
 }
 
-func (c *cluster) byREST() caller {
+func (c *cluster) byREST() sender {
 	transport := &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return bubble.Dial(ctx, c.t, addr) }}
 	c.t.Cleanup(transport.CloseIdleConnections)
-	return func(r oip.Request) ([]float32, string, error) {
+	return func(r oip.Request) (*oip.Response, error) {
 		header, path := http.Header{}, r.Model
 		if r.Version != "" {
 			path += "/versions/" + r.Version
@@ -322,28 +364,28 @@ func (c *cluster) byREST() caller {
 		request.Header = header
 		response, err := transport.RoundTrip(request)
 		if err != nil {
-			return nil, "", err
+			return nil, err
 		}
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		if err != nil || response.StatusCode != http.StatusOK {
-			return nil, "", errors.Join(err, errors.New(strings.ReplaceAll(string(body), `\"`, `"`)))
+			return nil, errors.Join(err, errors.New(strings.ReplaceAll(string(body), `\"`, `"`)))
 		}
-		return readResponse(oip.ReadResponse(response.Header, body))
+		return oip.ReadResponse(response.Header, body)
 	}
 }
 
-func (c *cluster) byGRPC() caller {
+func (c *cluster) byGRPC() sender {
 	conn, err := bubble.NewChannel(c.t, c.dispatchers[1].GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	c.must(err)
 	c.t.Cleanup(func() { conn.Close() })
 	c.service = pb.NewGRPCInferenceServiceClient(conn)
-	return func(r oip.Request) ([]float32, string, error) {
+	return func(r oip.Request) (*oip.Response, error) {
 		response, err := c.service.ModelInfer(context.Background(), r.Proto())
 		if err != nil {
-			return nil, "", err
+			return nil, err
 		}
-		return readResponse(oip.ResponseFromProto(response))
+		return oip.ResponseFromProto(response)
 	}
 }
 

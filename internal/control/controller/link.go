@@ -215,13 +215,13 @@ func (l *leader) route(dispatcher string, by *link) {
 
 // hear takes one dispatcher's summary, by whichever path it came.
 func (l *leader) hear(dispatcher string, s *config.Summary) {
+	if l.opts.OnSummary != nil {
+		l.opts.OnSummary(dispatcher, s)
+	}
 	l.presence.Hear(dispatcher, s, l.env.Now())
 	l.holdings.Hear(dispatcher, s, l.env.Now())
 	l.members.Hear(dispatcher, s)
 	l.hearTraffic(dispatcher, s)
-	if l.opts.OnSummary != nil {
-		l.opts.OnSummary(dispatcher, s)
-	}
 }
 
 // hearRelayed takes a summary that came through a peer. The two paths keep no order between them, so only one is

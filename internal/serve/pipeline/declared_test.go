@@ -256,6 +256,17 @@ func TestAFirstStageThatGivesOneScoreForTheListHasFailed(t *testing.T) {
 	})
 }
 
+// As a ranking query, it could reach the model in another order or shape, and be ranked by another output.
+func TestTopKNeverMakesARankingQueryOfAModelsOwnTensors(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		inputs := []oip.Tensor{client.NewTensor("shopper", []int64{100}, 1), client.NewTensor("products", []int64{1, 3, 2}, 3)}
+		callers := startOne(t, alone("summing", "shopper"), summing(spec("products", tensor.Int64, -1), "shopper"))
+		if r, err := callers["REST"](oip.Request{Model: "summing", Inputs: inputs, Top: 2}); !strings.Contains(fmt.Sprint(err), "top K needs to know") {
+			t.Errorf("got %+v, %v", r, err)
+		}
+	})
+}
+
 func TestALastStageWhoseOtherOutputLacksARowHasFailed(t *testing.T) {
 	withModelServers(t, func(t *testing.T) {
 		m, l := newModels(), draw(rand.New(rand.NewPCG(1, 1)), 30)

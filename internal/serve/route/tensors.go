@@ -27,7 +27,8 @@ type Tensors struct {
 	HasTop bool
 }
 
-var errRowsUnknown = errors.New("top K needs to know which inputs have a row for each product, and this query goes whole. " +
+// ErrRowsUnknown is for a query that asks for its best products, though nothing says how many it has.
+var ErrRowsUnknown = errors.New("top K needs to know which inputs have a row for each product, and this query goes whole. " +
 	"Declare its tensors in the model's per_row and per_query, or in those of a pipeline with this one stage")
 
 // ProductsOf returns how many products a query for a model has, if that follows from what is declared.
@@ -35,7 +36,7 @@ func ProductsOf(p *tensor.Part) (int, error) {
 	if tensor.AsksForScores(p.Outputs) && tensor.Find(p.Inputs, "products") != nil { // it is a ranking query
 		return tensor.Products(p.Inputs), nil
 	} else if !slices.Contains(p.ByRow, true) {
-		return 0, errRowsUnknown
+		return 0, ErrRowsUnknown
 	}
 	return p.Rows, nil
 }
@@ -79,7 +80,24 @@ type Choice struct {
 
 // Pack is PackTensors, and sets the query's ModelVersion too. A listed version that can't take the tensors of one of its
 // shoppers' queries leaves it to the heaviest that can. One with no weight only stands in for one with no machine.
+//
+// Its error wraps ErrRowsUnknown if the query could be packed without HasTop.
 func (c *Choice) Pack(t *Tensors) (Query, error) {
+	q, err := c.pack(t)
+	if err == nil || !t.HasTop {
+		return q, err
+	}
+	plain := *t
+	plain.HasTop = false
+	if _, refusal := c.pack(&plain); refusal != nil {
+		return q, refusal
+	} else if errors.Is(err, ErrNotServing) { // the version that is away may declare its rows
+		return q, fmt.Errorf("%w, but for another version: %w", err, ErrRowsUnknown)
+	}
+	return q, ErrRowsUnknown
+}
+
+func (c *Choice) pack(t *Tensors) (Query, error) {
 	if c.Pipeline != nil {
 		products, _ := c.Pipeline.Products(t.Inputs) // its dispatcher refuses the query, by the definition that is in force
 		q, err := t.pack(func() (tensor.Part, error) { return tensor.AsSent(max(1, products), t.Inputs, t.Outputs, t.Options) })
