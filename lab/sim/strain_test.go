@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/scenario"
 )
 
 // About 35 machines are left for 100 models, and nearly every model is still within its share of its own.
-func TestKnownIssueSharedModelsThatLoseAZoneAreShortenedAndNotRefused(t *testing.T) {
-	known.Issue(t, "lists are cut only for a model that is over its share, and these machines are overloaded by models that aren't")
+func TestSharedModelsThatLoseAZoneAreShortenedAndNotRefused(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	s := readScaled(t, "../../scenarios/extra/market-short.yaml", 0.01)

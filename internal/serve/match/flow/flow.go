@@ -80,7 +80,7 @@ func New(c *catalog.Catalog, w *catalog.Workload) match.Policy {
 func newPolicy(w *catalog.Workload, known tables) *Policy {
 	return &Policy{
 		tables: known, pressure: newPressure(), mix: newMix(w), plan: plan{lull: math.Inf(1)},
-		rivalry: rivalry{blocksUntil: -node.Never}, mayGive: map[uint32]bool{},
+		rivalry: rivalry{blocksUntil: -node.Never, cutsUntil: -node.Never}, mayGive: map[uint32]bool{},
 		idle: -1, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
 	}
 }

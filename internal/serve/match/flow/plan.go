@@ -97,7 +97,7 @@ func (pl *plan) listSlots(p *Policy, now time.Duration) (running float64) {
 func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, wait time.Duration) bool {
 	running := pl.listSlots(p, now)
 	if p.hasRivals() {
-		pl.allowForRivals(e.deadline)
+		pl.allowForRivals(e.deadline, p.rivalGainFor(now, e))
 	} else if p.slots <= fewSlots && pl.overOwed(p, now, e, running) > 0 {
 		return false
 	}
@@ -182,13 +182,13 @@ func (pl *plan) hasAmpleTime(p *Policy, entries []entry, backlog int, by time.Du
 	return ampleFactor*float64(backlog) <= p.capacity*(by-opens-2*batch).Seconds()
 }
 
-// allowForRivals has each slot open later, by the work of its machine's other versions.
-func (pl *plan) allowForRivals(deadline time.Duration) {
+// allowForRivals has each slot open later, by gain times the work of its machine's other versions.
+func (pl *plan) allowForRivals(deadline time.Duration, gain float64) {
 	var work time.Duration
 	for i := range pl.slots {
 		s := &pl.slots[i]
 		if i == 0 || s.member != pl.slots[i-1].member {
-			work = match.Scale(s.rivalWork(deadline), rivalGain)
+			work = match.Scale(s.rivalWork(deadline), gain)
 		}
 		s.opens += work
 	}

@@ -36,6 +36,8 @@ const (
 	yieldCrowd, cuttingCrowd = 0.3, 0.6
 	// A plan allows rivalGain times the rivals' work that waits, since some that comes later goes first too.
 	rivalGain = 1.6
+	// A version counts as one whose lists can be cut for cutsMemory after the last such list.
+	cutsMemory = time.Second
 )
 
 // rivalry is a version's place among its rivals.
@@ -44,6 +46,7 @@ type rivalry struct {
 	borrows     bool          // its latest query was match.Borrowing
 	gap         time.Duration // the mean time between the ends of its machines' batches
 	blocksUntil time.Duration // when its latest batch that blocks a slot ends: see blocks
+	cutsUntil   time.Duration // see cutsMemory
 
 	// These belong to Shared.
 	listed  bool          // as waiting
@@ -111,6 +114,17 @@ func (p *Policy) yieldUntil(m *member, size int) time.Duration {
 		return p.rivalry.blocksUntil
 	}
 	return -node.Never
+}
+
+// rivalGainFor returns what a plan multiplies the rivals' work by. Where lists can be cut, a doubt about the room costs a query the end
+// of its list, and not its answer: one that can give up no more is refused only if the work that really waits leaves it no time.
+func (p *Policy) rivalGainFor(now time.Duration, e *entry) float64 {
+	q := e.Query
+	atItsLeast := q.Least == 0 || e.Count <= q.Least
+	if atItsLeast && now < p.rivalry.cutsUntil && (q.Standing != match.Borrowing || q.Shortens) {
+		return 1
+	}
+	return rivalGain
 }
 
 // rivalsLeaveRoom is the part of hasRoom that stands in for patience. A version can't count on all of its machines' time, so it

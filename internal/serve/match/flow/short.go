@@ -19,6 +19,7 @@ func (p *Policy) Fit(now time.Duration, q *match.Query, most int) int {
 	if p.reviewAt == -node.Never {
 		p.review(now)
 	}
+	p.rivalry.cutsUntil = now + cutsMemory
 	e := newEntry(match.Part{Query: q, Count: most}, now)
 	index, ahead := p.queue.place(q.Deadline)
 	for ; e.Count > q.Least; e.Count = max(q.Least, e.Count*3/4) {
