@@ -15,13 +15,14 @@ Let W of the N registrars hold a change when its command succeeds, and let R vou
 
 - **W is a majority.** The change is still saved and in force at once. Only the answer waits.
 - **R is a majority after a restart, and N after a restore.** A restore also keeps rollbacks, shadows and earlier releases' cuts, whose W is 1.
-- **A voucher shows a keepsake** that is no older than the last version which the log knows a majority to have synced.
+- **A voucher shows a keepsake** of its own. A majority's must be no older than the last version which the log knows a majority to have synced.
 - **Nothing else counts,** and the wait covers every token.
 
 | question | options | choice |
 | --- | --- | --- |
 | Which commands wait | All; those whose draft tightens; those about a limit, for the last version that tightened one | The last. With all, `members forget` would fail just when it is needed. With the second, a repeat, a resent change or a file that changes nothing would succeed with no witness. So would a raise from an unwitnessed $3 to $5, which a restore turns into the backup's $10 |
-| How old a keepsake may be | Any age; as new as the state; as new as what a majority is known to have synced | The last. Any age lets old folders vouch for newer disks. As new as the state needs the operator after a power cut that takes the registrars a moment before the leader |
+| Which budgets count as cuts | Those below the state's; all | All. We built the first. But a raise from a restored $3 to $5 is a cut of the lost $10, which another backup still has |
+| How old a keepsake may be | Any age; as new as the state; as new as what a majority is known to have synced | The last. Any age lets old folders vouch for newer disks. As new as the state needs the operator after a power cut that takes the registrars a moment before the leader. At first a restore held every registrar to that, and the schedule below found that one which was down at the backup then needed the operator |
 | Dispatchers that kept running | All of them; most; none | None. A partition can hide a change from all of them, and W doesn't count them |
 | A restart during the wait | Keep its witnesses; ask again | Ask again. The disks may be from the middle of an earlier wait, whose one witness has since been among the two that synced a revocation |
 | What the caller gets without W | 200 with a warning; 504; a code of its own | 424, with the result. A script reads no warning. After 504 it would send the change again, and a replaced token would be lost |
@@ -31,7 +32,7 @@ Gone are the wait for any answer, the count of dispatchers, and the leader's sec
 
 ## Costs
 
-- With most registrars down or on failing disks, a cut or a revocation takes effect, and its command fails after 10 s. Otherwise it takes one more sync.
+- With most registrars down or on failing disks, a new budget or a revocation takes effect, and its command fails after 10 s. Otherwise it takes one more sync.
 - After a restart of most controllers, every caller gets `unavailable` until most registrars are up. Before, running dispatchers spared that wait, and a cluster with no tenants served through it.
 - If most registrars are blank by then, or any is at a restore, it takes `confirm-restore`.
 

@@ -39,25 +39,21 @@ func (p *Player) vouch() {
 	}
 }
 
-// doubts is what the player has done that can leave restarted controllers with no proof of their disks.
-type doubts struct {
-	restarts, lostFolders int  // of controllers, and of registrars
-	lostDisks             bool // of controllers
-}
+// doubts counts what the player has done that can leave restarted controllers with no proof of their disks.
+type doubts struct{ restarts, lostFolders int } // of controllers, and of registrars
 
 // noteDoubt has the player confirm the controllers' state once most of them may have restarted together, and most registrars may be
-// blank. It can truthfully do so only if it has left the controllers their disks.
+// blank. Whatever knows of a lost version halts them all the same.
 func (p *Player) noteDoubt(n node.Peer, disk scenario.Disk) {
-	d := &p.doubts
-	switch isLost := disk != scenario.DiskKept; {
+	switch {
 	case n.Role == node.Controller:
-		d.restarts, d.lostDisks = d.restarts+1, d.lostDisks || isLost
-	case n.Role == node.Registrar && isLost:
-		d.lostFolders++
+		p.doubts.restarts++
+	case n.Role == node.Registrar && disk != scenario.DiskKept:
+		p.doubts.lostFolders++
 	default:
 		return
 	}
-	if 2*d.restarts > p.scenario.Controllers && 2*d.lostFolders > Registrars && !d.lostDisks {
+	if 2*p.doubts.restarts > p.scenario.Controllers && 2*p.doubts.lostFolders > Registrars {
 		p.insistOn(&record.Fault{Kind: "confirmation"}, "confirmation", admin.Change{ConfirmRestore: true})
 	}
 }

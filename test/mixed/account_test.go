@@ -30,6 +30,8 @@ type account struct {
 	askedUnder map[string]catalog.Money
 	rents      []cloud.Entry
 	running    map[string]bool
+	// mayGoBack says that every node may have forgotten the latest versions, whose numbers can then be used again.
+	mayGoBack bool
 }
 
 func newAccount(budget catalog.Money) account {
@@ -40,12 +42,12 @@ func newAccount(budget catalog.Money) account {
 
 func (c *cluster) onSaved(saved *store.Config) {
 	v := saved.Version
-	if hash, known := c.hashes[v.Number]; known {
+	if hash, known := c.hashes[v.Number]; known && (hash == v.Hash || !c.mayGoBack) {
 		c.expect(hash == v.Hash, "version %d has a second content: %s", v.Number, v.Reason)
 		return
 	}
 	c.note("    v%d $%.0f/%.0f %.0f qps: %s", v.Number, v.Spend.USD(), v.Budget.USD(), v.RatedQPS, v.Reason)
-	c.expect(v.Number > c.latest.Number && v.Spend <= v.Budget, "that version goes back, or is over its budget")
+	c.expect((v.Number > c.latest.Number || c.mayGoBack) && v.Spend <= v.Budget, "that version goes back, or is over its budget")
 	c.hashes[v.Number], c.latest = v.Hash, v
 	for _, r := range saved.Requests {
 		for _, m := range r.Machines {
@@ -57,7 +59,7 @@ func (c *cluster) onSaved(saved *store.Config) {
 }
 
 func (c *cluster) onUsed(dispatcher string, version uint64, hash string) {
-	c.expect(c.hashes[version] == hash && version >= c.used[dispatcher], "%s uses version %d, which is old or wasn't saved", dispatcher, version)
+	c.expect(c.mayGoBack || (c.hashes[version] == hash && version >= c.used[dispatcher]), "%s uses version %d, which is old or wasn't saved", dispatcher, version)
 	c.used[dispatcher] = version
 }
 

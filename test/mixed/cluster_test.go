@@ -61,6 +61,8 @@ type cluster struct {
 	sold       catalog.Catalog
 	habits     *cloud.Habits
 	backups    [][]byte
+	folders    map[string]virtual.Keepsakes // of the registrars that have one
+	serving    map[string]*dispatch.Dispatcher
 
 	account
 	load
@@ -78,6 +80,7 @@ type host struct {
 
 func found(t *testing.T, seed uint64) *cluster {
 	c := &cluster{World: virtual.NewWorld(seed), t: t, draw: rand.New(rand.NewPCG(seed, 3)), nodes: map[string]*virtual.Node{}}
+	c.serving, c.folders = map[string]*dispatch.Dispatcher{}, map[string]virtual.Keepsakes{}
 	if *nodeLogs {
 		c.Log = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: c.virtualTime}))
 	}
@@ -176,16 +179,20 @@ func (c *cluster) newRegistrar() string {
 }
 
 func (c *cluster) startRegistrar(name string) {
-	_, err := registrar.New(c.start(node.Registrar, name), registrar.Options{Listen: name, MaxKeys: registrar.MaxKeys})
+	r, err := registrar.New(c.start(node.Registrar, name), registrar.Options{Listen: name, MaxKeys: registrar.MaxKeys})
 	c.must(err)
+	if folder := c.folders[name]; folder != nil {
+		r.KeepKeepsakesIn(folder)
+	}
 }
 
 func (c *cluster) startDispatchers(names ...string) {
 	for _, name := range names {
-		_, err := dispatch.New(c.start(node.Dispatcher, name), dispatch.Options{
+		d, err := dispatch.New(c.start(node.Dispatcher, name), dispatch.Options{
 			Listen: name, Controllers: c.members, OnVersion: func(version uint64, hash string) { c.onUsed(name, version, hash) },
 		})
 		c.must(err)
+		c.serving[name] = d
 	}
 }
 

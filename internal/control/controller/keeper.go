@@ -18,9 +18,16 @@ func (k keeper) Saved() ledger.Saved {
 	return ledger.Saved{
 		Requests: c.Requests, Counted: c.Counted(), Rebuilding: c.Rebuilding, Whole: c.HoldsWholeBill(), NoOrphans: c.HoldsItsLaunches(),
 		Empty: c.Version.Machines == 0, Rated: c.Rating.LimitQPS > 0, Predecessors: c.Predecessors, Debts: c.Debts,
-		// After a restore or a majority's restart, the log may have lost what the cluster has rented.
-		Founding: c.Founding, First: k.l.opts.FirstCluster && c.Founding && c.CountedEpoch == 0 && !c.Rebuilding && len(k.l.state.Eras) == 1,
+		Founding: c.Founding, First: k.isFirst(),
 	}
+}
+
+// isFirst reports whether the operator's word that no cluster came before this one counts. After a restore or a majority's restart, the log
+// may have lost what the cluster has rented. And the flag may have been left in place since an earlier founding, which the registrars witness.
+func (k keeper) isFirst() bool {
+	s := &k.l.state
+	isFounding := s.Founding && s.CountedEpoch == 0 && !s.Rebuilding && len(s.Eras) == 1
+	return k.l.opts.FirstCluster && isFounding && k.l.members.KnowNoOtherCluster()
 }
 
 func (k keeper) Spare() catalog.Money          { return k.l.state.Spare() }

@@ -61,8 +61,8 @@ func TestKnownIssueABackupFromBeforeTheFirstRolloutTakesALaterVersionsFeatures(t
 }
 
 // The rig fails at a rent over the budget.
-func TestKnownIssueAFlagThatWasLeftInPlaceMakesNoSecondClusterTheFirst(t *testing.T) {
-	known.Issue(t, "--first-cluster doesn't expire")
+func TestKnownIssueAFlagThatWasLeftInPlaceIsFoundOutThoughEveryFolderIsLost(t *testing.T) {
+	known.Issue(t, "with every folder lost and nothing listed, a second founding is just like a first")
 	t.Parallel()
 	r := newRigOn(t, 1, quick(10, 0), &cloud.Habits{ListLag: time.Minute}, func(r *rig) { r.givenTag, r.saysFirst = true, true })
 	r.await("the first rent", 10*time.Second, func() bool { return r.billed > 0 })

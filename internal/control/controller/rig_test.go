@@ -67,6 +67,7 @@ type rig struct {
 	newTag   bool // the controllers say so, whatever the cloud has seen
 	// saysFirst has the operator say so of any founding.
 	saysFirst bool
+	secret    string // see Options.Secret
 	// restoresCuts says that a backup may have a lower budget than the pool costs. With no informant, only a listing can show that.
 	restoresCuts bool
 	// unconfirmed says that the operator restores without --confirm.
@@ -137,7 +138,7 @@ func (r *rig) start(i int) {
 		Consensus: consensus.Options{Peers: peers, Index: i, Disk: &r.disks[i], NewCluster: true},
 		Provider:  p,
 		Initial:   r.initial, Dispatchers: len(r.dispatchers), OnSaved: r.onSaved, NewTag: r.newTag || isFirst, FirstCluster: r.saysFirst || isFirst,
-		Clock: func() time.Time { return time.UnixMilli(r.dawn).Add(r.Now()) },
+		Secret: r.secret, Clock: func() time.Time { return time.UnixMilli(r.dawn).Add(r.Now()) },
 	})
 	r.must(err)
 	r.nodes[i], r.controllers[i] = n, c

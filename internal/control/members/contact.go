@@ -35,6 +35,8 @@ type contact struct {
 	// the leader has judged it. peeking says that the answer is due, and shown has it until then.
 	peeking bool
 	shown   *registrar.Keepsake
+	// knowsOthers is as in that answer, and nil until there has been one.
+	knowsOthers *bool
 }
 
 // keepContacts makes the contacts those to some addresses.
@@ -192,6 +194,7 @@ func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
 	}
 	if c.peeking {
 		c.peeking, c.shown = false, account.Keepsake
+		c.knowsOthers = new(account.KnowsOthers)
 		return
 	}
 	c.account, c.heard, c.asking, c.stopped = account, true, false, false

@@ -153,6 +153,7 @@ type stalled struct {
 }
 
 func (s *stalled) KeepKeepsake(string, []byte)  { s.unsynced++ }
+func (*stalled) HasOtherKeepsakes(string) bool  { return false }
 func (s *stalled) UnsyncedKeepsakes(string) int { return s.unsynced }
 
 func TestACommandThatTightensALimitSucceedsOnceMostRegistrarsHaveSyncedIt(t *testing.T) {
@@ -171,7 +172,7 @@ func TestACommandThatTightensALimitSucceedsOnceMostRegistrarsHaveSyncedIt(t *tes
 			c.expectConfirmed()
 			slow.unsynced = 0
 			c.RunFor(2 * time.Second)
-			c.must(c.command(edits.Edit{Budget: new(4 * catalog.Dollar)})) // which tightens nothing
+			c.must(c.command(edits.Edit{DemandQPS: new(5.0)})) // which tightens nothing
 			c.RunFor(time.Second)
 			before := c.dispatchers["d0"].snapshot
 
@@ -194,5 +195,39 @@ func TestACommandThatTightensALimitSucceedsOnceMostRegistrarsHaveSyncedIt(t *tes
 				t.Errorf("the status still says %q", waits)
 			}
 		})
+	}
+}
+
+func TestARestoreNeedsNoWordThoughARegistrarWasDownAtTheBackup(t *testing.T) {
+	c := newDisaster(t)
+	c.folders["r2"].(*folder).keepsakes = c.early["r2"]
+	c.start("r2") // first, so that it gets the wait's keepsake
+	c.restoreAndStart(c.backup)
+	c.expectUnconfirmed()
+	c.start("r0", "r1")
+	c.expectConfirmed()
+}
+
+// The cluster is restored from a backup with $3, and the operator sets $5. Another backup has $10.
+func TestARaiseThatIsBelowALostBudgetWaitsForTheRegistrarsToo(t *testing.T) {
+	c := newDisaster(t)
+	c.start("c0", "c1", "c2", "d0", "r0", "r1", "r2")
+	c.expectConfirmed()
+	low := c.controllers[c.leader()].Snapshot()
+	c.must(c.command(edits.Edit{Budget: new(10 * catalog.Dollar)}))
+	high := c.controllers[c.leader()].Snapshot()
+	c.restoreAndStart(low)
+	c.expectConfirmed()
+	c.must(c.send(edits.Edit{DemandQPS: new(5.0)}))
+	c.kill(firstRegistrars...)
+	if c.command(edits.Edit{Budget: new(5 * catalog.Dollar)}) != nil {
+		return // so it wasn't confirmed
+	}
+	c.kill("c0", "c1", "c2", "d0")
+	c.start(firstRegistrars...)
+	c.restoreAndStart(high)
+	c.RunFor(10 * time.Second)
+	if got := c.saved.Settings.Budget; got > 5*catalog.Dollar {
+		t.Errorf("the budget is $%v", got.USD())
 	}
 }

@@ -19,7 +19,7 @@ import (
 //
 //   - Enough registrars show their keepsakes (keepsake.go). A command that tightens a limit succeeds only once most registrars have synced
 //     it (witnessed.go), so any majority has one that knows of it. That one halts controllers on old disks, and tells a restore what to keep.
-//     A restore needs them all, since it also keeps what waits for no registrar, such as a rollback or an earlier release's cut.
+//     A restore must hear the others too, since it also keeps what waits for no registrar, such as a rollback or an earlier release's cut.
 //   - The operator says so, with `restore --confirm` or `confirm-restore`.
 //
 // Nothing else is proof. A registrar that is blank, or whose folder is older than the state knows most to have been, may have lost the
@@ -32,12 +32,13 @@ const ConfirmationSetting = "confirmation of the restore"
 
 // unconfirmed is the wait of a state that may be behind. It is never changed in place.
 type unconfirmed struct {
-	// Since is the oldest version that a registrar's keepsake may have, if it is to count.
+	// Since is the oldest version that a registrar's keepsake may have, if it is to count towards a majority.
 	Since uint64 `json:"since"`
 	// Tokens has the limits.Token of each tenant at the start of the wait, by name.
 	Tokens map[string]string `json:"tokens,omitempty"`
-	// Witnesses has the addresses of the registrars that have confirmed the state so far.
+	// Witnesses has the addresses of the registrars that have shown a keepsake so far, and Behind those of them whose was older than Since.
 	Witnesses []string `json:"witnesses,omitempty"`
+	Behind    []string `json:"behind,omitempty"`
 	// Needs is a version that the cloud shows. The registrars' word counts only once some informant knows it (missed.go).
 	Needs uint64 `json:"needs,omitempty"`
 	// AfterRestart says that no restore began the wait, but a restart of most controllers.
@@ -76,7 +77,8 @@ func (s *State) AwaitedConfirmation() string {
 	if !s.Unconfirmed() {
 		return ""
 	}
-	r, lacking := &s.Restoration, "These are silent, blank or behind: "+strings.Join(s.MissingWitnesses(), ", ")
+	r := &s.Restoration
+	lacking := "These are silent, blank or behind: "+strings.Join(slices.Concat(s.MissingWitnesses(), r.Unconfirmed.Behind), ", ")
 	why := "every registrar confirms that the restore lacks no later cut or revocation. " + lacking
 	if r.lacksWhatCloudShows() {
 		why = fmt.Sprintf("the restore hears of version %d, which the cloud shows. It knows only those up to %d", r.Unconfirmed.Needs, r.KnownUpTo)
@@ -131,7 +133,8 @@ func (s *State) MissingWitnesses() []string {
 // isProven reports whether a wait has the witnesses that it needs.
 func (s *State) isProven(r *restoration) bool {
 	asked, missing := len(s.askedIn(r)), len(s.missingIn(r))
-	return 2*missing < asked && (missing == 0 || r.Unconfirmed.AfterRestart) && !r.lacksWhatCloudShows()
+	mostAreCurrent := 2*(missing+len(r.Unconfirmed.Behind)) < asked
+	return mostAreCurrent && (missing == 0 || r.Unconfirmed.AfterRestart) && !r.lacksWhatCloudShows()
 }
 
 // admittedTenants returns the tenants as dispatchers get them. During the wait, only a token that was issued in it is good. The client
@@ -164,7 +167,7 @@ func (s *State) IsNewWitness(addr string, kept *uplink.Used) bool {
 // An unconfirmed leader leaves keepsakes too, even with blank registrars. Such a keepsake counts only at a registrar that had
 // confirmed before it got it. Otherwise the next leader would take its predecessor's word for the registrars'.
 func (u *unconfirmed) lacks(addr string, kept *uplink.Used) bool {
-	if kept.Version < u.Since || slices.Contains(u.Witnesses, addr) {
+	if slices.Contains(u.Witnesses, addr) {
 		return false
 	}
 	left := LegacyOf(kept)
@@ -176,7 +179,15 @@ func (u *unconfirmed) lacks(addr string, kept *uplink.Used) bool {
 
 // with returns the wait with the witnesses among some registrars, given their keepsakes by address.
 func (u unconfirmed) with(kept map[string]*uplink.Used) *unconfirmed {
-	u.Witnesses = slices.Concat(u.Witnesses, slices.DeleteFunc(sets.Sorted(kept), func(addr string) bool { return !u.lacks(addr, kept[addr]) }))
+	for _, addr := range sets.Sorted(kept) {
+		if !u.lacks(addr, kept[addr]) {
+			continue
+		}
+		u.Witnesses = append(slices.Clip(u.Witnesses), addr)
+		if kept[addr].Version < u.Since || slices.Contains(LegacyOf(kept[addr]).Behind, addr) {
+			u.Behind = append(slices.Clip(u.Behind), addr)
+		}
+	}
 	return &u
 }
 

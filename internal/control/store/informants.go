@@ -55,9 +55,10 @@ type legacy struct {
 	Eras eras `json:"eras,omitempty"`
 	// Uninformed says that it is of a restore that never ran, and that had heard from nothing which did.
 	Uninformed bool `json:"uninformed,omitempty"`
-	// Unconfirmed says that it is of a restore that nobody had confirmed, but for the registrars in Witnesses.
+	// Unconfirmed says that it is of a state that waited to be confirmed. Witnesses and Behind are that wait's.
 	Unconfirmed bool     `json:"unconfirmed,omitempty"`
 	Witnesses   []string `json:"witnesses,omitempty"`
+	Behind      []string `json:"behind,omitempty"`
 }
 
 func (s *State) legacy() legacy {
@@ -73,7 +74,7 @@ func (s *State) legacy() legacy {
 		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
 	}
 	if u := s.Restoration.Unconfirmed; u != nil {
-		l.Unconfirmed, l.Witnesses = true, u.Witnesses
+		l.Unconfirmed, l.Witnesses, l.Behind = true, u.Witnesses, u.Behind
 	}
 	maps.Copy(l.Prices, s.Settings.DroppedPrices)
 	if m := s.Settings.Model(""); m != nil && l.RealModel {

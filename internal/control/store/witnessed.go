@@ -9,13 +9,13 @@ import (
 	"larkspur/internal/control/limits"
 )
 
-// A version tightens the limits if it cuts the budget, ends a token, or raises a price that the cloud doesn't enforce. It is saved and
+// A version tightens the limits if it sets the budget, ends a token, or raises a price that the cloud doesn't enforce. It is saved and
 // takes effect like any other, whether or not a registrar runs. But its command succeeds only once most registrars have synced a keepsake
 // of it, or of a later version. That is what makes their keepsakes a proof for a state that may be behind (confirm.go).
 
 // HasRegistrars reports whether any registrar may ever have run. Queries with no ID need none, so a cluster can do without.
 func (s *State) HasRegistrars() bool {
-	return len(s.Settings.Registrars) > 0 && !s.Settings.Members.Unidentified
+	return len(s.Settings.Registrars) > 0 && (s.Witnessed > 0 || !s.Settings.Members.Unidentified)
 }
 
 // noteWitnessed takes the latest change, before its settings replace the previous ones. A keepsake of an unconfirmed state may count
@@ -32,9 +32,10 @@ func (s *State) noteWitnessed(ch *Change) {
 // witnessedFormat is the first whose commands wait for the registrars.
 const witnessedFormat = 9
 
-// tightens reports whether an operator's change of those settings does. A budget that is given again may follow a raise that was lost.
+// tightens reports whether an operator's change of those settings does. Any budget may be a cut of one that this history has lost,
+// and that a backup still has.
 func tightens(was, is *Settings, set []string) bool {
-	if is.Budget < was.Budget || (is.Budget == was.Budget && slices.Contains(set, BudgetSetting)) {
+	if is.Budget < was.Budget || slices.Contains(set, BudgetSetting) {
 		return true
 	}
 	losesAccess := func(t config.Tenant) bool {

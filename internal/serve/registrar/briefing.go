@@ -25,8 +25,9 @@ type briefing struct {
 	heard    map[string]uint64
 	keepsake *Keepsake
 	// lastKept has the versions of the latest keepsakes that it has been left, oldest first.
-	lastKept []uint64
-	labDisk  Keepsakes // see KeepKeepsakesIn
+	lastKept     []uint64
+	firstKeptFor string    // the cluster of this run's first
+	labDisk      Keepsakes // see KeepKeepsakesIn
 	// soonAskedAt is an address by which a controller reached it within introducedWithin of its start.
 	soonAskedAt string
 }
@@ -203,6 +204,8 @@ type Account struct {
 	Led bool `json:"led,omitempty"`
 	// Synced is the version of the latest keepsake that it has been left and has synced.
 	Synced uint64 `json:"synced,omitempty"`
+	// KnowsOthers tells an Inquiry without a lineup that the registrar has witnessed another cluster than the one that it names.
+	KnowsOthers bool `json:"knows_others,omitempty"`
 	// Keepsake goes only to an Inquiry without a lineup.
 	Keepsake *Keepsake `json:"keepsake,omitempty"`
 }
@@ -247,7 +250,7 @@ func (n *session) account(q Inquiry) Account {
 		Copied: s.recovery.tookOver(), Briefed: s.counts() && isOwn, Remembers: s.recovery.remembers(), Stranded: s.recovery.stranded(),
 		Voting: s.Voting() && isOwn, Accepted: s.peers.acceptMe(s.briefing.lineup.Next), Keepsake: shown, Unproven: !s.hasTenure(),
 		Identity: s.identityToSave(), Candidate: s.tenure.candidate, Blank: s.isBlank(), Kept: s.outlets.kept(),
-		Uptime: s.env.Now() - s.started, IsRestart: s.isRestart(), Synced: synced,
+		Uptime: s.env.Now() - s.started, IsRestart: s.isRestart(), Synced: synced, KnowsOthers: n.word == nil && s.knowsOthers(q.Cluster),
 	}
 }
 

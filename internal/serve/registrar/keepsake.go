@@ -1,6 +1,9 @@
 package registrar
 
-import "encoding/json"
+import (
+	"cmp"
+	"encoding/json"
+)
 
 // Keepsake is what a leader leaves with a registrar, as evidence for a restore, and for controllers that come back with old disks.
 // The registrar keeps its cluster's latest, in memory and on its disk, and doesn't read it.
@@ -28,8 +31,10 @@ func (s *Server) keepsakes() Keepsakes {
 	return s.briefing.labDisk
 }
 
-// SyncingDisk is a Disk on which a keepsake takes time to be synced.
-type SyncingDisk interface {
+// RealKeepsakes are those of a Disk that takes time to sync one, and that may have served many clusters.
+type RealKeepsakes interface {
+	// HasOtherKeepsakes reports whether it has any of another cluster.
+	HasOtherKeepsakes(cluster string) bool
 	// UnsyncedKeepsakes returns how many have been kept for a cluster since the last that was synced.
 	UnsyncedKeepsakes(cluster string) int
 }
@@ -49,6 +54,7 @@ func (s *Server) keep(k *Keepsake) {
 	case k.Version <= b.keepsake.Version:
 		return
 	}
+	b.firstKeptFor = cmp.Or(b.firstKeptFor, k.Cluster)
 	b.keepsake, b.lastKept = k, append(b.lastKept[max(0, len(b.lastKept)+1-maxLastKept):], k.Version)
 	if disk := s.keepsakes(); disk != nil && k.Cluster != "" {
 		disk.KeepKeepsake(k.Cluster, k.Data)
@@ -63,7 +69,7 @@ func (s *Server) syncedVersion() uint64 {
 		return 0
 	}
 	synced := len(b.lastKept)
-	if disk, takesTime := s.keepsakes().(SyncingDisk); takesTime {
+	if disk, takesTime := s.keepsakes().(RealKeepsakes); takesTime {
 		synced -= disk.UnsyncedKeepsakes(b.keepsake.Cluster)
 	}
 	if synced <= 0 {
@@ -81,4 +87,12 @@ func (s *Server) keepsakeFor(cluster string) *Keepsake {
 		}
 	}
 	return kept
+}
+
+// knowsOthers reports whether the registrar has had a keepsake of another cluster than that.
+func (s *Server) knowsOthers(cluster string) bool {
+	b := &s.briefing
+	disk, isReal := s.keepsakes().(RealKeepsakes)
+	inMemory := cmp.Or(b.firstKeptFor, cluster) != cluster || (b.keepsake != nil && b.keepsake.Cluster != cluster)
+	return inMemory || (isReal && disk.HasOtherKeepsakes(cluster))
 }

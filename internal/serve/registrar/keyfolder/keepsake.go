@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/durable"
+	"larkspur/internal/base/sets"
 )
 
 const keepsakeSuffix = ".keepsake"
@@ -51,6 +52,11 @@ func (f *Folder) Keepsake(cluster string) []byte {
 	return cmp.Or(f.keepsakes[f.keepsakePath(cluster)], new(keepsake)).latest
 }
 
+// HasOtherKeepsakes implements registrar.RealKeepsakes.
+func (f *Folder) HasOtherKeepsakes(cluster string) bool {
+	return len(f.keepsakes) > sets.OneIf(f.keepsakes[f.keepsakePath(cluster)] != nil)
+}
+
 // KeepKeepsake implements registrar.Disk.
 func (f *Folder) KeepKeepsake(cluster string, data []byte) {
 	path := f.keepsakePath(cluster)
@@ -61,7 +67,7 @@ func (f *Folder) KeepKeepsake(cluster string, data []byte) {
 	f.saveKeepsake(0)
 }
 
-// UnsyncedKeepsakes implements registrar.SyncingDisk. It also tries again after a failure, for a registrar that is sent no IDs.
+// UnsyncedKeepsakes implements registrar.RealKeepsakes. It also tries again after a failure, for a registrar that is sent no IDs.
 func (f *Folder) UnsyncedKeepsakes(cluster string) int {
 	k := f.keepsakes[f.keepsakePath(cluster)]
 	if k == nil || f.dir == "" {

@@ -7,6 +7,18 @@ import (
 	"time"
 )
 
+func TestAFolderTellsOfAnEarlierClustersKeepsake(t *testing.T) {
+	dir := t.TempDir()
+	f := open(t, dir, "a")
+	f.KeepKeepsake("first", []byte("1"))
+	f.Close()
+	f = open(t, dir, "a")
+	defer f.Close()
+	if f.HasOtherKeepsakes("first") || !f.HasOtherKeepsakes("second") {
+		t.Error("it takes one cluster for the other")
+	}
+}
+
 func TestAKeepsakeCountsAsUnsyncedUntilItIsOnTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := open(t, t.TempDir(), "a")
