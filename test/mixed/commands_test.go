@@ -51,7 +51,7 @@ func (o *operator) anyCommand() command {
 	}
 	setBudget := command{what: fmt.Sprint("budget ", budget.USD()), Edit: edits.Edit{Budget: &budget}, budget: budget}
 	token := command{what: "a token for " + tenant, ends: old, Edit: edits.Edit{Tenant: &edits.TenantEdit{Name: tenant, Add: i < 0, TokenHash: fmt.Sprintf("%04x%060x", o.given, 0)}}}
-	x := pick(o.draw, setBudget, setBudget, setBudget, setBudget, token, token,
+	x := pick(o.draw, setBudget, setBudget, setBudget, setBudget, setBudget, setBudget, token, token,
 		command{what: "revoke " + tenant, ends: old, Edit: edits.Edit{Tenant: &edits.TenantEdit{Name: tenant, Revoke: true}}},
 		command{what: "revoke default", ends: clientToken, Edit: edits.Edit{Tenant: &edits.TenantEdit{Name: config.DefaultTenant, Revoke: true}}},
 		command{what: fmt.Sprint("a file with ", budget.USD()), budget: budget, Edit: edits.Edit{Apply: &edits.ApplyEdit{File: file, Overwrite: pick(o.draw, nil, []string{"budget_usd_per_hour"})}}},
@@ -106,7 +106,7 @@ func (o *operator) deliver(x command) bool {
 // deliverHeld has some of the commands arrive that were held up, or that are tried again.
 func (o *operator) deliverHeld() {
 	for _, x := range o.held {
-		if o.draw.IntN(2) == 0 {
+		if o.draw.IntN(4) > 0 {
 			x.Resent = true
 			o.deliver(x)
 		}

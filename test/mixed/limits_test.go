@@ -20,7 +20,7 @@ import (
 	"larkspur/lab/virtual"
 )
 
-var limitSchedules = flag.Uint64("limit-schedules", 12, "how many schedules of commands and disasters to play")
+var limitSchedules = flag.Uint64("limit-schedules", 24, "how many schedules of commands and disasters to play")
 
 // The account fails the test at any rent over the operator's budget, and operator.watch at any token that has been ended.
 func TestNoDisasterUndoesAConfirmedCutOrRevocation(t *testing.T) {
@@ -90,15 +90,15 @@ func (d *disasters) takeCopies() {
 }
 
 func (d *disasters) anyCopies() copies {
-	i := pick(d.draw, len(d.copies)-1, d.draw.IntN(len(d.copies)))
+	i := pick(d.draw, len(d.copies)-1, len(d.copies)-1, d.draw.IntN(len(d.copies)))
 	d.note("it takes copies %d", i)
 	return d.copies[i]
 }
 
 // giveCommands gives a few, while any registrars and dispatchers are out of reach.
 func (d *disasters) giveCommands() {
-	d.away = some(d.draw, pick(d.draw, 0, 0, 1, 1, 2, 3), d.registrars)
-	cutOff := some(d.draw, pick(d.draw, 0, 0, 1, 2), dispatchers)
+	d.away = some(d.draw, pick(d.draw, 0, 0, 0, 1, 1, 2, 3), d.registrars)
+	cutOff := some(d.draw, pick(d.draw, 0, 1, 2, 2), dispatchers)
 	d.note("%v and %v are out of reach", d.away, cutOff)
 	for _, name := range d.away {
 		d.nodes[name].Cut(cut.Rule{})
@@ -108,9 +108,9 @@ func (d *disasters) giveCommands() {
 	}
 	d.wait(5 * time.Second) // for their connections to end, which would deliver the changes late
 	d.held = d.held[max(0, len(d.held)-2):]
-	for range 2 + d.draw.IntN(3) {
+	for i := range 3 + d.draw.IntN(3) {
 		x := d.anyCommand()
-		isHeld := d.draw.IntN(3) == 0
+		isHeld := i == 0 || d.draw.IntN(5) == 0 // the first has the most to undo
 		if isHeld || !d.deliver(x) || d.draw.IntN(3) == 0 {
 			d.held = append(d.held, x)
 		}
@@ -129,10 +129,10 @@ func (d *disasters) strike() {
 		d.nodes[name].Heal(0)
 	}
 	d.strikeRegistrars()
-	switch d.draw.IntN(5) {
+	switch d.draw.IntN(6) {
 	case 0:
 		d.note("they keep their disks")
-	case 1, 2:
+	case 1, 2, 3:
 		d.note("they get old disks")
 		for name, disk := range d.anyCopies().disks {
 			d.host(name).disk = disk.Copy()
@@ -150,12 +150,12 @@ func (d *disasters) strike() {
 // strikeRegistrars may blank any folder. It puts one back to an old copy only if the other two have missed and lost nothing, since
 // a majority that has forgotten a change is just like one after a power cut.
 func (d *disasters) strikeRegistrars() {
-	blank, old := some(d.draw, pick(d.draw, 0, 0, 0, 1, 2, 3), d.registrars), ""
+	blank, old := some(d.draw, pick(d.draw, 0, 0, 0, 1, 2, 2, 3), d.registrars), ""
 	if len(blank)+len(d.away) == 0 && d.draw.IntN(2) == 0 {
 		old = pick(d.draw, d.registrars...)
 		d.folders[old] = maps.Clone(d.anyCopies().folders[old])
 	}
-	d.away, d.damaged = some(d.draw, pick(d.draw, 0, 1, 1, 2, 3), d.registrars), len(blank) > 0 || old != ""
+	d.away, d.damaged = some(d.draw, pick(d.draw, 0, 1, 2, 3, 3), d.registrars), len(blank) > 0 || old != ""
 	d.note("registrars %v are blank, %q is old, and %v are late", blank, old, d.away)
 	for _, name := range d.registrars {
 		if slices.Contains(blank, name) {

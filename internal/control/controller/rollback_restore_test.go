@@ -8,7 +8,6 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/edits"
 	"larkspur/lab/cloud"
-	"larkspur/lab/known"
 )
 
 // takenBackSinceBackup returns a cluster that has gone from v2 to an earlier version, and a backup from while v2 had every shopper.
@@ -197,8 +196,7 @@ func TestARestoreTakesNoLaterRolloutForARollbackThatItsBackupHas(t *testing.T) {
 	r.expect(aims["v2"] == 20 && aims["v3"] == 0, "it aims for %v", aims)
 }
 
-func TestKnownIssueAnArmThatWasTakenBackTwiceStaysEndedAfterALaterRollout(t *testing.T) {
-	known.Issue(t, "nothing dates a rollback, so the arm's end looks like the rollback that the backup has")
+func TestAnArmThatWasTakenBackTwiceStaysEndedAfterALaterRollout(t *testing.T) {
 	t.Parallel()
 	r := armWithStepRolledBack(t)
 	backup := r.leader().Snapshot()

@@ -40,6 +40,8 @@ type Model struct {
 	Rollout  Rollout       `json:"rollout,omitzero"` // the latest
 	// TakenBack names the versions that were rolled back, or left for an earlier one, as of the latest rollout's start. The oldest is first.
 	TakenBack []string `json:"taken_back,omitempty"`
+	// Ended names the arms that were taken back in a step, and have since been ended. A restore can tell that from the step by nothing else.
+	Ended []string `json:"ended,omitempty"`
 	// Proven names the versions that have had all the queries and weren't taken back, as of then too. The oldest is first.
 	Proven []string `json:"proven,omitempty"`
 	// HadOthers is as in config.Model.
@@ -55,7 +57,8 @@ type Model struct {
 	GivenShare float64 `json:"given_share,omitempty"`
 	// Unshared is the share of its queries that take a call each, though its others are merged.
 	Unshared float64 `json:"unshared,omitempty"`
-	// HeldFeatures takes the place of Features once shared machines hold the model, and have said how many it takes.
+	// HeldFeatures takes the place of Features once shared machines hold the model, and have said how many it takes. It is 0 if
+	// a restore has found that an open model's machines may take another number.
 	HeldFeatures *int `json:"held_features,omitempty"`
 	// MinZones is as in a Footprint.
 	MinZones int `json:"min_zones,omitempty"`

@@ -117,11 +117,14 @@ func (m *Model) noteAims(was, is map[string]int) {
 		ends := was[v.Version] > 0 && is[v.Version] == 0
 		isNamedArm := v.Version == m.Rollout.Version && i != m.control() && !m.isProven(v.Version)
 		if ends && (isNamedArm || slices.ContainsFunc(gainers, func(gainer string) bool { return m.isEarlier(gainer, v.Version) })) {
+			if slices.Contains(m.TakenBack, v.Version) {
+				m.Ended = remember(m.Ended, v.Version)
+			}
 			m.takeBack(v.Version)
 		}
 	}
 	for _, gainer := range gainers {
-		m.TakenBack = without(m.TakenBack, gainer)
+		m.TakenBack, m.Ended = without(m.TakenBack, gainer), without(m.Ended, gainer)
 	}
 }
 

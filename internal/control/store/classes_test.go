@@ -43,7 +43,7 @@ var facts = map[string]string{
 	"Config.Limits": "Limits", "Config.Tag": "Tags", "Config.OtherTags": "Tags", "Config.Requests": "Debts", "Config.Debts": "Debts",
 	"Predecessors.Later": "Later", "restoration.Inherits": "Inherits", "Settings.RealModel": "RealModel", "Model.Name": "DefaultModel",
 	"Settings.Registrars": "Registrars", "State.Handover": "Registrars", "State.PastRegistrars": "Registrars", "State.Dismissed": "Registrars",
-	"restoration.Lineup": "Registrars", "restoration.Voters": "Registrars", "State.Succession": "Generation", "Model.TakenBack": "TakenBack",
+	"restoration.Lineup": "Registrars", "restoration.Voters": "Registrars", "State.Succession": "Generation", "Model.TakenBack": "TakenBack", "Model.Ended": "Ended",
 	"Settings.Served": "Served", "Settings.DroppedPrices": "Prices", "Settings.UnlistedRollbacks": "TakenBack", "restoration.Unconfirmed": "Unconfirmed",
 }
 

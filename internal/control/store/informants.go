@@ -38,6 +38,10 @@ type legacy struct {
 	Bill catalog.Money `json:"bill,omitempty"`
 	// TakenBack has the latest model versions that were rolled back.
 	TakenBack []catalog.ModelID `json:"taken_back,omitempty"`
+	// Ended has those of them that have been left no shoppers by a later command than a rollback.
+	Ended []catalog.ModelID `json:"ended,omitempty"`
+	// Drained names the machines that are drained, or wait to be.
+	Drained []string `json:"drained,omitempty"`
 	// Aims has the weights that the models of those aim for, by model and version.
 	Aims map[string]map[string]int `json:"aims,omitempty"`
 	// Apart has the model versions that may have machines, and that answer only the queries which name them.
@@ -70,6 +74,7 @@ func (s *State) legacy() legacy {
 		UnlistedConfigs: s.Settings.latestUnlistedConfigs(), Apart: s.apart(), Served: s.Settings.openVersions(), MayHaveShadows: s.Settings.mayHaveShadows(),
 	}
 	l.Aims, l.Features = s.Settings.aimsOf(l.TakenBack), s.Settings.differingFeatures()
+	l.Ended, l.Drained = s.Settings.ended(l.TakenBack), s.drained()
 	if r := &s.Restoration; r.Unheard { // its own epoch would pass for later than any that ran
 		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
 	}
@@ -232,7 +237,8 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 		s.keepServed(d, used.Limits.Running, left)
 		rolledBack := d.Settings().laterRollbacks(left)
 		d.keepTakenBack(left.TakenBack)
-		s.repeatRollbacks(d, used.Version, rolledBack, left.Aims, seen)
+		s.repeatRollbacks(d, used, rolledBack, left.Aims, seen)
+		s.keepDrains(d, left.Drained)
 	}
 	if isKeepsake { // which has no types, so another informant may yet tell more of this version
 		if isNews && isFinding && !left.Uninformed && !billed.passes(used.Epoch) {

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/sets"
+	"larkspur/internal/serve/uplink"
 )
 
 // A model remembers which of its versions were taken back. The settings keep that for it while it isn't listed. An old file could
@@ -41,6 +43,38 @@ func (s *Settings) aimsOf(ids []catalog.ModelID) map[string]map[string]int {
 	return aims
 }
 
+// ended returns those of some versions that are among their models' Ended.
+func (s *Settings) ended(ids []catalog.ModelID) []catalog.ModelID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id catalog.ModelID) bool {
+		m := s.Model(id.Model)
+		return m == nil || !slices.Contains(m.Ended, id.Version)
+	})
+}
+
+// weightsWithout is for an informant of an earlier release, which tells of a rollback and not of its aims. It returns the weights that
+// the informant had, if those are without the version. Otherwise it returns what a rollback of the backup's would, or nil if there is none.
+func weightsWithout(m *Model, version string, running []uplink.Running) map[string]int {
+	told, before, sum := map[string]int{}, map[string]int{}, 0
+	for _, v := range running {
+		if v.Model == m.Name && v.Version != version && v.Weight > 0 {
+			told[v.Version], sum = v.Weight, sum+v.Weight
+		}
+	}
+	if sum == config.WholeWeight {
+		return told
+	}
+	sum = 0
+	for _, v := range m.Versions {
+		if v.Before > 0 && !v.Retired {
+			before[v.Version], sum = v.Before, sum+v.Before
+		}
+	}
+	if sum == config.WholeWeight && before[version] < m.Aims()[version] {
+		return before
+	}
+	return nil
+}
+
 // commanded returns the version in which a command last changed each model's versions, for those that have had one.
 func (s *State) commanded() map[string]uint64 {
 	in := map[string]uint64{}
@@ -55,24 +89,28 @@ func (s *State) commanded() map[string]uint64 {
 	return in
 }
 
-// laterRollbacks returns the versions that an informant has taken back since the backup. Nothing dates a rollback, and an arm keeps its
-// shoppers if only one of its steps is rolled back. So one that is taken back already counts only if it has given way to an earlier version.
+// laterRollbacks returns the versions that an informant has taken back since the backup. An arm keeps its shoppers if only one of its steps
+// is rolled back. So one that is taken back already counts only if it has since been ended, or has given way to an earlier version.
 func (s *Settings) laterRollbacks(left *legacy) []catalog.ModelID {
 	return slices.DeleteFunc(slices.Clone(left.TakenBack), func(id catalog.ModelID) bool {
 		m := s.Keeps(id.Model)
-		return m != nil && slices.Contains(m.AllTakenBack(), id.Version) && !m.GoesBackFrom(id.Version, left.Aims[id.Model])
+		isKnown := m != nil && slices.Contains(m.AllTakenBack(), id.Version)
+		return isKnown && !slices.Contains(left.Ended, id) && !m.GoesBackFrom(id.Version, left.Aims[id.Model])
 	})
 }
 
 // repeatRollbacks has a restore aim for an informant's weights, in each model whose backup wants a version that was rolled back since.
-// A command that was given after the informant's version, told, is the later word. seen has what the informant knows of its versions' machines.
-func (s *State) repeatRollbacks(d *Draft, told uint64, ids []catalog.ModelID, aims map[string]map[string]int, seen []Sighting) {
+// A command that was given after the informant's version is the later word. seen has what the informant knows of its versions' machines.
+func (s *State) repeatRollbacks(d *Draft, told *uplink.Used, ids []catalog.ModelID, aims map[string]map[string]int, seen []Sighting) {
 	for _, id := range ids {
 		m, to := d.Settings().Keeps(id.Model), aims[id.Model]
-		if m == nil || m.Aims()[id.Version] <= to[id.Version] || !s.mayTake(m, to) || s.Restoration.Commanded[m.Name] > told {
+		if m == nil || m.Aims()[id.Version] <= to[id.Version] || !s.mayTake(m, to) || s.Restoration.Commanded[m.Name] > told.Version {
 			continue
 		}
-		if to == nil { // an earlier release doesn't say
+		if to == nil {
+			to = weightsWithout(m, id.Version, told.Limits.Running)
+		}
+		if to == nil {
 			d.Note("the backup wants %v: roll it back again if it must not serve", id)
 			continue
 		}

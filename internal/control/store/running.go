@@ -47,6 +47,10 @@ func (d *Draft) ListRunning(seen []Sighting) {
 		}
 		v := m.Version(x.Version)
 		switch {
+		case m.Open() && x.Features != nil && FeaturesOf(m) != 0 && *x.Features != FeaturesOf(m):
+			m = d.EditModel(m.Name)
+			v, m.HeldFeatures = m.Heaviest(), new(0)
+			d.Note("%v takes %d features, so only the machines check a query's", x.ModelID, *x.Features)
 		case m.Open() || x.Version == "":
 			v = m.Heaviest()
 		case x.Check() != nil:
