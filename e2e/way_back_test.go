@@ -17,9 +17,11 @@ import (
 	"larkspur/lab/cloud"
 )
 
-const busyShop = `{name: shop, budget_usd_per_hour: 0.6, demand_qps: max, controllers: 1, dispatchers: 1,
-catalog: {name: shop, types: [{name: small, usd_per_hour: 0.1, boot: 1s, curve: [[10, 2], [100, 8], [1000, 70]]}]},
+const (
+	busyCatalog = `{name: shop, types: [{name: small, usd_per_hour: 0.1, boot: 1s, curve: [[10, 2], [100, 8], [1000, 70]]}]}`
+	busyShop    = `{name: shop, catalog: catalog.yaml, budget_usd_per_hour: 0.6, demand_qps: max, controllers: 1, dispatchers: 1,
 classes: [{name: rank, share: 1, deadline: 2s, sizes: [[10, 1]]}]}`
+)
 
 // wayBack is a renting cluster whose nodes keep their addresses and folders on any binary.
 type wayBack struct {
@@ -34,6 +36,7 @@ var wayBackRegistrars = []string{"r0", "r1", "r2"}
 func newWayBack(u user) *wayBack {
 	host := fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(250), rand.IntN(250))
 	at := func(i int) string { return fmt.Sprint(host, ":", 17000+i) }
+	u.write("catalog.yaml", busyCatalog)
 	w, settings := &wayBack{user: u, running: map[string]*command{}, admin: "--admin=" + at(1), gateway: at(2), cloud: "--cloud=" + at(3)}, u.write("shop.yaml", busyShop)
 	w.args = map[string][]string{
 		"cloud":      {"cloud", "--listen", at(3), "--dir", u.path("ledger"), "--scenario", settings},

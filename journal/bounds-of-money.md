@@ -19,6 +19,24 @@ Only the wait closes those, and a tag without `{id}` has it. None of this has ru
 A launch with no outcome that is never listed looks like one that never happened. So does an instance that EC2 denies and never listed.
 Either its money is freed by a time, or one lost reply shrinks the pool for good. An operator who freed it by hand would have no more evidence than the leader has. So [the timers stay](restore-facts.md#what-stays), and what is listed later is released as an orphan.
 
+We tried [dropping the timers](bounds-of-money-no-timers.patch). The late launch then has its money. But 5 of the 73 tests on a cloud like EC2 fail, since a request that never landed holds its money for good, and the pool stays short.
+A word could free it, but would rest on the same listings, and on the same documented expiry of a signature. So it would move the guess to the operator, and close nothing. The case needs a cloud that takes an expired signature, or that lists a launch over 10 minutes late.
+
+## A flag that was left in place
+
+`--first-cluster` now counts only once most registrars have said that they know of no other cluster. If their folders are lost with the controllers', and the cloud lists nothing yet, every input is that of a true first start, so no rule can refuse one and not the other.
+A date on the flag wouldn't help. The earlier cluster must have had no listed machine, so it is most often one that was founded minutes before.
+
+## Refusals that stay
+
+None of these loses a change or overspends, and each has a way out.
+
+| case | why it stays |
+| --- | --- |
+| A file lowers the price of a type whose instance types it leaves out, or adds a model with such a type | The merge can't tell instance types that the cluster filled in from a command's. Taking the price could put it on dearer machines, which is the overspend that merging an offer as a whole closed. We tried no narrower rule |
+| `rollout` after a restore from before the first rollout, while a later version's rented machines serve | They are strays of a model that lists no versions, and a first rollout takes every machine for its first version's. Listing them needs a pool for each, in the middle of a restore. We didn't try it |
+| Workers of a type that neither the backup nor any informant has | The type's curve and price were only in the lost versions. Taking a worker's word for them would let any worker edit the catalog |
+
 ## A restore with no witness
 
 Take two histories with one backup. In one a cut or a revocation follows, and in the other nothing does. Once every folder, dispatcher and registrar has lost its memory, the restore has the same input in both.

@@ -30,6 +30,23 @@ Let W of the N registrars hold a change when its command succeeds, and let R vou
 
 Gone are the wait for any answer, the count of dispatchers, and the leader's second way to end a wait.
 
+## The schedule
+
+`TestNoDisasterUndoesAConfirmedCutOrRevocation` runs every role in virtual time. It draws budgets, tokens, revocations, files, rollouts and rollbacks, holds some up and retries others, and cuts off any registrars and dispatchers.
+Then the controllers restart, get old disks or are restored, beside registrars that are late, blank or old. Its operator knows only what commands have answered. CI's 24 seeds take about 45 s of CPU.
+
+| the code | seeds that fail |
+| --- | --- |
+| commands wait for no registrar | 3 of 12, with an earlier mix of commands |
+| any answer from most registrars spares the wait | 2 of 24 |
+| most running dispatchers spare it | 3 of 24 |
+| the wait takes every change, and any base | 1 of 24: a retried token undoes its replacement |
+
+Our first mix found only the first of those. A held-up command seldom met the later change that it could undo, so now the first of each round is always held.
+
+It also showed that a cluster whose registrars have no identities, as in the simulator, never waited. A cluster now has registrars once most have synced a keepsake.
+It doesn't draw raised prices, since the simulated cloud enforces every price.
+
 ## Costs
 
 - With most registrars down or on failing disks, a new budget or a revocation takes effect, and its command fails after 10 s. Otherwise it takes one more sync.
@@ -40,4 +57,5 @@ Gone are the wait for any answer, the count of dispatchers, and the leader's sec
 
 - **Old folders beside old disks.** If the controllers and enough registrars all go back to one moment, every node in reach is just as it was after a power cut at that moment. No rule can tell the two apart, and a power cut must need no word. One registrar or dispatcher that knows better halts the controllers when it turns up, and the cloud's marks do so before anything is rented.
 - **Disks from before any registrar ran** don't wait, since a cluster may do without registrars.
+- **A word that was untrue** leaves no trace of what was lost. If a later backup of the lost history is then restored, the registrars confirm it, and a cut or a revocation that followed that backup stays lost. The schedule's operator throws earlier backups away at the word.
 - **An earlier release's last changes** had no W. A restart on disks from before them is confirmed by a majority that may lack them. A restore asks all.
