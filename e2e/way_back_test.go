@@ -88,14 +88,15 @@ func (w *wayBack) stopAll() {
 func (w *wayBack) bill(after int) (rate catalog.Money, entries int, highest catalog.Money) {
 	ledger, _ := cloud.ReadLedger(w.path("ledger")) // which is empty until the cloud has started
 	for i, e := range ledger {
-		switch {
-		case e.Event == cloud.Released, e.Event == cloud.Reclaimed:
+		switch e.Event {
+		case cloud.Released, cloud.Reclaimed:
 			rate -= e.Price
-		case e.Event == cloud.Rented:
+		case cloud.Rented:
 			rate += e.Price
 			if i >= after {
 				highest = max(highest, rate)
 			}
+		default:
 		}
 	}
 	return rate, len(ledger), highest

@@ -78,7 +78,7 @@ func (s *State) AwaitedConfirmation() string {
 		return ""
 	}
 	r := &s.Restoration
-	lacking := "These are silent, blank or behind: "+strings.Join(slices.Concat(s.MissingWitnesses(), r.Unconfirmed.Behind), ", ")
+	lacking := "These are silent, blank or behind: " + strings.Join(slices.Concat(s.MissingWitnesses(), r.Unconfirmed.Behind), ", ")
 	why := "every registrar confirms that the restore lacks no later cut or revocation. " + lacking
 	if r.lacksWhatCloudShows() {
 		why = fmt.Sprintf("the restore hears of version %d, which the cloud shows. It knows only those up to %d", r.Unconfirmed.Needs, r.KnownUpTo)
