@@ -14,6 +14,7 @@ func TestEveryControllerAndRegistrarRestarts(t *testing.T) {
 catalog: larkspur
 budget_usd_per_hour: 1
 demand_qps: 600
+dispatchers: 2
 classes: [{name: rank, share: 1, deadline: 100ms, sizes: [[100, 1]]}]
 load: [{at: 0s, qps: 300}, {at: 30s, qps: 300}]
 events:
