@@ -3,6 +3,7 @@
 package sample
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 
@@ -41,9 +42,9 @@ const (
 // Draw makes q the query with that ID. It reuses q's memory.
 func (q *Query) Draw(id uint64, s Shape) {
 	q.Shape = s
-	q.Products = drawProducts(q.Products, id, s.Products)
-	q.Features = drawBytes(q.Features, id^featureSalt, featureBytes*s.Products*s.Features, featureRandomBits, featureFixedBits)
-	q.RequestBytes = drawBytes(q.RequestBytes, id^requestSalt, s.RequestBytes, ^uint64(0), 0)
+	q.Products = anyBytes.drawBytes(q.Products, id, idBytes*s.Products)
+	q.Features = featureValues.drawBytes(q.Features, id^featureSalt, featureBytes*s.Products*s.Features)
+	q.RequestBytes = anyBytes.drawBytes(q.RequestBytes, id^requestSalt, s.RequestBytes)
 }
 
 // Take makes q the query that has those of another's products, in that order. It reuses q's memory.
@@ -77,33 +78,42 @@ func Scramble(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-func drawProducts(buffer []byte, id uint64, count int) []byte {
-	buffer = slices.Grow(buffer[:0], idBytes*count+idBytes)[:idBytes*count+idBytes]
-	for b := buffer; len(b) >= 8; b = b[8:] {
-		id += step
-		binary.LittleEndian.PutUint64(b, Scramble(id))
-	}
-	return buffer[:idBytes*count]
+// drawBytes draws drawnBytes word by word, and derives the rest in chunks of up to chunkBytes.
+const drawnBytes, chunkBytes = 128, 2 << 10
+
+// pad is the random words that a kind of bytes is masked with. It is small enough to stay in a cache.
+type pad struct {
+	random, fixed uint64 // the bits of each word that are drawn, and those that are set
+	words         []byte
 }
 
-// drawBytes returns size bytes, in words whose random bits are drawn and whose fixed bits are set. So that a generator's
-// time goes into sending, it draws one word for each block, and XORs that with the query's own word for each place in a block.
-func drawBytes(buffer []byte, seed uint64, size int, random, fixed uint64) []byte {
-	const block = 32
-	if size == 0 {
-		return buffer[:0]
+// padPlaces is how many words a chunk's mask may start at. No two of so many chunks in a row have the same.
+const padPlaces = 1024
+
+var anyBytes, featureValues = newPad(^uint64(0), 0), newPad(featureRandomBits, featureFixedBits)
+
+func newPad(random, fixed uint64) *pad {
+	p := &pad{random, fixed, make([]byte, 8*padPlaces+chunkBytes)}
+	drawWords(p.words, 0, random, 0)
+	return p
+}
+
+func drawWords(out []byte, state, random, fixed uint64) {
+	for ; len(out) >= 8; out = out[8:] {
+		state += step
+		binary.LittleEndian.PutUint64(out, Scramble(state)&random|fixed)
 	}
-	rounded := (size + block - 1) / block * block
+}
+
+// drawBytes returns size bytes. So that a generator's time goes into sending, it draws only the first few. Each later chunk is
+// the start of the bytes so far, XORed with its own part of the pad. Every word is thus the query's own.
+func (p *pad) drawBytes(buffer []byte, seed uint64, size int) []byte {
+	rounded := (size + 7) &^ 7
 	buffer = slices.Grow(buffer[:0], rounded)[:rounded]
 	state := Scramble(seed)
-	second, third, fourth := Scramble(state-1)&random, Scramble(state-2)&random, Scramble(state-3)&random
-	for b := buffer; len(b) >= block; b = b[block:] {
-		state += step
-		word := Scramble(state)&random | fixed
-		binary.LittleEndian.PutUint64(b, word)
-		binary.LittleEndian.PutUint64(b[8:], word^second)
-		binary.LittleEndian.PutUint64(b[16:], word^third)
-		binary.LittleEndian.PutUint64(b[24:], word^fourth)
+	drawWords(buffer[:min(rounded, drawnBytes)], state, p.random, p.fixed)
+	for at := drawnBytes; at < rounded; state++ {
+		at += subtle.XORBytes(buffer[at:], buffer[:min(at, chunkBytes, rounded-at)], p.words[8*(state%padPlaces):])
 	}
 	return buffer[:size]
 }

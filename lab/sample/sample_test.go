@@ -153,3 +153,15 @@ func BenchmarkQuery(b *testing.B) {
 		run("score", func() { scores = twotower.Append(scores[:0], &rows) })
 	}
 }
+
+func TestNoWordOfALargeQueryRepeats(t *testing.T) {
+	for id := range uint64(8) {
+		seen := map[string]bool{}
+		for word := range slices.Chunk(drawn(id, Shape{Products: 10_000, Features: 32}).Features, 8) {
+			if seen[string(word)] {
+				t.Fatalf("query %d repeats %x", id, word)
+			}
+			seen[string(word)] = true
+		}
+	}
+}
