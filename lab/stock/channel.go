@@ -46,9 +46,15 @@ func newChannel(c *Caller) (*channel, error) {
 	if err != nil {
 		return nil, err
 	}
-	ch.conn, err = grpc.NewClient(target, grpc.WithResolvers(resolver), grpc.WithTransportCredentials(c.security()), grpc.WithDisableRetry(),
+	options := []grpc.DialOption{
+		grpc.WithResolvers(resolver), grpc.WithTransportCredentials(c.security()), grpc.WithDisableRetry(),
 		grpc.WithContextDialer(ch.dial), grpc.WithConnectParams(connectParams()),
-		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes))
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+	}
+	if c.tls == nil { // a gatheringConn is buffer enough, which saves a copy. TLS would make a record of each frame's header
+		options = append(options, grpc.WithWriteBufferSize(0))
+	}
+	ch.conn, err = grpc.NewClient(target, options...)
 	if err != nil {
 		return nil, err
 	}
