@@ -19,6 +19,10 @@ const (
 	// homeBurst is the bucket's depth, in time that the cell needs to score it. A cell absorbs that without refusing.
 	// It goes by the whole cell for each version too, or chance alone would send half of a quiet version's queries away.
 	homeBurst = 3 * time.Millisecond
+	// Queries that have waited for this host reach the router together, however evenly they came. So the bucket is deeper by a
+	// query's wait, up to 1/homeWaitDivisor of its deadline. Otherwise a loop with long turns would pass on most of what it reads,
+	// and that takes the CPU of two dispatchers just as it is short (journal/stock-cpu.md).
+	homeWaitDivisor = 4
 	// homeSlack is the share of its capacity that the home cell takes beyond its fair rate. It is less than a rating
 	// leaves spare, and keeps a light load at home altogether.
 	homeSlack = 0.01
@@ -56,7 +60,8 @@ func (h *home) keeps(q *Query, now time.Duration) bool {
 	if h.outlet == nil || h.outlet.share == 0 || h.outlet.weight == 0 {
 		return false
 	}
-	h.tokens, h.filled = min(h.tokens+h.rate*(now-h.filled).Seconds(), h.outlet.link.weight*homeBurst.Seconds()), now
+	depth := h.outlet.link.weight * (homeBurst + min(max(now-q.Due, 0), q.Deadline/homeWaitDivisor)).Seconds()
+	h.tokens, h.filled = max(h.tokens, min(h.tokens+h.rate*(now-h.filled).Seconds(), depth)), now
 	if h.tokens <= 0 {
 		return false
 	}

@@ -75,6 +75,28 @@ func TestABurstAtOneGatewayIsSharedAtOnce(t *testing.T) {
 	}
 }
 
+// The callers send evenly, and the gateway's loop takes a turn only once in 10 ms.
+func TestQueriesThatWaitedForALongTurnStayAtHome(t *testing.T) {
+	const turn, size, intake = 10 * ms, 200, 1.8e6
+	const gap = size * time.Second / intake
+	r, key := withIntake(intake, intake), uint64(0)
+	play := func() {
+		for range 100 {
+			r.client.Post(func() {
+				for waited := turn; waited >= gap; waited -= gap {
+					key++
+					r.Send(&Query{Key: key, Due: r.client.Now() - waited, Deadline: 60 * ms, Rows: wire.Rows{Count: size}})
+				}
+			})
+			r.RunFor(turn)
+		}
+	}
+	play()
+	if got := r.shares(play); got[0] < 0.97 {
+		t.Errorf("the cells got %.3f", got)
+	}
+}
+
 func TestAHomeWithoutMachinesKeepsNothing(t *testing.T) {
 	r := withIntake()
 	r.stubs[0].status.Weight = 0
