@@ -10,6 +10,10 @@ import (
 // The choice is made here and in the Env, so that a role has one path for every size.
 const MinShared = 8 << 10
 
+// minSharedPiece takes its place for one piece of a frame that has MinShared bytes in all. Such a frame is gathered anyway, and
+// its pieces most often lie in one buffer, whose count is in the cache. A query's request bytes would be copied at three more steps.
+const minSharedPiece = 2 << 10
+
 // Holder is a Conn that gives a large frame a buffer of its own. Roles call Hold.
 type Holder interface {
 	// Held returns the reference that contains a part of the frame that is being delivered, or the zero Ref. It is only lent.
@@ -68,7 +72,7 @@ func (d *Draft) Append(n int) []byte {
 
 // AppendRef adds bytes that r keeps alive. The Conn takes a reference of its own, so the caller may release r at once.
 func (d *Draft) AppendRef(r payload.Ref, part []byte) {
-	if d.gatherer != nil && len(part) >= MinShared {
+	if d.gatherer != nil && len(part) >= minSharedPiece {
 		d.gatherer.AppendShared(r.Share(part))
 	} else {
 		copy(d.Append(len(part)), part)
