@@ -15,7 +15,7 @@ import (
 const (
 	// A frame of wideFrame bytes is worth a read of its own, which saves copying it. So after one, the next wideReads reads
 	// take only lookAhead bytes beyond the place that they know. Those show the next frame's length.
-	wideFrame = 48 << 10
+	wideFrame = 16 << 10
 	wideReads = 4
 	lookAhead = 4 << 10
 )
