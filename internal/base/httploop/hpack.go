@@ -178,7 +178,7 @@ func (in *hpackInput) text() (s string) {
 	if !compressed {
 		return string(b)
 	}
-	s, err := hpack.HuffmanDecodeToString(b)
-	in.failed = in.failed || err != nil || len(s) > in.longest
+	s, ok := decodeHuffman(b)
+	in.failed = in.failed || !ok || len(s) > in.longest
 	return s
 }
