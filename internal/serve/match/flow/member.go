@@ -33,6 +33,8 @@ type member struct {
 
 	policy  *Policy
 	sibling *member // the same machine's place in its next version's policy, or nil. The machine's State is the first.
+	// rivals has the siblings' policies. Each admission reads those of many machines, and following sibling misses the cache at each step.
+	rivals []*Policy
 }
 
 func (m *member) remove() {

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -49,9 +50,19 @@ func (m *member) countRivals(change int) {
 			m.policy.rivalry.rivals += change
 			other.policy.rivalry.rivals += change
 			other.policy.reviewAt = -node.Never
+			m.noteRival(other.policy, change)
+			other.noteRival(m.policy, change)
 		}
 	}
 	limitHold(m.Machine)
+}
+
+func (m *member) noteRival(rival *Policy, change int) {
+	if change > 0 {
+		m.rivals = append(m.rivals, rival)
+	} else if i := slices.Index(m.rivals, rival); i >= 0 {
+		m.rivals = slices.Delete(m.rivals, i, i+1)
+	}
 }
 
 func (p *Policy) hasRivals() bool { return p.rivalry.rivals > 0 }
@@ -102,9 +113,8 @@ func (m *member) noteBatch(now time.Duration, products int) {
 
 // rivalWork returns how long the machine's slots will be held by their share of the rivals' work that is due by a deadline.
 func (m *member) rivalWork(deadline time.Duration) (work time.Duration) {
-	for other := firstMember(m.Machine); other != nil; other = other.sibling {
-		rival := other.policy
-		if other != m && rival.queue.products > 0 {
+	for _, rival := range m.rivals {
+		if rival.queue.products > 0 {
 			_, ahead := rival.queue.place(deadline)
 			work += rival.timeFor(ahead)
 		}
