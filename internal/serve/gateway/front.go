@@ -54,6 +54,7 @@ type front struct {
 	read       []*Job // in this turn, for the backend
 	outbound   outbound
 	spareCalls spares.List[unaryCall]
+	spareJobs  spares.List[Job] // a flood's garbage would have the collector slow every loop several times a second
 
 	// releases is set only while there are answers to look after. Each time that an idle front wakes, the runtime's monitor
 	// thread goes back to its quickest pace (journal/bugs/idle-fronts.md).

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"sync"
 	"time"
 
 	"larkspur/internal/base/httploop"
@@ -49,12 +48,9 @@ type request struct {
 	classifies bool
 }
 
-// spareJobs are empty. A flood's garbage would have the collector slow every loop several times a second.
-var spareJobs = sync.Pool{New: func() any { return new(Job) }}
-
 // newJob admits a query whose body, of that declared size, is about to be read. If it isn't admitted, the job has a failure.
 func (c *call) newJob(by caller, size int64) *Job {
-	j := spareJobs.Get().(*Job)
+	j := c.conn.front.spareJobs.Get()
 	j.conn, j.tenant, j.parent, j.collector, j.request.caller, j.request.until = c.conn, c.tenant, c.parent, c.conn.front, by, c.until
 	j.Token, j.sending, j.request.exchange = c.token, c.sending, c.exchange
 	c.conn.front.g.unread.Add(1)
@@ -140,6 +136,5 @@ func (j *Job) Left() {
 	j.request.meter.release()
 	j.rows.Release()
 	j.buffer.Release()
-	*j = Job{}
-	spareJobs.Put(j)
+	j.conn.front.spareJobs.Put(j)
 }
