@@ -36,6 +36,8 @@ type inflow struct {
 	unheard          []grant       // the part of that room which the client may not know of yet
 	due              time.Duration // when it is cancelled, or 0
 	queuedSince      time.Duration // the start of the pause in which it may have been queued, or node.Never
+	spentAt          time.Duration // when the last byte of its ration reached this host, or 0
+	heldBack         time.Duration // see HeldBack
 	sending, held    bool          // the client is; its window is
 	fitted           bool          // its one message has been given room
 	declined         bool          // the rest of its body isn't wanted
@@ -77,9 +79,12 @@ func (x *Exchange) Fit(messageBytes int64) {
 	x.fitted = messageBytes >= 0
 	if h.server.now >= h.rationedUntil {
 		h.raiseFirstRoom(x.window)
-		x.Allow(messageBytes + frameBytes) // with room for some padding
+		x.Want(messageBytes)
 	}
 }
+
+// Want asks for so many more bytes of a request's one message, all at once, even if its connection is rationed.
+func (x *Exchange) Want(bytes int64) { x.Allow(bytes + frameBytes) } // with room for some padding
 
 func (h *http2Conn) windowFor(bytes int64) int64 {
 	return min(max(bytes, int64(h.server.limits.Window)), maxWindow)
@@ -92,6 +97,22 @@ func (h *http2Conn) windowFor(bytes int64) int64 {
 func (x *Exchange) Decline() {
 	x.declined, x.due = true, 0
 	x.http2().ration()
+}
+
+// Rationed reports whether the request began with room only for its start.
+func (x *Exchange) Rationed() bool { return x.firstRoom == rationBytes }
+
+// HeldBack returns how long the rest of a request's one message has waited in its client, because its room was rationed.
+func (x *Exchange) HeldBack() time.Duration { return x.heldBack }
+
+// timeRation follows the header of each frame of a body.
+func (x *Exchange) timeRation() {
+	if x.spentAt != 0 {
+		x.heldBack, x.spentAt = x.heldBack+max(x.conn.arrived-x.spentAt, 0), 0
+	}
+	if x.Rationed() && !x.hasMessages && (x.read == rationBytes || x.read == StartBytes) {
+		x.spentAt = x.conn.arrived
+	}
 }
 
 func (h *http2Conn) ration() {
@@ -220,6 +241,7 @@ func (h *http2Conn) charge(header http2.FrameHeader, size int64) (*Exchange, err
 	}
 	x.read += size
 	x.noteBytes(size)
+	x.timeRation()
 	x.room -= int64(header.Length)
 	switch {
 	case x.received:

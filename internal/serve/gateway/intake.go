@@ -30,6 +30,7 @@ type request struct {
 	entry    *predlog.Entry // nil unless it is sampled for the prediction log
 	until    time.Time      // the call's own deadline, if it has one
 	asked    time.Duration  // the query's deadline, before the call's has shortened it
+	heldBack time.Duration  // in its client, by a rationed window
 	id       string
 	binary   bool     // the scores are wanted as raw bytes
 	plain    []string // except these outputs
@@ -72,7 +73,7 @@ func (f *front) take(j *Job, encoding string, age time.Duration) {
 		f.takeOnceInformed(j, encoding, now.Add(-age))
 		return
 	}
-	j.arrived, j.trip = now.Add(-age), j.conn.trip(now)
+	j.arrived, j.trip = now.Add(-age), j.conn.trip(now).longerBy(j.request.heldBack)
 	j.request.open = j.request.failure == nil
 	if j.request.open {
 		j.conn.open.Add(1)

@@ -42,6 +42,9 @@ func (c *conn) trip(now time.Time) trip {
 	return trip{c.trips.Baseline(), c.trips.Median(), c.trips.Spread()}
 }
 
+// longerBy adds a time that the query has certainly spent on its way here.
+func (t trip) longerBy(d time.Duration) trip { return trip{t.baseline + d, t.median + d, t.spread} }
+
 // wayBack adds the trip to the gateway's own margin for a deadline.
 func (t trip) wayBack(own, deadline time.Duration) wire.WayBack {
 	besides := own + min(spreadGain*t.spread, deadline/spreadDivisor)

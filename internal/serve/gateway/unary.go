@@ -45,7 +45,7 @@ func (c *inferCall) take() {
 	if c.head != nil && (c.streaming || c.compression() == "") { // only a stream's failure needs an ID
 		j.peekID(startOf(c.head, c.compression()))
 	}
-	c.arriving, c.head = nil, nil
+	c.arriving, c.head, j.request.heldBack = nil, nil, c.exchange.HeldBack()
 	c.conn.front.take(j, c.compression(), c.exchange.Age())
 }
 
@@ -129,7 +129,7 @@ func (c *unaryCall) Body(b []byte) {
 		return
 	}
 	r := &j.request
-	if r.failure == nil && !c.judged && c.compression() == "" {
+	if r.failure == nil && !c.judged && c.compression() == "" && c.isWorthJudging() {
 		c.judge(j)
 	}
 	if r.failure != nil || j.Shed != nil {
@@ -137,6 +137,13 @@ func (c *unaryCall) Body(b []byte) {
 		c.exchange.Decline()
 		c.take()
 	}
+}
+
+// isWorthJudging reports whether to look at the call's start. That takes a hundredth of an answer's CPU, and a refusal on it costs the
+// connection's next calls a round trip each. So it is only for a connection that is mostly refused, and for a very large call.
+func (c *unaryCall) isWorthJudging() bool {
+	const veryLarge = 512 << 10
+	return c.conn.flooding.credit == 0 || c.exchange.Rationed() || c.left >= veryLarge
 }
 
 // judge admits or sheds a call, if what has come of it shows its ID.
@@ -153,6 +160,7 @@ func (c *unaryCall) judge(j *Job) {
 	default:
 		r.admitted = true
 		c.conn.charge(j.tenant, size, 0, oip.PeekProtoTimeout(r.meter.first))
+		c.exchange.Want(c.left)
 	}
 }
 

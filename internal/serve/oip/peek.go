@@ -2,6 +2,7 @@ package oip
 
 import (
 	"bytes"
+	"math"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -35,11 +36,15 @@ func PeekProtoID(message []byte) (id string, sure bool) {
 	return string(last), len(last) <= wire.MaxIDBytes && utf8.Valid(last)
 }
 
-// PeekProtoStart is PeekProtoID for the start of a message of that size. It is sure only if all the rest is one raw tensor.
+// PeekProtoStart is PeekProtoID for the start of a message of that size. A later field could give another ID, or a date. So it is sure
+// only if the start ends within a raw tensor, and the raw tensors that the inputs still need leave no byte for any other field.
+// A message that has one there lacks some of a tensor, and is invalid whatever its ID.
 func PeekProtoStart(start []byte, size int64) (id string, sure bool) {
-	rest := start
-	for f, fields := (field{}), 0; fields < maxFields && f.cut(&rest); {
-		fields++
+	rest, raws := start, 0
+	for f, fields := (field{}), 0; fields < maxFields && f.cut(&rest); fields++ {
+		if f.is(fieldRawInputs) {
+			raws++
+		}
 	}
 	before := start[:len(start)-len(rest)]
 	number, wireType, tagBytes := protowire.ConsumeTag(rest)
@@ -47,10 +52,51 @@ func PeekProtoStart(start []byte, size int64) (id string, sure bool) {
 		return "", false
 	}
 	length, lengthBytes := protowire.ConsumeVarint(rest[tagBytes:])
-	if lengthBytes < 0 || length != uint64(size)-uint64(len(before)+tagBytes+lengthBytes) {
+	left := size - int64(len(before)+tagBytes+lengthBytes)
+	if lengthBytes < 0 || length > uint64(left) || left-int64(length) != leastRawBytes(before, raws+1) {
 		return "", false
 	}
 	return PeekProtoID(before)
+}
+
+// leastRawBytes returns the fewest bytes that the raw tensors of a message's inputs can take, with their tags and lengths. It leaves
+// out the first so many.
+func leastRawBytes(message []byte, skipped int) (bytes int64) {
+	for f := (field{}); f.cut(&message); {
+		if !f.is(fieldInputs) {
+			continue
+		}
+		skipped--
+		if skipped < 0 {
+			bytes += int64(protowire.SizeTag(fieldRawInputs) + protowire.SizeBytes(leastContentBytes(f.bytes)))
+		}
+	}
+	return bytes
+}
+
+// leastContentBytes returns what an encoded input's shape and datatype need. That is 0 for strings, and for a size that no valid input has.
+func leastContentBytes(input []byte) int {
+	const most = math.MaxInt32
+	var datatype []byte
+	elements := uint64(1)
+	grow := func(dimension uint64) { elements = min(elements*min(dimension, most), most) }
+	for f := (field{}); f.cut(&input); {
+		switch {
+		case f.is(fieldDatatype):
+			datatype = f.bytes
+		case f.is(fieldShape):
+			for dimension, n := protowire.ConsumeVarint(f.bytes); n > 0; dimension, n = protowire.ConsumeVarint(f.bytes) {
+				grow(dimension)
+				f.bytes = f.bytes[n:]
+			}
+		case f.number == fieldShape && f.wireType == protowire.VarintType:
+			grow(f.scalar)
+		}
+	}
+	if bytes := elements * uint64(Datatype(datatype).Size()); bytes < most {
+		return int(bytes)
+	}
+	return 0
 }
 
 // PeekProtoTimeout returns the timeout that an encoded ModelInferRequest, or its start, asks for. It is 0 if there is no valid one.
