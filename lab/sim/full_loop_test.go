@@ -102,13 +102,18 @@ func TestAStockFloodOnASlowHostLeavesAQuietTenantItsAnswers(t *testing.T) {
 	}
 }
 
-// Its 250 clients have two deadlines, so most of its time goes on reading and writing their connections.
-func TestADispatcherOfLargeListsAnswersNoFewerPastItsLimit(t *testing.T) {
-	t.Parallel()
+func playPastTheCPU(t *testing.T) *report.Result {
+	t.Helper()
 	options := play.Options{Scenario: readScaled(t, "testdata/past-the-cpu.yaml", 1), Policy: policy.Default, Dispatchers: 1}
 	hosts := sim.Hosts{Costs: cost.Fitted(), DispatcherCores: 1, Speed: 1}
 	result := must(sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: options, Hosts: hosts, ScoreEvery: 1000, Threads: 1}))
-	series := report.New(result.Run, result.Tally, result.Facts).Series
+	return report.New(result.Run, result.Tally, result.Facts)
+}
+
+// Its 250 clients have two deadlines, so most of its time goes on reading and writing their connections.
+func TestADispatcherOfLargeListsAnswersNoFewerPastItsLimit(t *testing.T) {
+	t.Parallel()
+	series := playPastTheCPU(t).Series
 	inTime := func(from, until float64) float64 {
 		sum, n := 0.0, 0.0
 		for _, p := range series {

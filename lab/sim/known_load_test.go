@@ -40,6 +40,14 @@ events:
 	}
 }
 
+func TestKnownIssueAFullLoopShortensListsBeforeItRefuses(t *testing.T) {
+	known.Issue(t, "a cut saves a dispatcher so little CPU that it would lose two fifths of the products")
+	t.Parallel()
+	if r := playPastTheCPU(t); r.LowestAnsweredShare < 0.99 {
+		t.Errorf("%.3f were answered, with %.3f of the products", r.LowestAnsweredShare, r.ScoredShare)
+	}
+}
+
 func TestKnownIssueATenantsLargePatientQueryCostsItsSmallOnesNothing(t *testing.T) {
 	known.Issue(t, "a patient query is charged in full at once, against a burst that suits the cell's usual sizes")
 	t.Parallel()
