@@ -49,6 +49,6 @@ So the cut that keeps `2.shorten-first` loses two fifths of the products, and br
 | after | 96.9% | 13,700 | 42,300 | `2.shorten-first`, by the busiest models. The same four, `2.shedding`, `2.goodput`, and `2.under-rated` for 5 s |
 
 In both, the first 140 s refuse next to nothing, through the lost zone. The misses come at 50,000 a second, while the pool doubles and copies move three times a second. The second run then had 500 to 1,500 late answers a second, and as many refusals of whole lists.
-Its dispatchers' first loops were 42% busy over the run, and their threads waited for 1.4 cores. A full loop in the busiest cell would explain it, but no cell was measured by itself.
+Its dispatchers' first loops were 42% busy over the run, and their threads waited for 1.4 cores. A full loop in the busiest cell would explain it, but no cell was measured by itself. A third run was to do that, and was void: 7.8 cores were withheld.
 
 `sim` keeps every promise in the same surge at that scale, for the 45 s before any new machine serves. At scale 0.02, the whole run broke `2.model` for a few models in the same late phase. That was before the fix.
