@@ -362,3 +362,27 @@ func TestALateFirstStageLeavesTheNextTheRestOfTheTime(t *testing.T) {
 		}
 	})
 }
+
+func TestMachinesOfAVersionMayDeclareDifferentlyIfTheyWouldGetTheSameCall(t *testing.T) {
+	for name, change := range map[string]func(*model){
+		"no settings":   func(m *model) { m.settings = "" },
+		"another order": func(m *model) { slices.Reverse(m.inputs) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withModelServers(t, func(t *testing.T) {
+				m, other, l := newModels(), newModels()["heavy"], draw(rand.New(rand.NewPCG(1, 1)), 30)
+				change(other)
+				p := ofList(config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}, {Model: "heavy", Best: 9, Score: "click", ScoreInput: "prior"}}})
+				for by, call := range startOne(t, p, m["light"], m["heavy"], other) {
+					r, err := call(oip.Request{Model: "p", Inputs: l.own()})
+					if err != nil {
+						t.Fatalf("by %s: %v", by, err)
+					}
+					if got := values[float32](r.Outputs, "scores"); len(got) != 9 {
+						t.Errorf("by %s: the scores are %v", by, got)
+					}
+				}
+			})
+		})
+	}
+}

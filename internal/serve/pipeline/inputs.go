@@ -118,17 +118,30 @@ func (q *run) forShadow(choice *route.Choice, sent *tensor.Part, given []tensor.
 	return tensor.RequestForShadow(t.Inputs, t.Outputs, t.OutputParameters, given)
 }
 
-// requestFor returns the open call for the machines of one version.
-func (q *run) requestFor(served []wire.Model, sent *tensor.Part) (t route.Tensors, err error) {
-	s := tensor.SignatureOf(&served[0])
+// requestFor returns the open call for the machines of one version. They may declare what they like, if each would get the same call.
+func (q *run) requestFor(served []wire.Model, sent *tensor.Part) (route.Tensors, error) {
+	t, err := q.requestBy(tensor.SignatureOf(&served[0]), sent)
+	for i := 1; i < len(served) && err == nil; i++ {
+		if served[i].Signature == served[0].Signature {
+			continue
+		}
+		var other route.Tensors
+		other, err = q.requestBy(tensor.SignatureOf(&served[i]), sent)
+		if err == nil && (!slices.EqualFunc(t.Inputs, other.Inputs, isAlike) || !slices.Equal(t.Outputs, other.Outputs)) {
+			err = unfit("its machines declare different inputs or outputs")
+		}
+	}
+	return t, err
+}
+
+func isAlike(a, b tensor.Tensor) bool {
+	return a.Name == b.Name && a.Datatype == b.Datatype && slices.Equal(a.Shape, b.Shape)
+}
+
+// requestBy returns the open call for a machine with a signature, which is nil if it is simulated.
+func (q *run) requestBy(s *tensor.Signature, sent *tensor.Part) (t route.Tensors, err error) {
 	if s == nil {
 		return t, unfit("simulated machines take only ranking queries, so the pipeline can have no per_row")
-	}
-	for i := range served[1:] {
-		other := tensor.SignatureOf(&served[1+i])
-		if other == nil || !slices.Equal(tensor.Names(s.Inputs), tensor.Names(other.Inputs)) || !slices.Equal(s.PerQuery, other.PerQuery) {
-			return t, unfit("its machines declare different inputs")
-		}
 	}
 	t = route.Tensors{Options: tensor.Options{Parameters: sent.Parameters}, Deadline: q.asked.Deadline, Buffer: q.asked.Rows.Buffer}
 	if err := q.checkFit(s); err != nil {
