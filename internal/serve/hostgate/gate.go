@@ -10,7 +10,7 @@
 //	rate   = (D/25 / the last turn's length)^0.2 / cost
 //	debt  += work                                        for each query that is admitted, on its party's account
 //	debt  -= rate × elapsed time                         after each turn, divided among the accounts by weight
-//	limit  = D/3 / cost, or D/8 / cost once the party has had refusals for D
+//	limit  = D/3 / cost, or D/8 / cost once the party has had refusals for D, or while the loop is falling behind
 //
 // A query is refused if the debts together are at the limit, and its own party owes its share of that.
 //
@@ -21,6 +21,8 @@
 // The two limits are those of CoDel as servers use it: a burst, such as the one after a stall, is served whole, while a standing queue
 // is kept short. The factor busy, which is the share of the last 20 ms that the loop was at work, allows for batching: a loop that is
 // half idle pays for many small turns, and its queries would cost about half as much if it were full.
+//
+// A loop is falling behind once its turns have grown twice in a row to over D/8, and until one is short again. Those after a stall shrink.
 //
 // Refusals take CPU too. They go on the same account, and may take up to three quarters of what is written off it. Past that,
 // Gate.MayRefuse says that a party's flood is not even worth reading.
@@ -80,6 +82,7 @@ type Gate struct {
 	usual time.Duration // deadline
 	now   time.Duration // at the last review
 	meter meter
+	trend trend
 	// turn is the work that fits in a turn of the target length.
 	turn   Work
 	book   book
@@ -133,6 +136,7 @@ func (g *Gate) Review(now, worked time.Duration) (owed bool) {
 	span, target := now-g.now, g.usual/turnDivisor
 	took := g.meter.review(span, worked)
 	g.now, g.turn = now, g.meter.fitsIn(target)
+	g.trend.follow(took, 2*target, g.usual/standingDivisor)
 	if len(g.book.accounts) == 0 {
 		return false
 	}
@@ -262,7 +266,7 @@ func (g *Gate) limit(a *account) Work {
 	switch {
 	case g.floods(a):
 		return max(g.turn, leastFloodersTurn) * turnDivisor / standingDivisor
-	case g.stands(a):
+	case g.stands(a), g.trend.behind:
 		return max(g.turn, leastTurn) * turnDivisor / standingDivisor
 	}
 	return max(g.turn, leastTurn) * turnDivisor / burstDivisor
