@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/dispatch/health"
 	"larkspur/internal/serve/hostgate"
@@ -192,8 +193,8 @@ func (d *Dispatcher) applyConcurrencyLimit() {
 		attached := slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool { return w.machine == nil || w.left })
 		sortStrongestFirst(attached)
 		working, capacity := int(math.Round(d.congestion.Share()*float64(len(attached)))), 0.0
-		for _, w := range attached {
-			capacity += w.capacity()
+		for i := 0; len(crews) > 1 && i < len(attached); i++ {
+			capacity += attached[i].capacity()
 		}
 		for i, w := range attached {
 			needed := len(crews) > 1 && i < minWorking && c.load < capacity
@@ -205,16 +206,25 @@ func (d *Dispatcher) applyConcurrencyLimit() {
 	}
 }
 
-// sortStrongestFirst works out each machine's strength only once. Doing so for each comparison would stall a loop that is already full,
-// for 8 ms in a cell of a thousand.
+// sortStrongestFirst works out a strength only once for all machines that are alike. It runs at every review of a loop that is already full,
+// and a stall there would keep the limit engaged.
 func sortStrongestFirst(machines []*worker) {
 	type ranked struct {
 		*worker
 		strength float64
 	}
-	ranks := make([]ranked, len(machines))
+	type kind struct {
+		profile   *catalog.Type
+		deadline  time.Duration
+		querySize float64
+	}
+	ranks, strengths := make([]ranked, len(machines)), map[kind]float64{}
 	for i, w := range machines {
-		ranks[i] = ranked{w, w.profiled()}
+		k := kind{w.machine.Type, w.deadlines().longest, w.querySize()}
+		if strengths[k] == 0 {
+			strengths[k] = w.profiled()
+		}
+		ranks[i] = ranked{w, strengths[k]}
 	}
 	slices.SortStableFunc(ranks, func(a, b ranked) int { return cmp.Compare(b.strength, a.strength) })
 	for i, r := range ranks {
