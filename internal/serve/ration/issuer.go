@@ -3,6 +3,7 @@ package ration
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -12,7 +13,7 @@ import (
 // These are the numbers of the law in the package's comment.
 const (
 	shortestSpan, longestSpan, enoughQueries = 10 * time.Millisecond, 100 * time.Millisecond, 64
-	surplus, largestStep                     = 0.1, 2
+	surplus, largestStep, largestFirstStep   = 0.1, 2, 4
 	risesIn, fallsIn                         = 20 * time.Millisecond, 200 * time.Millisecond
 	leastChange                              = 12 // divides the gap
 	floodShare, floodReviews                 = 0.15, 2
@@ -49,6 +50,11 @@ type account struct {
 	flooded              int     // the reviews in a row that found a flood
 	room                 float64 // in queries a second
 	refusedWork          weight
+
+	// Until the ration begins, these count since the account was opened. senders has each connection's queries.
+	opened   time.Duration
+	admitted int
+	senders  []float64
 }
 
 // weight is the mean work of about the last weighedQueries queries, in any unit that is the same for all of a scope's.
@@ -71,6 +77,7 @@ type told struct {
 	*account
 	heard  int // edition
 	untold int // queries since then
+	place  int // in the account's senders, from 1
 	work   weight
 }
 
@@ -99,11 +106,21 @@ func (s *Issuer) Arrive(scope Scope, work float64, keptBack wire.Shortage, h *Ho
 		t.whole++
 		t.work.add(work)
 	}
+	if t.gap == 0 && !t.closed {
+		if t.place == 0 {
+			t.senders = append(t.senders, 0)
+			t.place = len(t.senders)
+		}
+		t.senders[t.place-1]++
+	}
 	// Telling costs a write, which is more than a query does. So it waits for as many queries as a client may send in a row anyway.
 	t.untold++
 	if t.heard != t.edition && (t.untold >= burstQueries || (t.closed && t.heard > 0)) {
-		t.heard, t.untold = t.edition, 0
 		(&wire.Ration{Of: scope.Of, Target: scope.Target, Gap: t.ownGap()}).Send(c)
+		if t.heard == 0 { // the turns are long as a flood begins, and each brings the next one's rows
+			node.Flush(c)
+		}
+		t.heard, t.untold = t.edition, 0
 	}
 	if t.closed || t.Scope != scope {
 		h.forget(scope)
@@ -154,7 +171,7 @@ func (s *Issuer) Refused(now time.Duration, scope Scope, work float64, mayBegin 
 		s.accounts = map[Scope]*account{}
 	}
 	if mayBegin && (scope.Of == wire.ShortOfCPU || len(s.accounts) < maxTargets) {
-		s.accounts[scope] = &account{Scope: scope, reviewed: now}
+		s.accounts[scope] = &account{Scope: scope, opened: now, reviewed: now}
 	}
 }
 
@@ -180,14 +197,15 @@ func (a *account) review(now time.Duration) {
 		memory = risesIn
 	}
 	a.room += (admitted - a.room) * float64(span) / float64(span+memory)
+	a.admitted += max(a.whole-a.refused, 0)
 	a.flooded++
 	if lost <= floodShare {
 		a.flooded = 0
 	}
 	switch {
-	case a.gap == 0 && a.flooded >= floodReviews: // no connection is due more than all of them together
-		a.room = max(admitted, sent/largestStep/(1+surplus))
-		gap = float64(time.Second) / (a.room * (1 + surplus))
+	case a.gap == 0 && a.flooded >= floodReviews:
+		a.room = max(float64(a.admitted)/(now-a.opened).Seconds(), sent/largestFirstStep/(1+surplus))
+		gap = a.firstGap(now - a.opened)
 	case a.gap == 0:
 		a.closed = a.flooded == 0
 	case a.kept == 0 && lost <= surplus:
@@ -197,6 +215,18 @@ func (a *account) review(now time.Duration) {
 	}
 	a.set(now, min(time.Duration(math.Ceil(gap)), longestSpan))
 	a.reviewed, a.whole, a.refused, a.kept = now, 0, 0, 0
+}
+
+// firstGap returns the gap with which the queries of that span would have filled the room, and no more. The law would take several
+// reviews to get there from a rate that suits one connection, and meanwhile a flood's rows fill the loop.
+func (a *account) firstGap(span time.Duration) float64 {
+	left, senders := a.room*(1+surplus)*span.Seconds(), a.senders
+	slices.Sort(senders)
+	for len(senders) > 1 && senders[0] < left/float64(len(senders)) {
+		left, senders = left-senders[0], senders[1:]
+	}
+	a.senders = nil
+	return float64(span) * float64(max(len(senders), 1)) / left
 }
 
 // set leaves out a small change, which would cost a write to each connection, unless the ration is due to be renewed.

@@ -129,6 +129,18 @@ func TestAFloodIsKeptBackAndTheServerStaysFull(t *testing.T) {
 	}
 }
 
+func TestARationBeginsNearItsLevel(t *testing.T) {
+	for seed := range uint64(12) {
+		f := newFlood(t, seed, 32)
+		f.capacity = 40_000
+		f.play(40*ms, 5, 1)
+		got, room := f.play(60*ms, 5, 1), 0.06*f.capacity
+		if got.admitted < 0.95*room || got.refused > 0.5*room {
+			t.Errorf("seed %d: %+v, with room for %.0f", seed, got, room)
+		}
+	}
+}
+
 // Each telling is a write, which costs the server more than the rows that it saves from a light client.
 func TestHundredsOfClientsAreSeldomTold(t *testing.T) {
 	f := newFlood(t, 0, 500)
