@@ -20,6 +20,9 @@ var generatorLoads = [...]struct{ queries, bytes float64 }{
 	catalog.RESTBinary: {9_000, 300e6},
 }
 
+// refusalCost is what a query above the rating takes of a generator that uses the Go client, beside one that is answered.
+const refusalCost = 0.5
+
 // generatorRanks is such a load too: the products a second that a generator ranks, to check which are the best.
 const generatorRanks = 60e6
 
@@ -38,6 +41,9 @@ func (o *Options) generatorsInOneZone(ratedQPS float64) int {
 	queries, bytes := s.PeakQPS(ratedQPS), peakBytes(s, ratedQPS)
 	if o.FindCapacity {
 		queries, bytes = ratedQPS, ratedQPS*s.Catalog.QueryBytes(s.Workload.MeanSize())
+	}
+	if s.Protocol == catalog.Native && ratedQPS > 0 {
+		queries -= (1 - refusalCost) * max(queries-ratedQPS, 0)
 	}
 	each := generatorLoads[s.Protocol]
 	busy := queries/each.queries + bytes/each.bytes
