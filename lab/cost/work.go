@@ -82,7 +82,8 @@ type Prices = Work
 
 // Frames finds the queries, batches and parts in frames. The zero value is ready. It is not safe for concurrent use.
 type Frames struct {
-	batch wire.Batch // kept for its capacity
+	batch  wire.Batch // kept for its capacity
+	bundle wire.Bundle
 }
 
 // CarriesRows reports whether queries or batches pass between two roles. Other links give the kinds of frames other meanings.
@@ -95,6 +96,10 @@ func CarriesRows(a, b node.Role) bool {
 
 // Sent calls count for the items that a frame costs its sender, beyond the frame itself and its bytes.
 func (f *Frames) Sent(from, to node.Role, kind byte, body []byte, count func(Item, int)) {
+	// A bundled query costs its dispatcher about half as much as two frames of its own, and its client nearly as much.
+	if kind == wire.KindBundle && from == node.Client && to == node.Dispatcher && f.bundle.Parse(body) == nil {
+		count(Frame, f.bundle.Len())
+	}
 	if kind == wire.KindBatch && from == node.Dispatcher && to == node.Worker && f.batch.Parse(body) == nil {
 		count(Batch, 1)
 		count(Part, len(f.batch.Parts))
@@ -105,6 +110,9 @@ func (f *Frames) Sent(from, to node.Role, kind byte, body []byte, count func(Ite
 func (f *Frames) Received(from, to node.Role, kind byte, body []byte, count func(Item, int)) {
 	if (kind == wire.KindQuery || kind == wire.KindReply) && CarriesRows(from, to) {
 		count(Query, 1)
+	}
+	if refusals := (wire.Refusals{}); kind == wire.KindRefusals && to == node.Client && refusals.Parse(body) == nil {
+		count(Frame, refusals.Tags.Len())
 	}
 	f.Sent(from, to, kind, body, count)
 }

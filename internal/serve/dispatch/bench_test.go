@@ -42,7 +42,8 @@ func benchmarkQuery(b *testing.B, generated bool) {
 
 // BenchmarkKeptBackQuery is the CPU of refusing a query that has come without its rows, in its dispatcher and the registrars.
 func BenchmarkKeptBackQuery(b *testing.B) {
-	const perMillisecond = 200
+	const perMillisecond, perBundle = 200, 10
+	var bundle wire.Bundle
 	r := newRig(new(testing.T), map[string]int{"mid": 2})
 	conn := r.client.Dial(r.dispatchers["a"].Addr(), node.Dispatcher, deafPeer{})
 	r.world.RunFor(2 * time.Second)
@@ -52,7 +53,9 @@ func BenchmarkKeptBackQuery(b *testing.B) {
 		(&wire.Ping{Now: q.Due}).Send(conn)
 		for range perMillisecond {
 			q.Key++
-			q.Send(conn, 0)
+			if !bundle.Add(&q, q.Due, q.Due) || bundle.Len() == perBundle {
+				bundle.Send(conn, 0)
+			}
 		}
 	})
 	r.world.RunFor(time.Second)

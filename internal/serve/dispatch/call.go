@@ -55,14 +55,20 @@ func (q *query) screen(now time.Duration) bool {
 }
 
 func (c *call) Refuse(now time.Duration) {
-	if q := (*query)(c); q.lent.KeptBack == wire.ShortOfMachines {
-		q.refuseRationed(now)
-	} else if q.lent.Futile {
-		q.end(now, laterStage)
-	} else {
-		q.d.recent.shed++
-		q.end(now, noRoom)
+	q := (*query)(c)
+	q.end(now, q.noteShed())
+}
+
+// noteShed counts a query that has been shed, and returns the cause.
+func (q *query) noteShed() cause {
+	switch {
+	case q.lent.KeptBack == wire.ShortOfMachines:
+		return q.noteRationed()
+	case q.lent.Futile:
+		return laterStage
 	}
+	q.d.recent.shed++
+	return noRoom
 }
 
 // Cancel overrules the cause that the query has ended with, even if it has its scores.

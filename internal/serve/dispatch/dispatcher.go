@@ -87,6 +87,7 @@ type Dispatcher struct {
 	clients []*client
 	workers []*worker // attached or not
 	queries queryPool
+	bundles bundlePool
 	batches batchPool
 	alarms  alarm.Wheel
 	relay   relay

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/ingress"
 	"larkspur/internal/serve/pipeline"
+	"larkspur/internal/serve/share"
 )
 
 // maxRefusing is how many queries a full dispatcher may hold, without their rows, until their refusals can leave.
@@ -37,30 +38,11 @@ func (cell *cellOf) Open(now, due time.Duration, in *wire.Query) (_ ingress.Conn
 		return d.pipelines.Open(now, due, in, pipeline.Origin{Cell: cell, Party: party, Share: d.memoryShare(party), Back: back})
 	}
 	leftOut, lacksInputs := tensor.CutLeftOut(&in.Rows)
-	a, err := c.check(in)
 	party := c.partyOf(in)
-	switch {
-	case err != nil:
+	a, shed, err := c.arrive(now, due, party, in)
+	if err != nil {
 		return nil, nil, err
-	case party.Revoked() && party.Tenant.Withheld:
-		return nil, nil, errWithheld
-	case party.Revoked():
-		return nil, nil, auth.ErrNoTenant
-	case d.snapshot == nil:
-		return nil, nil, errUnconfigured
 	}
-	if !d.hasMemory(party) {
-		// Only a refusal that must wait for the registrars is worth opening a query for.
-		if !in.NeedsID() || d.queries.open >= memory.Bound(maxOpenQueries+maxRefusing) {
-			party.Count(now, false, true)
-			return nil, nil, errFull
-		}
-		shed = causes[noRoom].text
-	} else {
-		shed = c.shed(now, due, party, in)
-	}
-	d.noteOffered(c, in, a.track)
-	c.countOrigin(in.Rows.Count)
 	q := d.open(now, c, party, in, a, due)
 	if lacksInputs && a.track != nil { // they were chosen for this version
 		q.named, q.wanted = true, a.track.target
@@ -69,6 +51,35 @@ func (cell *cellOf) Open(now, due time.Duration, in *wire.Query) (_ ingress.Conn
 		return a.track.model.mirror.Watch(now, (*call)(q), in, leftOut), nil, nil
 	}
 	return (*call)(q), shed, nil
+}
+
+// arrive checks a query, passes it through the host's gate, and counts it as offered. Its results are as in Open.
+func (c *client) arrive(now, due time.Duration, party *share.Party, in *wire.Query) (a assignment, shed []byte, err error) {
+	d := c.d
+	a, err = c.check(in)
+	switch {
+	case err != nil:
+		return a, nil, err
+	case party.Revoked() && party.Tenant.Withheld:
+		return a, nil, errWithheld
+	case party.Revoked():
+		return a, nil, auth.ErrNoTenant
+	case d.snapshot == nil:
+		return a, nil, errUnconfigured
+	}
+	if !d.hasMemory(party) {
+		// Only a refusal that must wait for the registrars is worth opening a query for.
+		if !in.NeedsID() || d.queries.open >= memory.Bound(maxOpenQueries+maxRefusing) {
+			party.Count(now, false, true)
+			return a, nil, errFull
+		}
+		shed = causes[noRoom].text
+	} else {
+		shed = c.shed(now, due, party, in)
+	}
+	d.noteOffered(c, in, a.track)
+	c.countOrigin(in.Rows.Count)
+	return a, shed, nil
 }
 
 func (cell *cellOf) TurnedAway(outcome wire.Outcome) {

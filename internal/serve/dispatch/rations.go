@@ -10,7 +10,7 @@ import (
 // The cell tells package ration of the queries that it has no room for. Only a client's own connection gets rations, since a gateway's
 // or a relay's carries the queries of many tenants.
 const (
-	// A ration begins only while the loop is over rationingBusy at work. With CPU to spare, it is better to judge each query.
+	// A ration of the machines begins only while the loop is over rationingBusy at work. With CPU to spare, it is better to judge each query.
 	rationingBusy = 0.5
 	// The machines' ration follows only the refusals that are made with a fair.Supply's Load of rationingLoad or more. So it can't
 	// tighten while they lack work, as it would for queries that are too large or too urgent at any load.
@@ -37,7 +37,7 @@ func (c *client) noteArrival(at wire.Shortage, target uint64, work float64, kept
 // noteNoRoom counts one that the gate has refused.
 func (c *client) noteNoRoom(now time.Duration, why wire.Shortage, target uint64, work float64) {
 	if !c.gateway {
-		c.d.rations.Refused(now, c.scope(why, target), work, c.d.gate.Busy() > rationingBusy)
+		c.d.rations.Refused(now, c.scope(why, target), work, why == wire.ShortOfCPU || c.d.gate.Busy() > rationingBusy)
 	}
 }
 
@@ -50,10 +50,10 @@ func (q *query) refuse(now time.Duration, why cause) {
 	q.end(now, why)
 }
 
-// refuseRationed ends a query that was kept back for want of machines. It counts like its client's latest refusal, so that the
+// noteRationed returns the cause for a query that was kept back for want of machines. It counts like its client's latest refusal, so that the
 // protections don't take a flood for a mild one. The fair queue isn't told: work that is lost adds to a sender's debt, which would
 // have its other queries refused, and so lower its ration without end.
-func (q *query) refuseRationed(now time.Duration) {
+func (q *query) noteRationed() cause {
 	r, why := &q.d.recent, backlog
 	before := r.refused
 	if q.client.overShare {
@@ -63,5 +63,5 @@ func (q *query) refuseRationed(now time.Duration) {
 		q.noteRefused()
 	}
 	r.excess, r.rationed = r.excess+1, r.rationed+r.refused-before
-	q.end(now, why)
+	return why
 }

@@ -10,12 +10,11 @@ import (
 )
 
 // Ready returns the shorter of the time that a scored query has taken, and the time that it has left. The second counts twice,
-// unless the hosts stall and have CPU to spare. Any other outcome is due at once, but for a full loop's refusal to a client. A
-// write to every client in each turn would take a fifth of that loop, so it has time to spare until it is hostgate.Overdue.
+// unless the hosts stall and have CPU to spare. Any other outcome is due at once, but for a full loop's refusal.
 func (c *call) Ready(now time.Duration) (spare time.Duration) {
 	c.record.Ready(now - c.Arrived)
-	if c.cause == noRoom && !c.client.gateway {
-		return hostgate.Spare(now-c.Arrived, c.limit)
+	if c.cause == noRoom {
+		return c.client.spareWhenFull(now-c.Arrived, c.limit)
 	}
 	if c.cause != scored {
 		return 0
@@ -25,6 +24,15 @@ func (c *call) Ready(now time.Duration) (spare time.Duration) {
 		left *= 2
 	}
 	return min(left, now-c.Arrived)
+}
+
+// spareWhenFull is Ready for a full loop's refusal. A write to every client in each turn would take a fifth of that loop, so the refusal
+// has time to spare until it is hostgate.Overdue.
+func (c *client) spareWhenFull(waited, deadline time.Duration) time.Duration {
+	if c.gateway {
+		return 0
+	}
+	return hostgate.Spare(waited, deadline)
 }
 
 // Reply counts the query's outcome, and describes it.
@@ -69,11 +77,21 @@ func (q *query) adopt(now time.Duration, r *wire.Reply) {
 
 // countOutcome counts a query whose reply is about to be written.
 func (q *query) countOutcome(now time.Duration) {
+	missed := q.tallyOutcome(now)
+	q.logAnswer(now)
+	q.owesMiss = causes[q.cause].outcome == wire.DeadlineExceeded && q.held > 0 && q.record.InBatch()
+	if !q.owesMiss {
+		q.account(missed)
+	}
+}
+
+// tallyOutcome adds it to the cell's, its party's and its model's counts, and reports whether its caller has missed an answer.
+func (q *query) tallyOutcome(now time.Duration) (missed bool) {
 	d, why := q.d, &causes[q.cause]
 	took := now + q.client.link.Hop() + q.back.Usual - q.Arrived
 	q.inTime = q.cause == scored && took <= q.limit
 	owedAnswer := why.outcome != wire.Duplicate && q.cause != rejected && q.cause != unordered
-	missed := owedAnswer && (!q.inTime || q.isShort())
+	missed = owedAnswer && (!q.inTime || q.isShort())
 	if !q.passedOn {
 		if q.cause == laterStage { // its model had room, and would be rated lower for the miss
 			q.party.Count(now, false, true)
@@ -88,9 +106,5 @@ func (q *query) countOutcome(now time.Duration) {
 			d.recent.answer(why.outcome == wire.DeadlineExceeded || now > q.Deadline)
 		}
 	}
-	q.logAnswer(now)
-	q.owesMiss = why.outcome == wire.DeadlineExceeded && q.held > 0 && q.record.InBatch()
-	if !q.owesMiss {
-		q.account(missed)
-	}
+	return missed
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,9 @@ type storm struct {
 	routers  []*route.Router
 	attempts []*stormAttempt // by handle
 	cuts     int
+	// rations says that dispatchers tell clients to keep nearly every query back. bundled counts the refusals that shared a frame.
+	rations bool
+	bundled int
 }
 
 type stormAttempt struct {
@@ -79,7 +83,7 @@ func (s *storm) restart(name string) {
 	if n := s.start(old.Self().Role, name); old.Self().Role == node.Registrar {
 		_, err = registrar.New(n, registrar.Options{Listen: s.snapshot.Registrars[name[1]-'0'], MaxKeys: fewKeys})
 	} else {
-		tap := &replyTap{Node: n}
+		tap := &replyTap{Node: n, storm: s}
 		_, err = dispatch.New(tap, dispatch.Options{Listen: s.dispatchers[name].Addr(), Controllers: []string{"127.0.0.1:7000"}})
 		n.EachTurn(func() {
 			for _, body := range tap.replies {
@@ -87,7 +91,15 @@ func (s *storm) restart(name string) {
 					s.attempts[reply.Tag/route.MaxOpen].written++
 				}
 			}
-			tap.replies = nil
+			for _, body := range tap.refusals {
+				var m wire.Refusals
+				must(s.t, m.Parse(body))
+				s.bundled += m.Tags.Len() - 1
+				for i := range m.Tags.Len() {
+					s.attempts[m.Tags.Tag(i)/route.MaxOpen].written++
+				}
+			}
+			tap.replies, tap.refusals = nil, nil
 		})
 	}
 	must(s.t, err)
@@ -96,7 +108,8 @@ func (s *storm) restart(name string) {
 // replyTap keeps the replies that a dispatcher writes to clients.
 type replyTap struct {
 	*virtual.Node
-	replies [][]byte
+	storm             *storm
+	replies, refusals [][]byte
 }
 
 func (t *replyTap) Listen(addr string, accept func(node.Conn) node.Handler) (string, error) {
@@ -109,7 +122,13 @@ type tappedConn struct {
 }
 
 func (c tappedConn) Reserve(kind byte, size int, hold time.Duration) []byte {
+	if kind == wire.KindStatus && c.tap.storm.rations && c.Peer().Role == node.Client {
+		(&wire.Ration{Of: wire.ShortOfCPU, Gap: 10 * ms}).Send(c.Conn)
+	}
 	body := c.Conn.Reserve(kind, size, hold)
+	if kind == wire.KindRefusals {
+		c.tap.refusals = append(c.tap.refusals, body)
+	}
 	if kind == wire.KindReply && c.Peer().Role == node.Client {
 		c.tap.replies = append(c.tap.replies, body)
 	}
@@ -203,29 +222,47 @@ func eachStorm(t *testing.T, play func(*storm)) {
 
 func TestNoFaultAllowsASecondResponse(t *testing.T) {
 	t.Parallel()
-	everyone := slices.Concat(stormNames[node.Dispatcher], stormNames[node.Client], stormNames[node.Registrar])
-	eachStorm(t, func(s *storm) {
-		const span = 6 * time.Second
-		s.offer(2000, span)
-		var paused []string
-		for end := s.world.Now() + span + registrar.Window; s.world.Now() < end; {
-			s.world.RunFor(pick(s, stormLengths...) / 8)
-			name, how := pick(s, everyone...), pick(s, "cut", "pause", "kill")
-			if how == "kill" && s.nodes[name].Self().Role == node.Client {
-				how = "cut"
-			}
-			var from []node.Peer // none means everyone
-			for range s.random.IntN(5) {
-				from = append(from, s.nodes[pick(s, everyone...)].Self())
-			}
-			if how == "pause" {
-				paused = append(paused, name)
-			}
-			s.harm(name, how, pick(s, stormLengths...), from...)
+	eachStorm(t, func(s *storm) { s.harmEveryone(2000, 6*time.Second) })
+}
+
+func TestNoFaultAllowsASecondResponseToAKeptBackQuery(t *testing.T) {
+	t.Parallel()
+	var bundled atomic.Int64
+	t.Cleanup(func() {
+		if bundled.Load() < 1000 {
+			t.Errorf("only %d refusals shared a frame", bundled.Load())
 		}
-		s.world.RunFor(20 * time.Second)
-		s.noteOutcome(paused)
 	})
+	eachStorm(t, func(s *storm) {
+		s.rations = true
+		s.world.RunFor(time.Second)
+		s.harmEveryone(5000, 300*ms)
+		bundled.Add(int64(s.bundled))
+	})
+}
+
+// harmEveryone offers that many IDs, under random faults.
+func (s *storm) harmEveryone(ids int, span time.Duration) {
+	everyone := slices.Concat(stormNames[node.Dispatcher], stormNames[node.Client], stormNames[node.Registrar])
+	s.offer(ids, span)
+	var paused []string
+	for end := s.world.Now() + span + registrar.Window; s.world.Now() < end; {
+		s.world.RunFor(pick(s, stormLengths...) / 8)
+		name, how := pick(s, everyone...), pick(s, "cut", "pause", "kill")
+		if how == "kill" && s.nodes[name].Self().Role == node.Client {
+			how = "cut"
+		}
+		var from []node.Peer // none means everyone
+		for range s.random.IntN(5) {
+			from = append(from, s.nodes[pick(s, everyone...)].Self())
+		}
+		if how == "pause" {
+			paused = append(paused, name)
+		}
+		s.harm(name, how, pick(s, stormLengths...), from...)
+	}
+	s.world.RunFor(20 * time.Second)
+	s.noteOutcome(paused)
 }
 
 // One dispatcher and two registrars stay well, so the library may call a query unavailable only if its ID was resent.

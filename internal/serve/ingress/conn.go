@@ -16,6 +16,8 @@ type Cell interface {
 	// Open returns a call that has yet to start, for a query whose deadline began to run at due. shed is as in Terms. The rows
 	// are lent until the call is started, deferred or refused. An error turns the query away: as invalid, unless it is a NotNow.
 	Open(now, due time.Duration, in *wire.Query) (call ConnCall, shed []byte, err error)
+	// OpenBundle returns the call for some kept-back queries that have that in common, or nil if each must be opened.
+	OpenBundle(common *wire.Query) BundleCall
 	// TurnedAway counts a query that was never opened.
 	TurnedAway(wire.Outcome)
 	// HasMachines reports whether a query that started now would be scored here, and not passed on.
@@ -93,6 +95,8 @@ func (c *Conn) Frame(now time.Duration, kind byte, body []byte, later [][]byte) 
 	case wire.KindQuery:
 		c.query(now, body, later)
 		return nil
+	case wire.KindBundle:
+		return c.takeBundle(now, body)
 	case wire.KindReservation:
 		return c.reserveForClient(body)
 	case wire.KindProxy:
@@ -124,9 +128,7 @@ func (c *Conn) admit(now time.Duration, in *wire.Query) error {
 	case in.Reserved && !c.fromDispatcher:
 		return errors.New("only a dispatcher may reserve an ID itself")
 	}
-	// The peer's clock tells how long the query has been on its way, in a buffer or behind a pause. But that is only its word.
-	// Unbounded, it could overflow into a deadline centuries away, and the query would stay in the queue and have all others refused.
-	due := min(max(c.clock.local(in.Due), now-4*wire.MaxDeadline), now)
+	due := c.dueOf(now, in)
 	in.Back = in.Back.Within(in.Deadline)
 	call, shed, err := c.cell.Open(now, due, in)
 	if err != nil {
@@ -148,6 +150,14 @@ func (c *Conn) admit(now time.Duration, in *wire.Query) error {
 	id.Doubtful = id.Moved && c.cell.HasMachines()
 	c.stage.Admit(now, &r.query, &id)
 	return nil
+}
+
+// dueOf returns when a query's deadline began to run.
+//
+// The peer's clock tells how long the query has been on its way, in a buffer or behind a pause. But that is only its word.
+// Unbounded, it could overflow into a deadline centuries away, and the query would stay in the queue and have all others refused.
+func (c *Conn) dueOf(now time.Duration, in *wire.Query) time.Duration {
+	return min(max(c.clock.local(in.Due), now-4*wire.MaxDeadline), now)
 }
 
 // request describes an attempt that the peer may have sent as early as sent, on its own clock.

@@ -36,12 +36,12 @@ type replies struct {
 	gap     time.Duration // the mean time between them
 }
 
-// queueReply takes a query whose outcome is settled.
-func (c *Conn) queueReply(now time.Duration, r *Request) {
+// queueReply takes a query whose outcome is settled, and whose reply has that much time to spare.
+func (c *Conn) queueReply(now time.Duration, r *Request, spare time.Duration) {
 	box, own := &c.stage.outbox, &c.replies
 	own.owed--
-	box.refusals = box.refusals || r.query.outcome == wire.Overloaded
-	by := now + c.hold(now, r.call.Ready(now)/holdDivisor)
+	box.refusals = box.refusals || r.query.outcome == wire.Overloaded || r.bundle != nil
+	by := now + c.hold(now, spare/holdDivisor)
 	if len(own.waiting) == 0 {
 		box.conns, own.by = append(box.conns, c), by
 	}
@@ -107,16 +107,26 @@ func (c *Conn) writeReplies(now time.Duration) {
 		prefetch.Value(r)
 	}
 	for _, r := range due {
-		r.call.Expect()
+		if r.bundle == nil {
+			r.call.Expect()
+		}
 	}
 	for _, r := range due {
-		r.query.Check(now)
+		if r.bundle == nil {
+			r.query.Check(now)
+		} else {
+			r.bundle.check(now)
+		}
 	}
 	if !c.closed && !c.fromDispatcher && slices.ContainsFunc(due, func(r *Request) bool { return r.tooLateToRespond(now) }) {
 		c.cell.Close()
 	}
 	for _, r := range due {
-		r.write(now)
+		if r.bundle == nil {
+			r.write(now)
+		} else {
+			r.bundle.write(now)
+		}
 	}
 	c.replies.waiting = due[:0]
 	c.won.Flush(c.conn)

@@ -35,7 +35,9 @@ type Request struct {
 	tag   uint64 // the peer's, which goes back in the reply
 	call  ConnCall
 	entry *predlog.Entry // nil unless it is sampled
-	query Query
+	// bundle, if set, is the queries that this one stands for. It then has no tag and no call.
+	bundle *bundle
+	query  Query
 }
 
 // End is as in Query.
@@ -128,4 +130,6 @@ func (c *connCaller) Pinned(ok bool) bool {
 	return true
 }
 
-func (c *connCaller) Respond(now time.Duration) { c.conn.queueReply(now, (*Request)(c)) }
+func (c *connCaller) Respond(now time.Duration) {
+	c.conn.queueReply(now, (*Request)(c), c.call.Ready(now))
+}

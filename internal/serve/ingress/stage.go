@@ -27,8 +27,9 @@ type Stage struct {
 	reserving []*Query
 	unused    []uint64
 
-	asks   asks
-	outbox outbox
+	asks    asks
+	bundles bundles
+	outbox  outbox
 }
 
 // New returns a stage that admits no query until it is given a configuration.
@@ -95,6 +96,9 @@ func (s *Stage) Admit(now time.Duration, q *Query, id *ID) {
 	}
 	if id != nil { // 3. The registrars grant its ID, or overrule the other two.
 		s.reserve(q, id)
+		if q.ended || q.deferred {
+			s.reserver.Hurry()
+		}
 	}
 }
 
@@ -111,11 +115,8 @@ func (s *Stage) reserve(q *Query, id *ID) {
 	} else {
 		s.reserving = append(s.reserving, q)
 	}
-	q.moved, s.reserver.WritesAtOnce = id.Moved, !id.Alone
+	q.reserving, q.hasID, q.moved, s.reserver.WritesAtOnce = true, true, id.Moved, !id.Alone
 	s.reserver.Reserve(id.Request, &q.hold, handle)
-	if q.ended || q.deferred {
-		s.reserver.Hurry()
-	}
 }
 
 // decide takes the registrars' verdict. Any but Won ends the query at once, even if it has its scores.

@@ -69,6 +69,7 @@ type link struct {
 	err     error // why the last connection ended
 
 	rations ration.Card // of this connection
+	kept    bundler     // likewise
 
 	reply wire.Reply // kept, so that parsing needn't allocate the model's name again
 	// models are the versions that its cell serves. Only a dispatcher's router is told them.
@@ -297,15 +298,23 @@ func (l *link) dial() {
 
 // write sends a query, without what the dispatcher can't read or doesn't need.
 func (l *link) write(q *wire.Query, dated, hold time.Duration) {
+	due, sent := l.router.sleep.Stamp(q.Due), l.earliest(q.Sent, dated)
+	if q.Reserved || q.Generated {
+		sent = due
+	}
+	if q.MayBundle() {
+		l.bundle(q, due, sent, hold)
+		return
+	}
 	w := *q
+	w.Due, w.Sent = due, sent
 	if !l.traces {
 		w.Trace = wire.Trace{}
 	}
-	w.Due, w.Sent = l.router.sleep.Stamp(w.Due), l.earliest(w.Sent, dated)
-	if w.Reserved || w.Generated {
-		w.Sent = 0
-	}
 	w.Send(l.conn, hold)
+	if hold <= 0 {
+		l.sendBundle()
+	}
 }
 
 func (l *link) ping() {
@@ -343,6 +352,7 @@ func (l *link) drop(err error) {
 		return
 	}
 	r := l.router
+	l.kept.Clear()
 	l.conn.Close()
 	l.conn, l.err, l.opened, l.greeted, l.live, l.quiet, l.verdictsOwed = nil, err, false, false, false, 0, 0
 	l.refusing, l.roundPing, l.rations = false, 0, ration.Card{}
@@ -404,6 +414,8 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 			l.reply.Borrow(l.conn)
 			l.router.reply(l, &l.reply)
 		}
+	case wire.KindRefusals:
+		err = l.refusals(body)
 	case wire.KindTiming:
 		if r := l.router; r.opts.Timing != nil && r.timing.Parse(body) == nil {
 			r.opts.Timing(&r.timing)

@@ -63,7 +63,18 @@ func (l *Log) Add(r *Record, a *Answer) {
 	r.version, r.sender, r.products, r.scored = a.Version, a.Sender, uint16(a.Products), uint16(a.Scored)
 	r.cause, r.unmatched, r.listed, r.scorer = a.Cause, a.Unmatched, a.Listed, a.Scorer
 	r.deadline, r.answered = toMicros(a.Deadline), toMicros(a.Age)
-	r.hops, r.logged = r.currentHops(), l.count
+	r.hops = r.currentHops()
+	l.append(r)
+}
+
+// AddAgain takes another query that has been missed, and has fared as the one that the record was last added for.
+func (l *Log) AddAgain(r *Record, key uint64, products int, miss wire.Miss) {
+	r.key, r.products, r.miss = key, uint16(products), miss
+	l.append(r)
+}
+
+func (l *Log) append(r *Record) {
+	r.logged = l.count
 	*l.at(l.count) = r.trace
 	l.count++
 	prefetch.Value(l.at(l.count + 2))
