@@ -148,6 +148,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	d.shadows = shadow.New(env, shadow.Host{Addr: d.addr, Zone: opts.Zone, Accept: d.accept, Stage: d.ingress})
 	env.EachTurn(d.turn)
 	d.gate = hostgate.New()
+	d.gate.KeepHeadroom()
 	d.gate.Attach(env)
 	node.Every(env, reviewEvery, d.review)
 	d.uplink = uplink.New(env, uplink.Options{

@@ -23,11 +23,12 @@
 // half idle pays for many small turns, and its queries would cost about half as much if it were full.
 //
 // A loop is falling behind once its turns have grown twice in a row to over D/8, and until one is short again. Those after a stall shrink.
+// With Gate.KeepHeadroom, a tenant that has had refusals for D gets a rate of at most 0.85 × work done / time at work, beside other parties.
 //
 // Refusals take CPU too. They go on the same account, and may take up to three quarters of what is written off it. Past that,
 // Gate.MayRefuse says that a party's flood is not even worth reading.
 //
-// journal/the-hosts-gate.md has the measurements, and the designs that lost.
+// journal/the-hosts-gate.md and journal/floods.md have the measurements, and the designs that lost.
 package hostgate
 
 import (
@@ -60,6 +61,9 @@ const (
 	leastTurn Work = 16
 	// But a tenant whose queue stands can't count on that. On a slow or starved host, it would make the others' turns far too long.
 	leastFloodersTurn Work = 1
+	// With headroom, it may not take the loop past floodedBusy, for sharedFor after a query of a party that isn't being refused. A real loop that is
+	// full swings, and each swing makes every party's open queries late.
+	floodedBusy, sharedFor = 0.85, time.Second
 )
 
 // Cause is the text of a refusal. It must not be changed.
@@ -84,9 +88,13 @@ type Gate struct {
 	meter meter
 	trend trend
 	// turn is the work that fits in a turn of the target length.
-	turn   Work
-	book   book
-	totals Totals
+	turn     Work
+	book     book
+	totals   Totals
+	headroom bool // see KeepHeadroom
+	// calm is the latest party that had work and no refusals. It counts as using the loop until calmTill.
+	calm     Party
+	calmTill time.Duration
 }
 
 // New returns a gate that has measured nothing yet. Attach must follow.
@@ -106,6 +114,14 @@ func (g *Gate) Attach(env node.Env) {
 			next.Set(now + g.TurnLength())
 		}
 	})
+}
+
+// KeepHeadroom has a tenant's flood leave the loop idle time, while others use it. It is for a loop that runs a cell: there a long turn
+// makes batches shorter, and so the next turns longer.
+func (g *Gate) KeepHeadroom() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.headroom = true
 }
 
 // SetDeadline sets the usual deadline, which the law's spans are measured in.
@@ -141,11 +157,24 @@ func (g *Gate) Review(now, worked time.Duration) (owed bool) {
 		return false
 	}
 	gradient := math.Pow(float64(target)/float64(max(took, target/100)), gain)
-	amount := func(least Work) Work {
-		return max(max(g.turn, least)*Work(gradient*float64(span)/float64(target)), least)
+	amount := func(factor float64, least Work) Work {
+		return max(max(g.turn, least)*Work(factor*float64(span)/float64(target)), least)
 	}
-	g.book.writeOff(now, amount(leastTurn), amount(leastFloodersTurn), g.floods)
+	g.book.writeOff(now, amount(gradient, leastTurn), amount(g.floodersFactor(gradient), leastFloodersTurn), g.floods)
 	return len(g.book.accounts) > 0
+}
+
+// floodersFactor takes the gradient's place for a tenant that floods. While other parties use the loop, it leaves that some idle time.
+func (g *Gate) floodersFactor(gradient float64) float64 {
+	for i := range g.book.accounts {
+		if a := &g.book.accounts[i]; g.now >= a.refusedTill {
+			g.calm, g.calmTill = a.Party, g.now+sharedFor
+		}
+	}
+	if a := g.book.find(g.calm); !g.headroom || g.now >= g.calmTill || (a != nil && g.now < a.refusedTill) {
+		return gradient
+	}
+	return min(gradient, 1) * g.meter.busy * floodedBusy
 }
 
 // HasRoom reports whether the loop has CPU for a party's query, which has that deadline and has waited so long already.

@@ -152,6 +152,24 @@ func TestAPartyWithinItsShareLosesNothingToAFlood(t *testing.T) {
 	}
 }
 
+func TestATenantsFloodLeavesHeadroomOnlyWhileOthersUseTheLoop(t *testing.T) {
+	l := newLoop(1, 20*us, us)
+	l.KeepHeadroom()
+	flood, other := newSender(1, 0.25, 3*l.limit()), newSender(2, 0.75, 0.5*l.limit())
+	busy := func(senders ...*sender) float64 {
+		l.run(2*time.Second, senders...)
+		before := l.worked
+		l.run(time.Second, senders...)
+		return (l.worked - before).Seconds()
+	}
+	if shared := busy(flood, other); math.Abs(shared-0.85) > 0.03 || other.refused > 0 {
+		t.Errorf("the loop was %.2f busy beside another tenant, which had %d refused", shared, other.refused)
+	}
+	if alone := busy(flood); alone < 0.95 {
+		t.Errorf("the loop was %.2f busy with the flood alone", alone)
+	}
+}
+
 func TestFloodsShareTheLoopByWeightAndPayForTheirOwnRefusals(t *testing.T) {
 	l := newLoop(1, 20*us, 5*us)
 	a, b := newSender(1, 0.25, 0.5*l.limit()), newSender(2, 0.75, l.limit())
