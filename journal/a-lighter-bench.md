@@ -58,7 +58,7 @@ Packs keep their usual priority, so they no longer starve first. On 4 overloaded
 | workers, µs a query | 173, 191 | 139, 161 | 114, 122 |
 
 Larger packs are cheaper, but a pack has one thread. So it is filled to an estimated half a core: 0.005 cores a machine, and one more for each GB of features a second.
-That is a fit to these runs. It gave 8 packs for 427 machines, at 0.34 cores each, and the p99 latency didn't move.
+That is a fit to these runs. It gave 8 packs for 427 machines, at 0.34 cores each, and the p99 latency didn't move. A pack has since become [one loop](floods.md#the-bench), at 0.002 cores a machine.
 
 | when to pack unasked | verdict |
 | --- | --- |

@@ -42,7 +42,7 @@ The simulator also charges 1.7 µs for a query's two frames, with rows or withou
 | checking and opening it | 0.2 |
 | parsing, replying and the rest | 0.3 |
 
-A path of their own for such queries, with no hold and with counts in bulk, might halve that. It would be a second copy of the code that keeps promise 1, so it wasn't built.
+[Bundles](floods.md#three-designs-for-a-refusal) have since halved that, on the same path.
 
 ## Where rations don't reach
 
@@ -50,6 +50,8 @@ A path of their own for such queries, with no hold and with counts in bulk, migh
 - A gateway's or a relay's connection to another cell carries many tenants, and gets no ration.
 
 ## `bench overload` still fails
+
+[Later work](floods.md) found the causes.
 
 These ran on 32 cores. The first three play only 8 s of the step to three times the rating, with a process for each machine. The last three play it all, with the machines packed, and with other changes to the registrars and to writes.
 

@@ -8,7 +8,7 @@ import (
 )
 
 // packDoze is the time between a pack's turns. A batch starts as of when it arrived, so that costs its machine no time. Its result
-// leaves up to that much late, which the cluster must absorb. See journal/a-lighter-bench.md.
+// leaves up to that much late, which the cluster must absorb. See journal/floods.md.
 const packDoze = time.Millisecond
 
 // Pack runs many machines on one loop, for cheap scale tests. Each has its own name and socket.
