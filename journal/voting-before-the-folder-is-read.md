@@ -52,10 +52,31 @@ Each of six changes that take out part of rules 2 to 4 fails a test in `preview_
 
 The summaries were in after 1.6 to 2.4 s. The missing 0.2% are the filters' false hits.
 
+## The long run
+
+    registrar-soak --within 250ms --length 36m --every 10s --at 30m50s=roll --at 33m20s=kill --at 34m30s=outage
+
+This is one run of `5897942d`, at 300,000 plain IDs a second with 1% more resent at every age. Three registrars and the load shared three cores, which builds and tests also used for most of the run.
+One folder was on a virtual disk, and two were in memory. That one was dropped from the page cache just before the outage, though the hypervisor may have kept it.
+
+| | now | [the two earlier runs](smaller-registrars.md#measured), on another host |
+| --- | --- | --- |
+| IDs that won; resends; second wins; new IDs taken for old | 638 million; 6.6 million; **0**; 0 | over 620 million; 0 second wins |
+| one dead and another killed: IDs win again after | **8.1 s**, with the summaries in at 3.6 | 28 and 31 s |
+| served in the next minute, while it read its folder | 99.8% for 30 s, and then 93 to 98% | |
+| until `voting`, in a rolling restart; after a kill; after the outage | 39, 58 and 92 s; 56 s; 70 s | 33 to 45 s; 39 and 49 s |
+| memory when full; the most before a restart; the most after | 5.6; 5.9; 7.4 GB | 5.6 to 5.8; 6.1 GB at most |
+| new IDs that were `unavailable`: before the faults; in the restarts | 2.5%; 4.5%, and 15% in the worst 10 s | |
+
+The cores were full. In the spans when nothing else ran on them, no ID was `unavailable` outside the faults, also while all three made summaries. No run has shown a rolling restart with cores to spare.
+
+**A rolling restart was slower than before.** The host differs, but part of it is this change: a registrar searches the filters even when the other two need no vote of its, which takes about 0.3 cores from its reading.
+It could leave them alone until `needMe`, if it then also claimed no memory. That wasn't built. The run was stopped at 36:38, before the dead one had come back in full.
+
 ## Costs
 
 - Making summaries takes about 46 ns a key, on a thread of its own: 0.014 cores at the peak. A folder that has none, as after an upgrade, gets them in minutes at a quarter of a core.
-- The folder is 14% larger, and a restart's memory peaks at 7.0 to 7.2 GB, where it was 6.0.
+- The folder is 14% larger, and a restart's memory peaks at 7.0 to 7.4 GB, where it was 6.0.
 - While its votes are needed, a registrar with few cores reads more slowly, so it says `voting` later.
 
 ## Wrong guesses
