@@ -18,8 +18,12 @@ type Comparison struct {
 	Example []byte        `json:"example,omitempty"`
 	Wait    time.Duration `json:"wait,omitempty"`
 	Prints  []Fingerprint `json:"prints,omitempty"`
-	// Disputed names the machines whose weights may not be the version's.
+	// Asked is how many machines a cell's reply speaks for.
+	Asked int `json:"asked,omitempty"`
+	// Disputed names the machines whose weights may not be the version's, in a question by the rounds so far. Agreed names those that
+	// a verdict clears. It says nothing of any other.
 	Disputed []string `json:"disputed,omitempty"`
+	Agreed   []string `json:"agreed,omitempty"`
 }
 
 // ComparisonStep says what a Comparison is.
@@ -42,7 +46,7 @@ const (
 	NameLost      Standing = iota // they have changed since the operator named them
 	OperatorNamed                 // the operator has named them, and the server may have loaded others since
 	Untried                       // the server names them, or was made to load them by name, and may have other settings than its peers
-	Tried                         // such a server has been through a comparison since it joined
+	Tried                         // such a server has agreed with its peers since it joined, or had none
 )
 
 // Fingerprint is one machine's answer to an example.
@@ -63,9 +67,6 @@ type Fingerprint struct {
 // kernels. One of another type may compute in 16 bits, or in 8.
 const roundingInAType, roundingAcrossTypes = 1e-2, 5e-2
 
-// fewestValues is how many it takes to tell a pattern from chance.
-const fewestValues = 4
-
 // Contradicts reports whether two machines differ in an output by more than rounding explains.
 func (f *Fingerprint) Contradicts(other *Fingerprint, output string) bool {
 	a, b, allowed := f.Outputs[output], other.Outputs[output], roundingInAType
@@ -75,22 +76,19 @@ func (f *Fingerprint) Contradicts(other *Fingerprint, output string) bool {
 	if f.Coarse || other.Coarse || f.Type != other.Type {
 		allowed = roundingAcrossTypes
 	}
-	usual := max(usualSize(a), usualSize(b))
-	rows, unlike := map[[2]float64]bool{}, map[[2]float64]bool{}
+	usual, unlike := max(usualSize(a), usualSize(b)), 0
 	for i := range a {
-		row := [2]float64{a[i], b[i]}
-		rows[row] = true
 		if math.Abs(a[i]-b[i]) > allowed*max(usual, math.Abs(a[i]), math.Abs(b[i])) {
-			unlike[row] = true
+			unlike++
 		}
 	}
 	switch {
 	case f.Discrete:
-		return len(rows) >= fewestValues && 2*len(unlike) > len(rows)
+		return 2*unlike > len(a)
 	case f.Type != other.Type: // rounding may put a row on the other side of a tree's threshold
-		return len(rows) >= fewestValues && 4*len(unlike) > len(rows)
+		return 4*unlike > len(a)
 	}
-	return len(unlike) > 0
+	return unlike > 0
 }
 
 // Moved reports whether a machine's later answer differs in an output by more than its last bits.
@@ -104,7 +102,7 @@ func (f *Fingerprint) Moved(later *Fingerprint, output string) bool {
 // usualSize is what a value near 0 is measured against, since it may be the difference of two larger ones. Too few values
 // may all be near 0 by chance.
 func usualSize(values []float64) float64 {
-	const least = 0.02
+	const least, fewestValues = 0.02, 4
 	sizes := make([]float64, len(values))
 	for i, v := range values {
 		sizes[i] = math.Abs(v)

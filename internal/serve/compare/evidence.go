@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -8,8 +9,8 @@ import (
 )
 
 // rounds is how often machines must contradict each other, each with one answer throughout. A round has two calls, so a coin that each
-// call tosses does that once in 2^31 comparisons.
-const rounds = 8
+// call tosses does that once in 2^15 comparisons.
+const rounds = 4
 
 // evidence is what the rounds of one comparison have shown.
 type evidence struct {
@@ -20,8 +21,8 @@ type evidence struct {
 	steady []string
 }
 
-// add takes a round's replies. It returns the disputed machines, and whether that is the verdict.
-func (e *evidence) add(prints []wire.Fingerprint) (disputed []string, settled bool) {
+// add takes a round's replies.
+func (e *evidence) add(prints []wire.Fingerprint) {
 	if e.rounds == 0 && len(prints) > 0 {
 		e.prints, e.steady = prints, slices.Sorted(maps.Keys(prints[0].Outputs))
 	}
@@ -38,40 +39,57 @@ func (e *evidence) add(prints []wire.Fingerprint) (disputed []string, settled bo
 		}
 	}
 	e.prints = kept
-	disputed = e.disputed()
-	return disputed, len(disputed) == 0 || e.rounds == rounds
 }
 
-// disputed names each machine that one of at least its standing contradicts. A machine that a surer one has disproved contradicts none.
-func (e *evidence) disputed() (names []string) {
-	var credible []wire.Fingerprint
-	isContradicted := func(f wire.Fingerprint) bool {
-		return slices.ContainsFunc(credible, func(other wire.Fingerprint) bool { return e.contradict(&f, &other) })
-	}
-	for standing := wire.Tried; standing >= wire.NameLost; standing-- {
-		equals := slices.DeleteFunc(slices.Clone(e.prints), func(f wire.Fingerprint) bool { return f.Standing != standing })
-		credible = append(credible, slices.DeleteFunc(slices.Clone(equals), isContradicted)...)
-		credible = e.distinct(credible)
-		for _, f := range equals {
-			if standing != wire.Tried && isContradicted(f) {
-				names = append(names, f.Machine)
-			}
-		}
-	}
-	return names
+// camp is machines of one type that give one answer. A large pool that agrees has few, and so costs little.
+type camp struct {
+	wire.Fingerprint // with the highest standing among them
+	machines         []string
+	// votes counts those whose servers name the version. The operator's word is no likelier to hold for the many than for the few.
+	votes int
 }
 
-// distinct keeps one of each answer on each type, so that a large pool that agrees costs little.
-func (e *evidence) distinct(prints []wire.Fingerprint) (kept []wire.Fingerprint) {
-	for _, f := range prints {
-		isSame := func(other wire.Fingerprint) bool {
-			return f.Type == other.Type && !e.contradict(&f, &other)
+// against is positive if the camp has the better claim to the version. Numbers say nothing of which type is right.
+func (c *camp) against(other *camp) int {
+	if c.Standing == other.Standing && c.Type == other.Type {
+		return cmp.Compare(c.votes, other.votes)
+	}
+	return cmp.Compare(c.Standing, other.Standing)
+}
+
+// camps returns them with the highest standing first.
+func (e *evidence) camps() (camps []*camp) {
+	for _, f := range slices.SortedStableFunc(slices.Values(e.prints), func(a, b wire.Fingerprint) int { return cmp.Compare(b.Standing, a.Standing) }) {
+		i := slices.IndexFunc(camps, func(c *camp) bool { return c.Type == f.Type && !e.contradict(&c.Fingerprint, &f) })
+		if i < 0 {
+			i, camps = len(camps), append(camps, &camp{Fingerprint: f})
 		}
-		if !slices.ContainsFunc(kept, isSame) {
-			kept = append(kept, f)
+		camps[i].machines = append(camps[i].machines, f.Machine)
+		if f.Standing >= wire.Untried {
+			camps[i].votes++
 		}
 	}
-	return kept
+	return camps
+}
+
+// sides disputes each machine that one with as good a claim contradicts. One that a better claim has disproved contradicts none.
+func (e *evidence) sides() (agreed, disputed []string) {
+	losesTo := func(c *camp, others []*camp, lead int) bool {
+		return slices.ContainsFunc(others, func(other *camp) bool {
+			blamesRows := c.Standing == wire.Tried && c.Type != other.Type // the types have agreed on others
+			return !blamesRows && other.against(c) >= lead && e.contradict(&c.Fingerprint, &other.Fingerprint)
+		})
+	}
+	camps := e.camps()
+	credible := slices.DeleteFunc(slices.Clone(camps), func(c *camp) bool { return losesTo(c, camps, 1) })
+	for _, c := range camps {
+		if losesTo(c, credible, 0) {
+			disputed = append(disputed, c.machines...)
+		} else {
+			agreed = append(agreed, c.machines...)
+		}
+	}
+	return agreed, disputed
 }
 
 func (e *evidence) contradict(a, b *wire.Fingerprint) bool {

@@ -39,11 +39,13 @@ type Judge struct {
 	trials   map[uint64]*trial // by version
 	polls    map[uint64]*poll  // by question
 	lastID   uint64
+	// away has the cells, by address, and the machines that have let a question pass and said nothing since. Nobody waits for them.
+	away map[any]bool
 }
 
 // NewJudge is given the cell's machines of each version, and the addresses of the other dispatchers.
 func NewJudge(env node.Env, machines func(key uint64) []Machine, peers func() []string) *Judge {
-	return &Judge{env: env, machines: machines, peers: peers, trials: map[uint64]*trial{}, polls: map[uint64]*poll{}}
+	return &Judge{env: env, machines: machines, peers: peers, trials: map[uint64]*trial{}, polls: map[uint64]*poll{}, away: map[any]bool{}}
 }
 
 // Offer tells a worker that it may ask.
@@ -67,7 +69,8 @@ func (j *Judge) FromWorker(from Machine, key uint64, body []byte) error {
 		for i := range prints {
 			prints[i].Machine, prints[i].Type = from.Conn.Peer().Name, from.Type
 		}
-		j.hear(from.Conn, c.ID, prints)
+		delete(j.away, from.Conn)
+		j.hear(from.Conn, wire.Comparison{ID: c.ID, Prints: prints})
 	default:
 		return errStep
 	}
@@ -82,8 +85,8 @@ func (j *Judge) FromJudge(from node.Conn, body []byte) error {
 	}
 	switch c.Step {
 	case wire.CompareQuestion:
-		j.ask(c, nil, func(prints []wire.Fingerprint) {
-			send(from, wire.Comparison{Step: wire.CompareReply, ID: c.ID, Prints: prints})
+		j.ask(c, nil, func(prints []wire.Fingerprint, asked int) {
+			send(from, wire.Comparison{Step: wire.CompareReply, ID: c.ID, Prints: prints, Asked: asked})
 		})
 	case wire.CompareVerdict:
 		j.tell(c)
@@ -97,8 +100,13 @@ func (j *Judge) FromJudge(from node.Conn, body []byte) error {
 type trial struct {
 	judge    *Judge
 	question wire.Comparison
-	cells    []node.Conn
+	cells    []cell
 	evidence evidence
+}
+
+type cell struct {
+	conn node.Conn
+	addr string
 }
 
 // begin starts a comparison, unless the version has one. That one's verdict then serves.
@@ -109,25 +117,33 @@ func (j *Judge) begin(question wire.Comparison) {
 	t := &trial{judge: j, question: question}
 	j.trials[question.Key] = t
 	for _, addr := range j.peers() {
-		t.cells = append(t.cells, j.env.Dial(addr, node.Dispatcher, t))
+		t.cells = append(t.cells, cell{j.env.Dial(addr, node.Dispatcher, t), addr})
 	}
 	t.round()
 }
 
 func (t *trial) round() {
 	j := t.judge
-	j.ask(t.question, t.cells, func(prints []wire.Fingerprint) {
-		disputed, settled := t.evidence.add(prints)
-		if !settled {
+	j.ask(t.question, t.cells, func(prints []wire.Fingerprint, asked int) {
+		before := len(t.evidence.prints)
+		t.evidence.add(prints)
+		agreed, disputed := t.evidence.sides()
+		if len(disputed) > 0 && t.evidence.rounds < rounds {
+			t.question.Disputed = disputed
 			t.round()
 			return
 		}
+		// It is no agreement if a machine's peers were all silent, or if those that differed from it have fallen silent.
+		isCutShort := len(disputed) == 0 && len(t.evidence.prints) < before
+		if isCutShort || (len(t.evidence.prints) == 1 && asked > 1) {
+			agreed = nil
+		}
 		delete(j.trials, t.question.Key)
-		verdict := wire.Comparison{Step: wire.CompareVerdict, Key: t.question.Key, Example: t.question.Example, Disputed: disputed}
+		verdict := wire.Comparison{Step: wire.CompareVerdict, Key: t.question.Key, Example: t.question.Example, Agreed: agreed, Disputed: disputed}
 		j.tell(verdict)
 		for _, c := range t.cells {
-			send(c, verdict)
-			j.env.NewTimer(c.Close).Set(j.env.Now() + lingers)
+			send(c.conn, verdict)
+			j.env.NewTimer(c.conn.Close).Set(j.env.Now() + lingers)
 		}
 	})
 }
@@ -137,12 +153,15 @@ func (*trial) Opened(node.Conn) {}
 func (t *trial) Frame(from node.Conn, kind byte, body []byte) {
 	var c wire.Comparison
 	if kind == wire.KindCompare && json.Unmarshal(body, &c) == nil && c.Step == wire.CompareReply {
-		t.judge.hear(from, c.ID, c.Prints)
+		if i := slices.IndexFunc(t.cells, func(other cell) bool { return other.conn == from }); i >= 0 {
+			delete(t.judge.away, t.cells[i].addr)
+		}
+		t.judge.hear(from, c)
 	}
 }
 
 func (t *trial) Closed(c node.Conn, _ error) {
-	t.cells = slices.DeleteFunc(t.cells, func(other node.Conn) bool { return other == c })
+	t.cells = slices.DeleteFunc(t.cells, func(other cell) bool { return other.conn == c })
 	t.judge.Forget(c)
 }
 
@@ -154,43 +173,48 @@ func (j *Judge) tell(verdict wire.Comparison) {
 
 // poll is a question that some have yet to reply to.
 type poll struct {
-	awaited map[node.Conn]bool
+	awaited map[node.Conn]any // with each one's key in Judge.away
 	prints  []wire.Fingerprint
+	asked   int // machines
 	timer   node.Timer
 }
 
 // ask puts a question to this cell's machines and to some other cells, and calls done with the replies that come in time.
-func (j *Judge) ask(question wire.Comparison, cells []node.Conn, done func([]wire.Fingerprint)) {
+func (j *Judge) ask(question wire.Comparison, cells []cell, done func(prints []wire.Fingerprint, asked int)) {
 	j.lastID++
 	question.Step, question.ID = wire.CompareQuestion, j.lastID
-	p, asked, wait := &poll{awaited: map[node.Conn]bool{}}, slices.Clone(cells), question.Wait
+	p, wait := &poll{awaited: map[node.Conn]any{}}, time.Duration(0)
+	put := func(to node.Conn, key any, allowed time.Duration) {
+		send(to, question)
+		if !j.away[key] {
+			p.awaited[to], wait = key, max(wait, allowed)
+		}
+	}
+	for _, c := range cells {
+		put(c.conn, c.addr, question.Wait+cellSlack)
+	}
 	for _, m := range j.machines(question.Key) {
-		asked = append(asked, m.Conn)
-	}
-	for _, c := range asked {
-		p.awaited[c] = true
-		send(c, question)
-	}
-	if len(asked) == 0 {
-		wait = 0
-	} else if len(cells) > 0 {
-		wait += cellSlack
+		put(m.Conn, m.Conn, question.Wait)
+		p.asked++
 	}
 	p.timer = j.env.NewTimer(func() {
+		for _, key := range p.awaited {
+			j.away[key] = true
+		}
 		delete(j.polls, question.ID)
-		done(p.prints)
+		done(p.prints, p.asked)
 	})
 	p.timer.Set(j.env.Now() + wait)
 	j.polls[question.ID] = p
 }
 
-func (j *Judge) hear(from node.Conn, id uint64, prints []wire.Fingerprint) {
-	p := j.polls[id]
-	if p == nil || !p.awaited[from] {
+func (j *Judge) hear(from node.Conn, reply wire.Comparison) {
+	p := j.polls[reply.ID]
+	if p == nil || p.awaited[from] == nil {
 		return
 	}
 	delete(p.awaited, from)
-	p.prints = append(p.prints, prints...)
+	p.prints, p.asked = append(p.prints, reply.Prints...), p.asked+reply.Asked
 	if len(p.awaited) == 0 {
 		p.timer.Set(j.env.Now())
 	}
@@ -198,7 +222,8 @@ func (j *Judge) hear(from node.Conn, id uint64, prints []wire.Fingerprint) {
 
 // Forget stops waiting for a connection that has closed.
 func (j *Judge) Forget(c node.Conn) {
+	delete(j.away, c)
 	for _, id := range slices.Sorted(maps.Keys(j.polls)) {
-		j.hear(c, id, nil)
+		j.hear(c, wire.Comparison{ID: id})
 	}
 }

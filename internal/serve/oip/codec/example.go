@@ -19,13 +19,16 @@ const mostExampleBytes, mostPrintedValues = 1 << 20, 256
 
 var errCaptured = errors.New("the request was only to be kept")
 
-// Example returns a run of a part's rows, or all of them if they can't be cut. It is nil if that is too large.
-func (c *Codec) Example(part wire.Rows) (example []byte) {
-	divides := part.HasRowColumns() || (!part.Format.IsColumnar() && !c.declared.Ranking.Whole)
-	if divides && part.Count > probeRows {
-		part = part.Slice(rand.IntN(part.Count-probeRows+1), probeRows)
+// ExampleRows is how many an example has, if they can be cut.
+const ExampleRows = probeRows
+
+// Example returns a run of a part's rows, or all of them if they can't be cut and are cheap to score. Otherwise it is nil.
+func (c *Codec) Example(part wire.Rows, cheap bool) (example []byte) {
+	cuts := part.HasRowColumns() || !part.Format.IsColumnar()
+	if cuts && part.Count > ExampleRows {
+		part = part.Slice(rand.IntN(part.Count-ExampleRows+1), ExampleRows)
 	}
-	if part.PayloadBytes() > mostExampleBytes {
+	if (!cuts && !cheap) || part.PayloadBytes() > mostExampleBytes {
 		return nil
 	}
 	_, _ = c.Run([]wire.Rows{part}, func(r *oip.Request) (*oip.Response, error) { // it ends with errCaptured, or has made no request

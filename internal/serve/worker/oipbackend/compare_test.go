@@ -39,6 +39,12 @@ func refreshed(weight float32) script {
 	return forRealValues(func() float32 { return weight * realValue })
 }
 
+func namedSeven(weight float32) script {
+	s := refreshed(weight)
+	s.version = "7"
+	return s
+}
+
 // peers is machines of version 7 in two cells.
 type peers struct {
 	*front
@@ -149,16 +155,11 @@ func TestNoiseLiveDataAndRoundingTakeNoNameAway(t *testing.T) {
 
 func TestAServerWithOtherHiddenSettingsThanItsPeersAnswersUnderNoName(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		named := func(weight float32) script {
-			s := refreshed(weight)
-			s.version = "7"
-			return s
-		}
-		p := newPeers(t, "?per_row=*", named(1), named(1))
+		p := newPeers(t, "?per_row=*", namedSeven(1), namedSeven(1))
 		if unknown := p.keepsApart(); unknown > 0 {
 			t.Errorf("with equal settings, %d answers named no version", unknown)
 		}
-		later := serve(t, named(2))
+		later := serve(t, namedSeven(2))
 		p.cluster.AddServerAs(later.url+"?per_row=*", "")
 		time.Sleep(excused)
 		p.keepsApart()

@@ -93,6 +93,9 @@ func (m *Machine) look() {
 		m.unstick(m.backend)
 	case m.worker == nil:
 		m.join()
+	case m.backend.model.wholeForDispute && !m.backend.model.isDisputed() && m.backend.cause == nil:
+		m.backend.end(errLapsed)
+		m.poll.Set(m.env.Now())
 	default:
 		m.backend.watch(func() { m.poll.Set(m.env.Now() + pollEvery) })
 	}

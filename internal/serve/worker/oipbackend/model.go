@@ -57,6 +57,8 @@ type Model struct {
 	namedByServer bool
 	// mayBeContested says that its server names no version, and is taken for the one that a command was given.
 	mayBeContested bool
+	// wholeForDispute says that its queries would be split but for a dispute.
+	wholeForDispute bool
 	// restart, if StartServer returned the model, ends the server's process and starts another.
 	restart func() (*Model, error)
 }
@@ -177,6 +179,7 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 	}
 	probed.namedByServer = named
 	if err == nil && m.isDisputed() && probed.Divides() {
+		probed.wholeForDispute = true
 		probed.Codec, err = probed.KeepTo(nil, errDisputed, largest, infer)
 		return &probed, cmp.Or(ctx.Err(), err)
 	}

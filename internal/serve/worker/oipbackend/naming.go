@@ -31,7 +31,7 @@ type namesake struct {
 	contested atomic.Bool // see announce.go
 	// silenced says that the server has named a version, and then none. It has been reloaded, so no earlier word holds for it.
 	silenced atomic.Bool
-	disputed atomic.Pointer[string] // the version for which another machine has given other scores. See compare.go.
+	doubt    doubt
 }
 
 var errSilenced = fmt.Errorf("%w: its answers no longer name one", errChanged)
@@ -81,7 +81,7 @@ func (m *Model) whyUnnamed() string {
 	case !m.namedByServer && m.namesake.silenced.Load():
 		return "the server has stopped naming one"
 	case m.isDisputed():
-		return errDisputed.Error() + ": give each the right weights, settings and --model-version, and restart its worker"
+		return errDisputed.Error() + ": give each the right weights, settings and --model-version"
 	case m.mayBeContested && m.namesake.contested.Load():
 		return "another version's start command has the same URL"
 	case !m.unnamed:

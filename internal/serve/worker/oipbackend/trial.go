@@ -134,8 +134,7 @@ func qualifyByTrials(ctx context.Context, model *Model, profile *catalog.Type, t
 	if len(slices.Compact(versions)) > 1 || model.checkGreeting(ctx) != nil {
 		return nil, errChanged
 	}
-	if was := model.namesake.disputed.Load(); was != nil && *was != versions[0].Version { // so the next probe needn't keep its queries whole
-		model.namesake.disputed.Store(nil)
+	if model.namesake.doubt.dropUnless(versions[0].Version) { // so the next probe needn't keep its queries whole
 		return nil, errChanged
 	}
 	if model.Unsure() { // the server may have been unwell then, and recovered for the trials
