@@ -24,7 +24,9 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [a-lighter-bench](a-lighter-bench.md) | What the bench's own generators and workers cost, and each cure's gain by itself | stands |
 | [where-the-time-goes](where-the-time-goes.md) | The main job's hops, and what machines, dispatchers and registrars spend their time on, on one host and on 53 | history |
 | [beside-the-control](beside-the-control.md) | larkspur beside a plain stack on 16 and 53 hosts, with a zone cut off, and with a loss of power at every node | history |
+| [full-size-on-separate-hosts](full-size-on-separate-hosts.md) | The peak on 52 hosts beside a control that holds, and what ends first past it | history |
 | [the-peaks-cpu](the-peaks-cpu.md) | Why the peak takes more of the dispatchers' CPU than in 0.6.0, and the prefetches that the processor dropped | stands |
+| [stock-cpu](stock-cpu.md) | Where a stock query's CPU goes, what didn't lower it, and a flood of wide calls | stands |
 
 ## Cells and routing
 
@@ -42,6 +44,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [portable-client](portable-client.md) | The Go client builds on other systems, and in other modules | stands |
 | [one-hop](one-hop.md) | Stock callers' models have a home in every cell, and loops are paced by their bytes | stands |
 | [pipelines](pipelines.md) | A pipeline is one call that starts others, and refuses a later stage's excess on arrival | stands |
+| [what-a-pipeline-declares](what-a-pipeline-declares.md) | A pipeline has one form and one list of rows, in place of three inferences | stands |
 
 ## Matching queries to machines
 
@@ -82,6 +85,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [one-fair-queue](one-fair-queue.md) | One fair queue divides a cell's measured capacity, and admission never reads the rating | stands |
 | [ablations](ablations.md) | Which of a cell's mechanisms earn their place | stands |
 | [the-hosts-gate](the-hosts-gate.md) | Each loop admits queries by its measured cost. It replaces the rule of [overload](overload.md) | stands |
+| [floods](floods.md) | Why a Go client's flood broke the promises, three designs for a refusal, and the lost seconds near a loop's limit | stands |
+| [full-cells](full-cells.md) | With hundreds of clients, reads and writes fill a loop, and cutting lists saves too little of it | stands |
 | [flat-goodput](flat-goodput.md) | What is left past a dispatcher's CPU, and the bound that refusals set | stands |
 | [rations](rations.md) | A flooding Go client or proxy sends its excess without rows | stands |
 
@@ -100,6 +105,9 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands, as [resends](resends.md) amends it |
 | [resends](resends.md) | No design covers every resend, so gateways reset less, and registrars keep expired IDs while they have room | stands |
 | [registrar-identities](registrar-identities.md) | A replaced registrar votes only on a proof that the old one can't, or on the operator's word | stands |
+| [a-folders-clock](a-folders-clock.md) | No wall clock ages an ID or refutes an identity | stands |
+| [voting-before-the-folder-is-read](voting-before-the-folder-is-read.md) | A restarted registrar votes from summaries of its files | stands |
+| [a-cheaper-id](a-cheaper-id.md) | What an ID costs a registrar, and the simulator's price for it | stands |
 | [silent-gateways](silent-gateways.md) | A gateway's or proxy's last IDs are kept until there is proof that its answers can't leave | stands |
 | [one-owner-for-a-query](one-owner-for-a-query.md) | One stage owns each query's ID, deadline and outcome for every protocol, and cells know no IDs | stands |
 | [smaller-registrars-design](smaller-registrars-design.md) | Old IDs become 80-bit fingerprints, a restart copies from a bookmark, and timed IDs are refused under a floor | a design, attacked on paper and not yet built |
@@ -158,6 +166,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [catching-up](catching-up.md) | A shared pool grows at a pace, and its rating passes the load only once it carries that | stands |
 | [own-shoppers](own-shoppers.md) | Each experiment draws its own shoppers | stands |
 | [undeclared-inputs](undeclared-inputs.md) | A model that declares no inputs gets what was sent, or what the operator declared | stands |
+| [only-vouched-machines-answer](only-vouched-machines-answer.md) | A machine gets queries only if a saved digest vouches for it | stands |
+| [comparing-scores](comparing-scores.md) | A version's machines are compared on callers' rows, as a veto | stands |
 | [names-of-versions](names-of-versions.md) | An answer names a version only on the word of its server, a load by name or the operator | stands |
 | [a-versions-configuration](a-versions-configuration.md) | The controllers save a digest of each version's configuration, and only machines with that one answer as the version | stands |
 | [loads-that-block-or-fail](loads-that-block-or-fail.md) | Silence during a load is no crash, a load gets three tries, and steps go with their last ensemble | stands |
@@ -205,6 +215,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [slow-disks](slow-disks.md) | Timeouts stretch with the time that a save takes | stands |
 | [lost-versions](lost-versions.md) | Controllers that lack a used version halt | the halt stands, and [ledger](ledger.md) has the renting and the restores |
 | [order-of-changes](order-of-changes.md) | A change names its base version, so it can't undo a later one | stands |
+| [one-wait](one-wait.md) | One wait for any state that may be behind, and commands that wait for the registrars | stands |
 | [money](money.md) | The budget is kept by fences and expiring requests | superseded by [real-cloud](real-cloud.md) |
 | [real-cloud](real-cloud.md) | The budget is kept by saved requests, tokens and price caps | stands, and [ledger](ledger.md) replaces its rules for recovery |
 | [unsettled-requests](unsettled-requests.md) | A request with no outcome keeps its money | stands, but a restore now drops the requests ([ledger](ledger.md)) |
@@ -217,6 +228,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [restore-facts](restore-facts.md) | A restore takes intent from the backup and facts from every informant, and rolls out from what runs | stands |
 | [bounds-of-money](bounds-of-money.md) | The lost changes and overspends that are left, and why | partly replaced by [a-first-cluster](a-first-cluster.md) and [confirming-a-restore](confirming-a-restore.md) |
 | [mixed-schedule](mixed-schedule.md) | One seeded schedule mixes every edit with every fault of the controllers | stands |
+| [drawing-wrong-answers](drawing-wrong-answers.md) | A property test draws models, declarations and histories, and checks every answer | stands |
 | [confirming-a-restore](confirming-a-restore.md) | A restore rents nothing and withholds its tokens until most registrars or the operator confirm it | stands |
 | [a-first-cluster](a-first-cluster.md) | A founding waits one lag, unless the operator says that it is the first | stands |
 
