@@ -68,6 +68,7 @@ type archive struct {
 	// trusted has those that it lists as present, for as long as nothing shows that it lacks some of their grants.
 	trusted      []*outlet
 	gaveIdentity bool // the registrar has taken up the identity that the disk had
+	isEmpty      bool // all has been read, and there was neither a sound block nor a list
 
 	// last is the stamp of the newest block. Nothing is written until that is known.
 	last, lastLag time.Duration
@@ -116,11 +117,32 @@ func (a *archive) hearDisk() {
 	}
 }
 
+// reviewSilence comes with each review. It gives up on a disk that has long given nothing.
+func (a *archive) reviewSilence() {
+	a.silence += heartbeatEvery
+	if l := a.loading; l != nil && a.silence >= deadAfter && !l.isGivenUp {
+		a.server.env.Log().Warn("this registrar's folder can't be read, so it goes on without those IDs")
+		l.isGivenUp = true
+		a.doubtListed()
+		if a.last == 0 {
+			a.followNothing()
+		}
+	}
+}
+
+// followNothing lets blocks be written though the last one is unknown. The next run then sees a gap.
+func (a *archive) followNothing() {
+	a.startClock()
+	a.last, a.overtaken = a.server.env.Now()+a.clock.offset, true
+	a.server.outlets.listChanged = true
+}
+
 // follow notes what the next block, which was written at that time, shows of the whole.
 func (a *archive) follow(k *block, written time.Duration) {
 	if a.last == 0 {
 		a.last, a.lastLag, a.from, a.until, a.hasAll = k.stamp, k.lag, written-k.reaches, written, k.hasAll
 		a.isCutShort = a.failedUntil() > k.stamp
+		a.server.outlets.listChanged = true
 	} else if k.stamp != a.loading.expected {
 		a.noteGap(max(a.loading.expected, k.stamp))
 	}
@@ -153,8 +175,7 @@ func (a *archive) write() {
 	}
 	if a.last == 0 && a.loading != nil {
 		if len(t.changes) > maxUnwritten {
-			a.startClock()
-			a.last, a.overtaken = s.env.Now()+a.clock.offset, true // of no block, so the next run sees a gap
+			a.followNothing()
 		}
 		return
 	}

@@ -19,6 +19,7 @@ type fakeDisk struct {
 	outlets   []byte
 	isFull    bool
 	isCopy    bool
+	hangs     bool   // at each read
 	host      string // that it is mounted on
 	reboots   uint64 // of that host
 	rebootsAs uint64 // as in Options

@@ -1,6 +1,10 @@
 package registrar
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
+)
 
 // A registrar that loses power loses the grants of about its last second, which weren't yet synced. If most registrars do, an ID may be in
 // no folder while its answer waits in a paused outlet. Nobody can say which ID that is. But the folder does say which outlets there were.
@@ -10,6 +14,9 @@ import "time"
 // So after a loss of power, each of those outlets is in doubt, and the registrar's votes don't count while any is. The doubt about one
 // outlet ends with any proof that its grants are settled (outlets.go). All of it ends once the registrar has copied enough others that are
 // in no doubt. A registrar that copies one in doubt takes the doubt over.
+//
+// A run's own blocks hide where the folder ended before it, and age what it has. So the invariant is that the list (outletlist.go) has a run's
+// doubts before the folder has its blocks. Until the run has read all, it can't know them, and the list has every outlet in doubt.
 //
 // For example, a whole cluster loses power, and its hosts boot again. Each new dispatcher proves that the one on its host's last boot is
 // gone, and each proxy that has stayed up is heard. IDs are then served with no word. If one host doesn't come back, they wait for the word.
@@ -60,12 +67,27 @@ func (s *Server) diskTrouble() string {
 	return ""
 }
 
+// lacksItsEnd reports whether the disk is old, or has no sound block at all.
+func (a *archive) lacksItsEnd() bool { return a.clock.end == 0 || a.isOld() }
+
+// doubtListed is for a disk that can't be read. The outlets in its list become this run's own, and are in doubt.
+func (a *archive) doubtListed() {
+	ol := &a.server.outlets
+	listed := &archive{server: a.server, outlets: map[uint64]*storedOutlet{}}
+	listed.restoreList()
+	for _, id := range slices.Sorted(maps.Keys(listed.outlets)) {
+		ol.doubt(ol.merge(id, listed.outlets[id].outletState))
+	}
+	ol.earlierList = ol.earlierList[:min(len(ol.earlierList), listHeader)]
+}
+
 // reviewTrust puts the disk's outlets in doubt once it is known to lack some grants. An old disk that has lost its identity needs no
 // doubt, since its registrar then waits for the others' IDs, or for the operator's word that no outlet is paused.
 func (a *archive) reviewTrust() {
-	if a.isLacking || (a.gaveIdentity && a.isOld()) {
+	s := a.server
+	if a.isLacking || (a.lacksItsEnd() && (a.gaveIdentity || (s.isRestart() && !s.isReplacement()))) {
 		for _, o := range a.trusted {
-			a.server.outlets.doubt(o)
+			s.outlets.doubt(o)
 		}
 		a.trusted = nil
 	}

@@ -296,6 +296,9 @@ func (s *Server) isReplacement() bool {
 	if latest := s.tenure.known[s.briefing.addr]; latest.ID != s.tenure.candidate.ID && latest.Supersedes(claim) {
 		return true
 	}
+	if claim.ID != 0 && s.archive.isEmpty { // so it can't even say which outlets to doubt
+		return true
+	}
 	outlivedDisk := func(p *peer) bool { return p.last.yourClock.reading-until > copiedAfter }
 	return (claim.ID == 0 && s.lastRunHeard > longAgo/2) || s.peers.count(s.briefing.lineup.Voters(), outlivedDisk) > 0
 }
@@ -331,13 +334,13 @@ func (s *Server) saveRecord(ended bool) {
 }
 
 // Ended records that the registrar has stopped in good order, so that its folder keeps its identity on any host. It must be called
-// only once the node's loop has ended, since no vote may follow it.
+// only once the node's loop has ended, since no vote may follow it. A run that never held the identity can't say that its holder has ended.
 func (s *Server) Ended() {
 	if s.archive.timer != nil && s.archive.loading == nil {
 		s.outlets.noteOrderlyStop()
 		s.archive.write()
 	}
-	if s.opts.Disk != nil && (s.tenure.held.ID != 0 || (s.isRestart() && !s.tenure.unrecorded)) {
+	if s.opts.Disk != nil && s.tenure.held.ID != 0 {
 		s.saveRecord(true)
 	}
 }

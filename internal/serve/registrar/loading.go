@@ -36,6 +36,8 @@ type loading struct {
 	expected time.Duration // the stamp of the block that should be loaded next
 	isSorted bool          // old has been finished
 	absorbed int           // shards that have their part of old
+	// isGivenUp says that the registrar no longer waits for the rest.
+	isGivenUp bool
 
 	// preview is nil until the summaries have been read. While they are, no more files are read until restUntil.
 	preview      *preview

@@ -40,7 +40,8 @@ func mended(list []byte) []byte {
 	return outletState{inDoubt: true}.appendState(le.AppendUint64(make([]byte, listHeader), unknownOutlet))
 }
 
-// saveList gives the disk the list, if that may have changed. Until all of the disk has been read, it only adds to the earlier run's.
+// saveList gives the disk the list, if that may have changed. Until all of the disk has been read, it only adds to the earlier run's, and
+// from this run's first block on it has every outlet in doubt (doubt.go).
 func (a *archive) saveList() {
 	s, ol := a.server, &a.server.outlets
 	if !ol.listChanged {
@@ -48,11 +49,15 @@ func (a *archive) saveList() {
 	}
 	ol.listChanged, ol.lists = false, ol.lists+1
 	list, inEarlier := append(le.AppendUint64(le.AppendUint64(nil, s.opts.RebootsAs), s.opts.Boot), flag(ol.isStopped)), map[uint64]bool{}
+	add := func(id uint64, state outletState) {
+		state.inDoubt = state.inDoubt || (a.loading != nil && a.last != 0)
+		list = state.appendState(le.AppendUint64(list, id))
+	}
 	if a.loading != nil && isList(ol.earlierList) {
-		list = slices.Clone(ol.earlierList)
-		list[listHeader-1] = 0
-		for b := range slices.Chunk(list[listHeader:], listedBytes) {
+		list = append(slices.Clone(ol.earlierList[:listHeader-1]), 0)
+		for b := range slices.Chunk(ol.earlierList[listHeader:], listedBytes) {
 			inEarlier[le.Uint64(b)] = true
+			add(le.Uint64(b), readOutletState(b[8:]))
 		}
 	}
 	for _, o := range ol.all {
@@ -64,7 +69,7 @@ func (a *archive) saveList() {
 			o.firstList, o.listedAt = ol.lists, s.env.Now()
 		}
 		if !inEarlier[o.id] {
-			list = o.appendState(le.AppendUint64(list, o.id))
+			add(o.id, o.outletState)
 		}
 	}
 	s.opts.Disk.KeepOutlets(list)

@@ -115,7 +115,7 @@ func (a *archive) isPreviewed() bool {
 		return false
 	}
 	p, ol := a.loading.preview, &a.server.outlets
-	mayLack := p.isLacking || a.isLacking || a.isStillMarked() || a.isOld()
+	mayLack := p.isLacking || a.isLacking || a.isStillMarked() || a.lacksItsEnd()
 	return ol.areAccountedFor(&p.doubted) && (!mayLack || ol.areAccountedFor(&p.trusted))
 }
 

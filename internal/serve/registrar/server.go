@@ -188,7 +188,7 @@ func (s *Server) review() {
 	s.reviewReach(now)
 	s.outlets.review(now)
 	s.reviewFloor(now)
-	s.archive.silence += heartbeatEvery
+	s.archive.reviewSilence()
 	if s.awaitsIdentity() {
 		s.warn(now, "this registrar "+whyNoTenure)
 	} else if s.awaitsWitness() {

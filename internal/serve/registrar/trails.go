@@ -150,7 +150,8 @@ func (a *archive) resumeTrails() {
 			a.trusted = append(a.trusted, o)
 		}
 	}
-	a.outlets = nil
+	a.outlets, a.isEmpty = nil, a.clock.end == 0 && len(s.outlets.earlierList) == 0
+	s.reviewTenure() // before a block hides what the disk lacked
 	a.reviewTrust()
 }
 
