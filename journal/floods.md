@@ -14,7 +14,7 @@ A dispatcher answers 33,000 queries a second at 13 µs, which is 0.44 of its loo
 
 | cause | how it showed | change |
 | --- | --- | --- |
-| **Helpers on a crowded host.** A loop that was 65% busy for 50 ms gave its writes to other threads, until it was under 35% | Dispatchers awaited a core for 3 to 5 core-seconds a second while 8 cores were idle, against 0.1 to 0.3 without helpers. All four runs with helpers broke promise 1, and waited for 21 to 88. We took that for the hypervisor's fault, but it came with the helpers each time. Why is a guess: a wake-up of an idle virtual core needs the host's scheduler | It takes 88% over about 500 ms |
+| **Helpers on a crowded host.** A loop that was 65% busy for 50 ms gave its writes to other threads, until it was under 35% | Dispatchers awaited a core for 3 to 5 core-seconds a second while 8 cores were idle, against 0.1 to 0.3 without helpers. All four runs with helpers broke promise 1, and waited for 21 to 88. We took that for the hypervisor's fault, but it came with the helpers each time. Why is a guess: a wake-up of an idle virtual core needs the host's scheduler. Three runs without helpers waited for 24 to 119 too, so those four alone don't prove it | It takes 88% over about 500 ms |
 | **The bench's workers** | 7.4 cores, in 39 packs | [One loop for a pack](#the-bench) |
 | **A ration's first 100 ms** | It began at a rate that suits one connection, and halved at each review. Meanwhile the rows came | It begins at the rate that fills the room, and is written at once. In the model, refusals with rows in the next 60 ms fell from 2.3 times the room to under 0.5 |
 | **A refusal's CPU** | 1.4 µs on the loop | Bundles, below |
@@ -72,11 +72,15 @@ These are the bench's gains, and none of the product's. Every score is still che
 
 | `bench` | in time | dispatchers' µs | waited | broken |
 | --- | --- | --- | --- | --- |
-| `overload` | 104% of the rating in the flood | 10.7 | 1 | |
+| `overload`, five runs on two hosts | 104% of the rating in the flood, three times | 10.7, 11.0, 10.9 | 1, under 15, 2 | |
 | | 105% | 10.8 | 4 | `1.answered`, `1.local-outcome`, `1.unavailable`, `2.shedding`. Every hop had a stall of over 50 ms |
 | | 105%, and 80% of what wasn't refused at once | 14.2 | 119 | those, `2.goodput` and `2.under-rated` |
 | the same, cut to 7 s at the rating and 8 s of flood; three runs of three builds | 112%, and 99.3 to 99.6% of what wasn't refused at once | | 0.4 to 2.5 | |
 | that with five times the rating, and no helpers | 5% in the first second, 74 and 84% in the next two, then 104% | | 1 | promises 1 and 2 |
+| `peak --duration 20s`, in turn with the next row | 99.988 and 99.987%, for $500.3 | 15.0, 15.7 | 3, under 15 | |
+| the same before the product's changes, on that host | 99.815 and 99.919%, for $502.5 and $500.9 | 16.4, 15.1 | 13, 3 | |
+| `peak --duration 20s` on the other host | 97.3%, with a stall of over 50 ms at every hop | 16.3 | 6 | promises 1 and 2 |
+| `faults` | 98.35%, with the excused time | 22.4 | 2 | |
 | `peak --scale 1.5 --pack 50 --duration 10s` | 99.5% | 17.1 | 0.5 | `1.local-outcome`, for 113 queries |
 | `peak --scale 1.75 --pack 50 --duration 8s` | 48% | 18.9 | 16 | promises 1 and 2 |
 | `peak --scale 2 --pack 50 --duration 8s`, with no helpers | 38% | 14.1 | 17 | promises 1 and 2 |
@@ -88,4 +92,4 @@ These are the bench's gains, and none of the product's. Every score is still che
 - **Five times:** its first second. Each dispatcher reads 167,000 queries a second with their rows until its ration is heard, and its turns took up to 200 ms, with 74,000 page faults in all. The registrars' turns took up to 170 ms, at 1.5 million IDs a second into young tables. From the fourth second on it holds.
 - **A quiet tenant's 99%:** the flood's first 150 ms, which is 1.5% of a window. An idle loop can't know what a query will cost, so it admitted 1,700 in 24 ms, and idle machines got 1,400 batches for them.
 - **Scale 1.75 in packs of 50:** the host. At about 24 busy cores every role's CPU a query is a quarter higher, and dispatchers await a core for 4 to 11 core-seconds a second. The bench takes 14 of the 24. Past that point refusing frees little, since generators and packs cost nearly as much as before, so goodput falls to half, and queries go unanswered.
-- **11 µs a query in `peak`:** the kernel has 6 of the 13, for 0.34 writes a query and as many reads. [No function has 3% of the rest](the-peaks-cpu.md). Nothing here changed that path.
+- **11 µs a query in `peak`:** it took 13 to 14 on one host, and 15 to 16 on another. The kernel has nearly half, for 0.34 writes a query and as many reads. [No function has 3% of the rest](the-peaks-cpu.md). Nothing here changed that path.
