@@ -116,6 +116,7 @@ func (c *Reserver) checkLinks() {
 	c.reviewTunnels(now)
 	c.renew(now)
 	c.announce()
+	c.retellEnds()
 	c.sendOutletNews()
 	for _, l := range c.links {
 		switch {

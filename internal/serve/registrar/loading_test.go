@@ -27,10 +27,10 @@ func TestEveryKeyInASoundBlockIsLoaded(t *testing.T) {
 		c.maxKeys = rapid.SampledFrom([]int{1 << 13, 1 << 27}).Draw(t, "max keys") // few exact keys and one reader, or many of both
 		c.setClocks(Keep, c.registrars[0])
 		files, ages, returned := make([][]byte, 12), map[Key]int{}, map[Key]bool{}
-		var last time.Duration
+		var last, lastSound time.Duration
 		for i := range 60 {
 			stamp, log := Keep-Keep*time.Duration(59-i)*time.Duration(59-i)/4000, table{notesChanges: true}
-			isDamaged := rnd.IntN(10) == 0 && i < 59 // ages count from the last
+			isDamaged := rnd.IntN(10) == 0
 			for range 40 {
 				key, kind, age := Key{rnd.Uint64N(1500), 1 << 8}, []kind{plainKey, plainKey, oldKey}[rnd.IntN(3)], rnd.IntN(2)*rnd.IntN(500)
 				if rnd.IntN(8) == 0 {
@@ -48,6 +48,9 @@ func TestEveryKeyInASoundBlockIsLoaded(t *testing.T) {
 			b := block{stamp: stamp, follows: last, changes: log.changes}.encode(nil)
 			b[rnd.IntN(len(b))] += flag(isDamaged)
 			files[i/5], last = append(files[i/5], b...), stamp
+			if !isDamaged {
+				lastSound = stamp
+			}
 		}
 		set := c.load(files).keys
 		ageOf := func(key Key) int {
@@ -61,7 +64,8 @@ func TestEveryKeyInASoundBlockIsLoaded(t *testing.T) {
 			return age
 		}
 		for key, want := range ages {
-			if got := ageOf(key); got > want || got < want-oldkeys.Grain-int(clockSlack/tickLength)-2 {
+			least := want - int((Keep-lastSound)/tickLength) // ages count from the last sound block
+			if got := ageOf(key); got > want || got < least-oldkeys.Grain-int(clockSlack/tickLength)-2 {
 				t.Fatalf("%v has the age %d, want %d", key, got, want)
 			}
 		}

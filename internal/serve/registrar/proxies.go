@@ -73,6 +73,28 @@ func (c *Reserver) reportProxy(p *Proxy, ended bool) {
 		settled = c.sleep.Stamp(settled)
 	}
 	c.outletNews = appendOutlet(c.outletNews, p.id, p.slot, settled, true, ended)
+	if ended && !c.way().isOpenToMost() && len(c.untoldEnds) < maxUntoldEnds*outletBytes {
+		c.untoldEnds = appendOutlet(c.untoldEnds, p.id, p.slot, settled, true, ended)
+	}
+}
+
+// maxUntoldEnds is a bound, since any client can say that it is a proxy and has ended.
+const maxUntoldEnds = 1 << 14
+
+// retellEnds repeats the ends that most registrars have missed, once it can. No later report would make up for those.
+func (c *Reserver) retellEnds() {
+	if len(c.untoldEnds) > 0 && c.way().isOpenToMost() {
+		c.outletNews, c.untoldEnds = append(c.outletNews, c.untoldEnds...), nil
+	}
+}
+
+// isOpenToMost reports whether most registrars are connected, whether or not their votes count.
+func (c *Reserver) isOpenToMost() bool {
+	open := 0
+	for _, l := range c.links {
+		open += int(flag(l.opened))
+	}
+	return open >= majorityOf(len(c.links))
 }
 
 func appendOutlet(b []byte, id uint64, slot lifetime.Slot, settled time.Duration, isProxy, ended bool) []byte {

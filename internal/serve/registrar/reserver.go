@@ -209,6 +209,7 @@ type Reserver struct {
 	firstReached time.Duration // a majority; Never until then
 	lastReached  time.Duration // when a connection to a registrar last opened
 	outletNews   []byte        // as in kindOutlets, not yet sent
+	untoldEnds   []byte        // the same, of proxies that ended while most registrars were out of reach
 
 	// indirect goes through peers, and has this one as its direct. The two share sleep.
 	direct, indirect *Reserver

@@ -133,18 +133,19 @@ func TestAFolderOfAnEarlierReleaseOpensWithEveryID(t *testing.T) {
 	for i := range 40 {
 		ids = append(ids, fmt.Sprint("q", i+1))
 	}
-	for age, want := range map[time.Duration]Verdict{0: Duplicate, 25 * time.Minute: Used} {
+	type times struct{ down, age time.Duration } // an outage that no peer has timed ages no key
+	for after, want := range map[times]Verdict{{}: Duplicate, {down: 25 * time.Minute}: Duplicate, {age: 25 * time.Minute}: Used} {
 		c := newDiskCluster(t, 1, 1, 2)
-		c.setClocks(soundBlocks(nil, file)[0].stamp, append(c.nodes, c.registrars...)...)
+		c.setClocks(soundBlocks(nil, file)[0].stamp+after.down, append(c.nodes, c.registrars...)...)
 		c.disks[0].files = [][]byte{slices.Clone(file)}
 		c.restartAll()
-		c.RunFor(age)
+		c.RunFor(after.age)
 		for fresh := range uint64(2) { // it has files of both formats
 			c.restartAll()
 			c.busy()
 			for _, id := range ids {
 				if v := c.verdictFor(1, Request{Key: KeyOf(nil, wire.Key(id), wire.DigestOf(id)), Born: c.born()}); v != want {
-					t.Fatalf("after %v, %s is %v", age, id, v)
+					t.Fatalf("after %v, %s is %v", after, id, v)
 				}
 			}
 			c.expect(1, fresh, Won, ms)
