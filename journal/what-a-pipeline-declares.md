@@ -17,7 +17,7 @@ The pipeline's definition says all three. With `per_row` it takes only the tenso
 
 A version that can't take that form is *unfit*. It is passed over, which counts against its canary, and otherwise the query gets the fallback or a `model error`. Controllers don't know a server's metadata, so only faults of the file itself are refused when it is saved.
 
-Top K on a plain model has no definition, so it needs the version's own `per_row`, and gives only the output that ranks. Neither pipelines nor top K had been released.
+Top K on a plain model has no definition, so it needs the version's own `per_row`, which its sender checks, and gives only the output that ranks. Neither pipelines nor top K had been released.
 
 ## Options
 

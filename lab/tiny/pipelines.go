@@ -15,8 +15,14 @@ func (c *Cluster) listPipelines() {
 			return
 		}
 		versions := []config.ModelVersion{{Version: "1", Tag: name + "/1", Weight: config.WholeWeight}}
+		if name == c.opts.Halved {
+			versions[0].Weight /= 2
+			versions = append(versions, config.ModelVersion{Version: "2", Tag: name + "/2", Weight: versions[0].Weight})
+		}
 		s.Models = append(s.Models, config.Model{Name: name, Deadline: s.Workload.ShortestDeadline(), Workload: &s.Workload, Versions: versions})
-		s.Catalog.SetTypes(versions[0].Tag, []catalog.Type{c.typeFor(name)})
+		for _, v := range versions {
+			s.Catalog.SetTypes(v.Tag, []catalog.Type{c.typeFor(name)})
+		}
 	}
 	for _, p := range c.opts.Pipelines {
 		for _, stage := range p.Stages {

@@ -54,6 +54,8 @@ type Options struct {
 	Models bool
 	// Pipelines starts it with these, their models, and no machines. AddMachine or AddServer brings those.
 	Pipelines []config.Pipeline
+	// Halved names one of those models that has a version 2 as well, with half of the shoppers.
+	Halved string
 	// Curves has the profiles of those models whose own isn't ServerCurve.
 	Curves map[string]catalog.Curve
 	// Credentials is a folder from auth.Generate. With it, dispatchers listen on every interface, and so ask for TLS.
@@ -321,13 +323,14 @@ func (l *leader) Frame(c node.Conn, kind byte, body []byte) {
 	}
 }
 
-// saveConfig keeps the first digest of each scope for the first version of a model, and reports whether this is one.
+// saveConfig keeps the first digest of each scope for a version, or if that isn't listed for its model's first, and reports whether this is one.
 func (l *leader) saveConfig(runs wire.Model, c wire.SoleConfig) bool {
 	if c.Digest == "" {
 		return false
 	}
 	l.snapshot.Models = uplink.ModelsOf(l.snapshot)
-	v := &cmp.Or((&config.Routes{Models: l.snapshot.Models}).RunBy(runs), &l.snapshot.Models[0]).Versions[0]
+	versions := cmp.Or((&config.Routes{Models: l.snapshot.Models}).RunBy(runs), &l.snapshot.Models[0]).Versions
+	v := &versions[max(0, slices.IndexFunc(versions, func(v config.ModelVersion) bool { return v.Version == runs.Version }))]
 	if v.Configs[c.Scope] != "" {
 		return false
 	}

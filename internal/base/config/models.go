@@ -107,8 +107,10 @@ type VersionUsage struct {
 	Refused  uint64 `json:"refused,omitempty"`
 	Rejected uint64 `json:"rejected,omitempty"`
 	Lent     uint64 `json:"lent,omitempty"` // its part of Summary.Lent.Products
-	// Unusable counts its answers that a pipeline couldn't rank by. The cell that scored them has counted them as answered.
+	// Unusable counts its answers that a pipeline couldn't rank by, or give to its next stage. The cell that scored them has counted them as answered.
 	Unusable uint64 `json:"unusable,omitempty"`
+	// Misfit counts the calls of a pipeline that another version was given, because this one's declarations don't fit the pipeline's.
+	Misfit uint64 `json:"misfit,omitempty"`
 	// Diverted counts the queries of its shoppers that another version was given, because this one had no machine or
 	// doesn't take their tensors. They are not among its Queries. A few are counted as the weights move.
 	Diverted uint64    `json:"diverted,omitempty"`
@@ -130,6 +132,7 @@ func (u *VersionUsage) Add(other *VersionUsage) {
 	u.Refused, u.Rejected, u.Lent = u.Refused+other.Refused, u.Rejected+other.Rejected, u.Lent+other.Lent
 	u.Diverted += other.Diverted
 	u.Unusable += other.Unusable
+	u.Misfit += other.Misfit
 	u.Latency.Add(other.Latency)
 	u.Scanned += other.Scanned
 	u.Shadow.Add(&other.Shadow)

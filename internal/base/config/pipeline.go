@@ -55,6 +55,19 @@ func (p *Pipeline) Products(inputs []tensor.Tensor) (int, error) {
 	return first.Rows(), nil
 }
 
+// Read is Products for a whole query, whose outputs must be listed too.
+func (p *Pipeline) Read(inputs []tensor.Tensor, outputs []string) (products int, err error) {
+	for _, name := range outputs {
+		if !IsAlwaysGiven(name) && !slices.Contains(p.PerRow, name) && !slices.Contains(p.PerQuery, name) {
+			return 0, fmt.Errorf("the pipeline gives no output %.64q, since its per_row and per_query don't list it", name)
+		}
+	}
+	return p.Products(inputs)
+}
+
+// IsAlwaysGiven reports whether an output is one that a pipeline makes itself.
+func IsAlwaysGiven(output string) bool { return output == tensor.Scores || output == tensor.Positions }
+
 // Stage is one step of a Pipeline. The version that scores it is the shopper's, as for a query that names the model.
 type Stage struct {
 	Model string `json:"model"`

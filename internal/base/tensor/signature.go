@@ -53,6 +53,8 @@ type Signature struct {
 	PerQuery []string `json:"per_query,omitempty"`
 	// Rowwise is what the operator has declared of the other tensors whose first dimension is Any.
 	Rowwise
+	// Unshareable is that declaration instead, if nothing shows that the machine has its peers' weights. It only counts a query's products.
+	Unshareable Rowwise `json:"unshareable,omitzero"`
 	// Repeated names the inputs whose single row a worker repeats for each product.
 	Repeated []string `json:"repeated,omitempty"`
 	// Ranker says that the workers can also make the model's inputs from a shopper, products and features.

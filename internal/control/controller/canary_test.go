@@ -91,6 +91,7 @@ func TestACanaryPassesOnlyIfItsShoppersAreAnswered(t *testing.T) {
 		"takes no query": {config.VersionUsage{Diverted: 10}, rollout.RolledBack, "left to other versions"},
 		"is often down":  {config.VersionUsage{Queries: 7, InTime: 7, Diverted: 3}, rollout.RolledBack, "left to other versions"},
 		"can't rank":     {config.VersionUsage{Queries: 10, InTime: 10, Unusable: 10}, rollout.RolledBack, "late, lost or rejected"},
+		"is a misfit":    {config.VersionUsage{Queries: 1000, InTime: 1000, Diverted: 1, Misfit: 1}, rollout.RolledBack, "doesn't fit a pipeline"},
 		"refuses all":    {config.VersionUsage{Queries: 10, Refused: 10}, rollout.Canary, "unanswered"},
 		"refuses some":   {config.VersionUsage{Queries: 10, InTime: 9, Refused: 1}, rollout.Canary, "unanswered"},
 		"gets no query":  {config.VersionUsage{}, rollout.Canary, "--canary 0"},

@@ -86,3 +86,23 @@ func TestARefusedCopyIsTriedAgainAsSoonAsItsConfigurationIsAccepted(t *testing.T
 		t.Errorf("after the word, the orders are %v", orders)
 	}
 }
+
+func TestAMachineThatServedAndIsThenRefusedKeepsItsDigestListed(t *testing.T) {
+	r, saved := newRig(), configs.Saved{"1 cpu": "first"}
+	r.SetConfigs(map[string]configs.Saved{"m/1": saved})
+	is := func(state config.MachineState, digest string) {
+		m := config.Machine{Name: "a", State: state, Own: true, Model: wire.Model{Name: "m", Version: "1"}, Config: wire.SoleConfig{Scope: "1 cpu", Digest: digest}}
+		r.Hear("d", &config.Summary{Machines: []config.Machine{m}}, r.now)
+	}
+	is(config.Serving, "first")
+	is(config.Gone, "first")
+	is(config.Silent, "changed")
+	r.Forget("a") // as the fleet does once it has been out of the pool for a while
+	if got := r.unsaved(saved); !slices.Equal(got, []string{"changed"}) {
+		t.Errorf("while it is refused, the operator is told of %v", got)
+	}
+	is(config.Gone, "changed")
+	if len(r.machines) > 0 || len(r.soles) > 0 {
+		t.Errorf("once it has gone, %v and %v are left", r.machines, r.soles)
+	}
+}

@@ -59,6 +59,7 @@ type machine struct {
 	// pinned is the one version of a machine that isn't shared. In a shared pool it serves that, gets no order, and counts as leaving.
 	pinned                    *catalog.ModelID
 	sole                      configs.Copy
+	silentIn                  string             // the dispatcher that has it, while it has a digest and doesn't serve
 	refused                   map[string]refusal // by version
 	machineType               string
 	report                    wire.Holdings
@@ -104,17 +105,21 @@ func (t *Tracker) Hear(dispatcher string, s *config.Summary, now time.Duration) 
 		if m := t.machines[reported.Name]; m != nil && reported.State == config.Gone {
 			t.detach(m, dispatcher, now)
 			if m.cell == "" && m.sole.Digest != "" { // it has never served, so nobody else will say so
-				t.Forget(reported.Name)
+				t.drop(reported.Name)
+			}
+			if dispatcher == m.silentIn {
+				m.silentIn = ""
 			}
 		}
 		if reported.State == config.Serving || (reported.State == config.Silent && reported.Config.Digest != "") { // its digest may be why
 			t.setSole(t.machine(reported.Name, now), configs.Copy{ModelID: catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}, Key: reported.Config.Scope, Digest: reported.Config.Digest})
+			t.machines[reported.Name].silentIn = dispatcher
 		}
 		if reported.State == config.Serving {
 			m := t.machine(reported.Name, now)
 			m.machineType, m.own = reported.Type, reported.Own
 			m.attach(dispatcher, now)
-			m.pinned = nil
+			m.pinned, m.silentIn = nil, ""
 			if !reported.Shared {
 				m.pinned = &catalog.ModelID{Model: reported.Model.Name, Version: reported.Model.Version}
 			}
@@ -150,8 +155,17 @@ func (t *Tracker) machine(name string, now time.Duration) *machine {
 func (m *machine) isPinned() bool { return m.pinned != nil }
 func (m *machine) serves() bool   { return m.isPinned() || len(m.report.Held) > 0 }
 
-// Forget drops a machine that has gone.
+// Forget drops a machine that has left the pool. One that is still there, and refused for its digest, becomes as one that has never served.
 func (t *Tracker) Forget(name string) {
+	m := t.machines[name]
+	if m != nil && m.silentIn != "" && !t.configs[m.sole.ModelID.String()][m.sole.Key].Has(m.sole.Digest) {
+		*m = machine{arrived: m.arrived, joinedLate: true, sole: m.sole, silentIn: m.silentIn}
+		return
+	}
+	t.drop(name)
+}
+
+func (t *Tracker) drop(name string) {
 	if m := t.machines[name]; m != nil {
 		t.setSole(m, configs.Copy{})
 	}

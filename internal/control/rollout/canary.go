@@ -29,6 +29,9 @@ const (
 	bakeSteps, minBakeStep = 10, 10 * time.Second
 )
 
+// causeMisfit needs no count or share, since it follows from declarations: once the version is alone, that pipeline fails every query.
+const causeMisfit = "it doesn't fit a pipeline that another version fits: compare its tensors with the pipeline's per_row, per_query, score and score_input"
+
 // baking is what a leader has seen of one model's canary.
 type baking struct {
 	// baked is the time that it has had its weight, as of asOf. running says that it has it now.
@@ -116,6 +119,9 @@ func (r *Driver) Hear(m *Model, u config.VersionUsage, now time.Duration) {
 
 // failure says how a canary with that many machines has failed, or returns "".
 func (b *baking) failure(machines int) string {
+	if b.all.canary.Misfit > 0 {
+		return causeMisfit
+	}
 	if bad, share, usual := b.all.worse(failedQueries); bad >= minCanaryQueries {
 		return fmt.Sprintf("%.1f%% of the canary's queries were late, lost or rejected, against %.1f%% of the others", 100*share, 100*usual)
 	}

@@ -63,7 +63,7 @@ func (s *step) judgeFirstWave(w *firstWave) {
 	w.spell, w.began = config.VersionUsage{}, s.Now
 	diverted, _, _ := spell.worse(divertedQueries)
 	switch silent := spell.canary.InTime+spell.canary.Short == 0; {
-	case diverted > 0 || mostlyFails(&spell.canary):
+	case diverted > 0 || spell.canary.Misfit > 0 || mostlyFails(&spell.canary):
 		w.bad++
 		w.waitsFor = "it doesn't answer its shoppers' queries. If it takes other inputs, callers must send those too"
 		if cause := w.failure(); cause != "" && s.hasWayBack() && s.othersServe() {
@@ -94,6 +94,8 @@ func (w *firstWave) failure() string {
 	failed, of := failedQueries(own)
 	isSure := w.bad > maxAbsence || 2*own.Rejected > of
 	switch {
+	case own.Misfit > 0:
+		return causeMisfit
 	case isSure && failed >= minCanaryQueries && mostlyFails(own) && !mostlyFails(&w.all.others):
 		return fmt.Sprintf("it rejected or failed on %d of its first %d queries", failed, of)
 	case w.bad > maxAbsence && own.Diverted >= minCanaryQueries:

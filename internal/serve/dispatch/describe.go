@@ -43,6 +43,8 @@ func (w *worker) describe(now time.Duration) (state config.WorkerState, reason s
 		return config.WorkerDraining, "real models and simulated machines never serve together, and the pool is of the other kind"
 	case w.awaitsName():
 		return config.WorkerBooting, "the controllers have yet to save which model the cluster serves"
+	case w.vouching == otherDigest:
+		return config.WorkerEjected, "its configuration or flags aren't its version's; 'larkspur status' says what to do"
 	case now >= w.silentAt() && w.pulse.Heard() > w.silentAt():
 		return config.WorkerSilent, "it answers heartbeats, but its model has not finished an overdue batch"
 	case now >= w.silentAt():

@@ -39,10 +39,11 @@ func (d *Dispatcher) reviewWaiting(now time.Duration) {
 		}
 		s.lastRetired = false
 		for _, q := range d.waiting() {
-			if ready {
-				q.passOn(q.rows())
-			} else {
+			switch {
+			case !ready:
 				q.end(now, noMachines)
+			case retired || q.elsewhere(now): // or else its machine may only be slow, and another cell's refusal would beat the scores
+				q.passOn(q.rows())
 			}
 		}
 	}

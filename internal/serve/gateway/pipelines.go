@@ -87,6 +87,9 @@ func (s *State) readForPipeline(ids []byte, r *oip.Request, deadline time.Durati
 	if s.pipeline.TakesTensors() {
 		t := route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline}
 		q, err = (&route.Choice{Pipeline: s.pipeline}).Pack(&t)
+		if err == nil { // a dispatcher would say so only once the ID has been spent
+			_, err = s.pipeline.Read(r.Inputs, r.Outputs)
+		}
 	} else {
 		q, err = ranking.Read(ids, r, s.Features, deadline)
 		if err != nil {

@@ -74,7 +74,7 @@ func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q
 		askForScores(r, served)
 		choice.AllInputs = ranks && isRanking(r) // or else it is converted
 		q, err = choice.Pack(&route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline, HasTop: r.Top > 0})
-		takesAsSent := err == nil || errors.Is(err, route.ErrRowsUnknown) // top K never changes how a request is read
+		takesAsSent := err == nil || errors.Is(err, route.ErrTop) // top K never changes how a request is read
 		ranks = ranks && !takesAsSent && resemblesRanking(r) && !slices.ContainsFunc(served, takesAnyInputs)
 	}
 	if ranks {

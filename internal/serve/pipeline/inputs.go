@@ -17,6 +17,11 @@ type unfitError struct{ error }
 
 func unfit(format string, args ...any) error { return unfitError{fmt.Errorf(format, args...)} }
 
+func (e unfitError) Unwrap() error { return e.error }
+
+// errOtherScores is wrapped where the stage before may be at fault instead.
+var errOtherScores = errors.New("the scores before it")
+
 func isUnfit(err error) bool { return errors.As(err, new(unfitError)) }
 
 // pack returns the open call's Rows and ModelVersion, and sets goesWhole. The rows are lent until the next pack of any run.
@@ -78,16 +83,26 @@ func (q *run) packTensors(choice *route.Choice) (route.Query, error) {
 	}
 	var t route.Tensors
 	var call route.Query
+	var misfits []wire.Model
 	target, err := choice.Prefer(q.asked.Rows.Shopper, func(served []wire.Model) (err error) {
 		t, err = q.requestFor(served, &sent)
 		if err == nil {
 			call, _, err = route.PackTensors(&t, served)
 		}
+		if isUnfit(err) {
+			misfits = append(misfits, served[0])
+		}
 		q.packedFor = served[0].Version
 		return err
 	})
+	if errors.Is(err, errOtherScores) {
+		q.runner.faultsOf(q.ranked.Stages[q.stage-1].Model).Unusable++
+	}
 	if err != nil {
 		return route.Query{}, err
+	}
+	for _, m := range misfits {
+		q.runner.faultsOf(m).Misfit++
 	}
 	q.named, q.others = "", q.otherOutputs(&sent)
 	if len(t.Outputs) > 0 {
@@ -199,7 +214,7 @@ func (q *run) inputsFor(s *tensor.Signature, sent []tensor.Tensor) (inputs []ten
 	if spec := tensor.Lookup(s.Inputs, q.step().ScoreInput); spec != nil && spec.Name != "" {
 		fed := q.previousScores(spec)
 		if fed.Datatype != spec.Datatype {
-			return nil, unfit("its score_input %.64q is %s, and the scores before it are %s", spec.Name, spec.Datatype, fed.Datatype)
+			return nil, unfit("its score_input %.64q is %s, and %w are %s", spec.Name, spec.Datatype, errOtherScores, fed.Datatype)
 		}
 		return append(inputs, fed), nil
 	}
@@ -230,7 +245,7 @@ func (q *run) otherOutputs(sent *tensor.Part) []string {
 	if q.isFallback || q.stage < len(q.Stages)-1 {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(sent.Outputs), isAlwaysGiven)
+	return slices.DeleteFunc(slices.Clone(sent.Outputs), config.IsAlwaysGiven)
 }
 
 // askForOutputs asks first for the one that ranks the products, and in the last stage, for the others that the caller names too.
@@ -242,7 +257,7 @@ func (q *run) askForOutputs(t *route.Tensors, s *tensor.Signature, sent *tensor.
 	case len(s.Outputs) == 0:
 		named = cmp.Or(named, tensor.Scores)
 	case named == "":
-		named, err = scoreOutput(tensor.Names(s.Outputs))
+		named, err = tensor.RankingOutput(tensor.Names(s.Outputs))
 		if err != nil {
 			return unfit("%w, in the stage's score", err)
 		}

@@ -2,8 +2,6 @@ package pipeline
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
@@ -33,30 +31,17 @@ func (q *run) readList() error {
 	if err != nil {
 		return err
 	} else if q.plan == plain {
-		return q.readPlainList(&sent)
+		q.readPlainList(&sent)
+		return nil
 	}
-	for _, name := range sent.Outputs {
-		if !isAlwaysGiven(name) && !slices.Contains(q.PerRow, name) && !slices.Contains(q.PerQuery, name) {
-			return fmt.Errorf("the pipeline gives no output %.64q, since its per_row and per_query don't list it", name)
-		}
-	}
-	q.listed, err = q.Products(sent.Inputs)
+	q.listed, err = q.Read(sent.Inputs, sent.Outputs)
 	return err
 }
 
-// readPlainList is readList for a model's own tensors. It also sets the output that ranks them, if the query names one.
-func (q *run) readPlainList(sent *tensor.Part) (err error) {
-	q.listed, err = route.ProductsOf(sent)
-	switch {
-	case err != nil:
-		return err
-	case len(sent.Outputs) > 1:
-		return fmt.Errorf("top K gives only the output that ranks the products, and the query names %q", sent.Outputs)
-	case len(sent.Outputs) == 1 && !tensor.AsksForScores(sent.Outputs):
+// readPlainList is readList for a model's own tensors, which their sender has checked. It also sets the output that ranks them, if the query names one.
+func (q *run) readPlainList(sent *tensor.Part) {
+	q.listed = route.ProductsOf(sent)
+	if len(sent.Outputs) == 1 && !tensor.AsksForScores(sent.Outputs) {
 		q.named = sent.Outputs[0]
 	}
-	return nil
 }
-
-// isAlwaysGiven reports whether an output is one that a pipeline makes itself.
-func isAlwaysGiven(output string) bool { return output == tensor.Scores || output == tensor.Positions }

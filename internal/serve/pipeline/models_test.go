@@ -26,6 +26,8 @@ import (
 // model is a model server that takes exactly the inputs which it declares.
 type model struct {
 	name, settings  string
+	version         string // if not 1
+	unnamed         bool   // its answers have none
 	inputs, outputs []tensor.Spec
 	infer           func(inputs []oip.Tensor) []oip.Tensor
 	broken          atomic.Bool // it fails on every query that has a feature of brokenBy
@@ -116,7 +118,10 @@ func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	unasked := func(t oip.Tensor) bool { return len(request.Outputs) > 0 && !slices.Contains(request.Outputs, t.Name) }
-	response := oip.Response{Model: m.name, Version: "1", Outputs: slices.DeleteFunc(m.infer(request.Inputs), unasked)}
+	response := oip.Response{Model: m.name, Version: cmp.Or(m.version, "1"), Outputs: slices.DeleteFunc(m.infer(request.Inputs), unasked)}
+	if m.unnamed {
+		response.Version = ""
+	}
 	_, _ = w.Write(response.Write(w.Header(), request.Binary)) // it fails only if the worker has gone
 }
 
@@ -343,19 +348,19 @@ func TestWhatACallerCanAskOfAPipeline(t *testing.T) {
 	run("a mistake is named, and no fallback hides it", func(t *testing.T) {
 		with := func(i int, other oip.Tensor) []oip.Tensor { return slices.Replace(l.own(), i, i+1, other) }
 		for want, r := range map[string]oip.Request{
-			`stage 1 (light): input "cheap" is missing`:                                {Model: "search", Inputs: l.own()[1:]},
-			`stage 2 (heavy): input "history" is missing`:                              {Model: "search", Inputs: l.own()[:3]},
-			`"cheap" and "title" are in the pipeline's per_row, and have 300 and 2`:    {Model: "search", Inputs: with(2, client.NewTensor("title", []string{"a", "b"}, 2))},
-			`stage 2 (heavy): there is no output "other"`:                              {Model: "search", Inputs: l.own(), Outputs: []string{"other"}},
-			`output "echo" is BYTES [300], and to rank by it needs one number in each`: {Model: "heavy", Inputs: append(l.own()[1:], client.NewTensor("prior", l.cheap, 300, 1)), Top: 3, Outputs: []string{"echo"}},
-			`it has the outputs ["echo" "click"]; name the one`:                        {Model: "heavy", Inputs: append(l.own()[1:], client.NewTensor("prior", l.cheap, 300, 1)), Top: 3},
-			`there is no input "stock"; the pipeline's per_row has`:                    {Model: "search", Inputs: append(l.own(), client.NewTensor("stock", l.cheap, 300))},
-			`the pipeline gives no output "click"`:                                     {Model: "search", Inputs: l.own(), Outputs: []string{"click"}},
-			`none of the inputs in the pipeline's per_row`:                             {Model: "search", Inputs: l.own()[3:]},
-			`the pipeline has no per_row, so it takes only ranking queries`:            {Model: "ranked", Inputs: l.own()},
-			`top K needs to know which inputs have a row for each product`:             {Model: "listwise", Inputs: l.own()[1:2], Top: 3},
-			`top K gives only the output that ranks`:                                   {Model: "heavy", Inputs: append(l.own()[1:], client.NewTensor("prior", l.cheap, 300, 1)), Top: 3, Outputs: []string{"click", "echo"}},
-			"10000":                                                                    {Model: "search", Inputs: l.own(), Top: 10_001},
+			`stage 1 (light): input "cheap" is missing`:                               {Model: "search", Inputs: l.own()[1:]},
+			`stage 2 (heavy): input "history" is missing`:                             {Model: "search", Inputs: l.own()[:3]},
+			`"cheap" and "title" are in the pipeline's per_row, and have 300 and 2`:   {Model: "search", Inputs: with(2, client.NewTensor("title", []string{"a", "b"}, 2))},
+			`stage 2 (heavy): there is no output "other"`:                             {Model: "search", Inputs: l.own(), Outputs: []string{"other"}},
+			`output "echo" is BYTES [-1], and to rank by it needs one number in each`: {Model: "heavy", Inputs: append(l.own()[1:], client.NewTensor("prior", l.cheap, 300, 1)), Top: 3, Outputs: []string{"echo"}},
+			`it has the outputs ["echo" "click"]; name the one`:                       {Model: "heavy", Inputs: append(l.own()[1:], client.NewTensor("prior", l.cheap, 300, 1)), Top: 3},
+			`there is no input "stock"; the pipeline's per_row has`:                   {Model: "search", Inputs: append(l.own(), client.NewTensor("stock", l.cheap, 300))},
+			`the pipeline gives no output "click"`:                                    {Model: "search", Inputs: l.own(), Outputs: []string{"click"}},
+			`none of the inputs in the pipeline's per_row`:                            {Model: "search", Inputs: l.own()[3:]},
+			`the pipeline has no per_row, so it takes only ranking queries`:           {Model: "ranked", Inputs: l.own()},
+			`top K needs to know which inputs have a row for each product`:            {Model: "listwise", Inputs: l.own()[1:2], Top: 3},
+			`top K gives only the output that ranks`:                                  {Model: "heavy", Inputs: append(l.own()[1:], client.NewTensor("prior", l.cheap, 300, 1)), Top: 3, Outputs: []string{"click", "echo"}},
+			"10000":                                                                   {Model: "search", Inputs: l.own(), Top: 10_001},
 		} {
 			for name, call := range callers {
 				if _, err := call(r); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "invalid") {

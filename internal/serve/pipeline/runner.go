@@ -61,8 +61,8 @@ type Runner struct {
 	ended   []*run
 	collect node.Timer
 
-	// unusable counts, since the last summary, each version's answers that no stage could rank by.
-	unusable map[catalog.ModelID]uint64
+	// faults has each version's Unusable and Misfit, since the last summary.
+	faults map[catalog.ModelID]*config.VersionUsage
 
 	keptBytes int64
 	keptBy    map[*share.Party]int64
@@ -87,7 +87,7 @@ var plain = &plan{Pipeline: &config.Pipeline{Stages: []config.Stage{{Share: 1}}}
 // New returns a runner that knows no pipeline.
 func New(env node.Env, host Host) *Runner {
 	r := &Runner{env: env, host: host, sent: map[uint64]*run{}, keptBy: map[*share.Party]int64{}, windows: map[lane]*window{}}
-	r.unusable = map[catalog.ModelID]uint64{}
+	r.faults = map[catalog.ModelID]*config.VersionUsage{}
 	r.collect = env.NewTimer(r.collectEnded)
 	return r
 }

@@ -20,16 +20,6 @@ type result struct {
 	parameters tensor.Parameters
 }
 
-// scoreOutput returns which of a model's outputs ranks the products, where nobody has named one.
-func scoreOutput(outputs []string) (string, error) {
-	if slices.Contains(outputs, tensor.Scores) {
-		return tensor.Scores, nil
-	} else if len(outputs) == 1 {
-		return outputs[0], nil
-	}
-	return "", fmt.Errorf("it has the outputs %q; name the one that ranks the products", outputs)
-}
-
 // choiceError says that the output which was chosen to rank the products can't.
 type choiceError struct{ error }
 
@@ -127,7 +117,7 @@ func (q *run) rankingOutput(outputs []tensor.Tensor) (_ *tensor.Tensor, err erro
 		for i := range outputs {
 			names = append(names, outputs[i].Name)
 		}
-		name, err = scoreOutput(names)
+		name, err = tensor.RankingOutput(names)
 	}
 	t := tensor.Find(outputs, name)
 	switch {

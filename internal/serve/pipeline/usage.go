@@ -47,19 +47,27 @@ func (q *run) count(now time.Duration) {
 
 // noteUnusable counts an answer that can't be ranked by, and returns the failure that it stands for.
 func (r *Runner) noteUnusable(by wire.Model, cause error) *wire.Reply {
-	r.unusable[catalog.ModelID{Model: by.Name, Version: by.Version}]++
+	r.faultsOf(by).Unusable++
 	return &wire.Reply{Outcome: wire.ModelError, Model: by, Body: []byte(cause.Error())}
 }
 
-// Unusable returns the counts of the versions whose answers couldn't be ranked by, since the last call.
+func (r *Runner) faultsOf(m wire.Model) *config.VersionUsage {
+	id := catalog.ModelID{Model: m.Name, Version: m.Version}
+	if r.faults[id] == nil {
+		r.faults[id] = &config.VersionUsage{ModelID: id}
+	}
+	return r.faults[id]
+}
+
+// Unusable returns the counts of the versions that didn't fit a pipeline, or whose answers it couldn't use, since the last call.
 func (r *Runner) Unusable() (all []config.VersionUsage) {
 	byName := func(a, b catalog.ModelID) int {
 		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Version, b.Version))
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(r.unusable), byName) {
-		all = append(all, config.VersionUsage{ModelID: id, Unusable: r.unusable[id]})
+	for _, id := range slices.SortedFunc(maps.Keys(r.faults), byName) {
+		all = append(all, *r.faults[id])
 	}
-	clear(r.unusable)
+	clear(r.faults)
 	return all
 }
 

@@ -23,22 +23,8 @@ type Tensors struct {
 	Shopper  string
 	Deadline time.Duration
 	Buffer   payload.Ref // as in wire.Rows, for the Inputs
-	// HasTop says that it asks for its best products, so only a version that declares its rows can take it. See ProductsOf.
+	// HasTop says that it asks for its best products, so only a version that declares its rows can take it. See fitTop.
 	HasTop bool
-}
-
-// ErrRowsUnknown is for a query that asks for its best products, though nothing says how many it has.
-var ErrRowsUnknown = errors.New("top K needs to know which inputs have a row for each product, and this query goes whole. " +
-	"Declare its tensors in the model's per_row and per_query, or in those of a pipeline with this one stage")
-
-// ProductsOf returns how many products a query for a model has, if that follows from what is declared.
-func ProductsOf(p *tensor.Part) (int, error) {
-	if tensor.AsksForScores(p.Outputs) && tensor.Find(p.Inputs, "products") != nil { // it is a ranking query
-		return tensor.Products(p.Inputs), nil
-	} else if !slices.Contains(p.ByRow, true) {
-		return 0, ErrRowsUnknown
-	}
-	return p.Rows, nil
 }
 
 // ErrNotServing is PackTensors' error while no machine has said what the model takes.
@@ -81,7 +67,7 @@ type Choice struct {
 // Pack is PackTensors, and sets the query's ModelVersion too. A listed version that can't take the tensors of one of its
 // shoppers' queries leaves it to the heaviest that can. One with no weight only stands in for one with no machine.
 //
-// Its error wraps ErrRowsUnknown if the query could be packed without HasTop.
+// Its error wraps ErrTop if the query could be packed without HasTop.
 func (c *Choice) Pack(t *Tensors) (Query, error) {
 	q, err := c.pack(t)
 	if err == nil || !t.HasTop {
@@ -92,9 +78,11 @@ func (c *Choice) Pack(t *Tensors) (Query, error) {
 	if _, refusal := c.pack(&plain); refusal != nil {
 		return q, refusal
 	} else if errors.Is(err, ErrNotServing) { // the version that is away may declare its rows
-		return q, fmt.Errorf("%w, but for another version: %w", err, ErrRowsUnknown)
+		return q, fmt.Errorf("%w, but for another version: %w", err, errRowsUnknown)
+	} else if errors.Is(err, ErrTop) {
+		return q, err
 	}
-	return q, ErrRowsUnknown
+	return q, fmt.Errorf("%w: no version that takes the query can rank it: %w", ErrTop, err)
 }
 
 func (c *Choice) pack(t *Tensors) (Query, error) {
@@ -254,6 +242,8 @@ func (t *Tensors) fit(served []wire.Model) (part tensor.Part, version string, er
 			allTake, err = false, cmp.Or(err, fmt.Errorf("version %q: %w", m.Version, refusal))
 		case version == "":
 			part, version, marked = p, m.Version, tensor.SignatureOf(&m).Divides()
+		case t.HasTop && ProductsOf(&p) != ProductsOf(&part):
+			allTake = false
 		case !tensor.SignatureOf(&m).Divides(): // a dispatcher sends it every query whole, however that is marked
 		case !marked:
 			part, marked = p, true
@@ -280,7 +270,7 @@ func (t *Tensors) read(m *wire.Model) (tensor.Part, error) {
 	}
 	err = part.SetOptions(t.Options)
 	if err == nil && t.HasTop {
-		_, err = ProductsOf(&part)
+		err = fitTop(s, &part)
 	}
 	return part, err
 }

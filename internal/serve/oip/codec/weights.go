@@ -158,6 +158,9 @@ func (c *Codec) KeepTo(w *Weights, cause error, largest int, infer Infer) (*Code
 		kept.signature.Weights = w.hash()
 		return &kept, kept.settle()
 	}
+	if len(c.signature.RowInputs) > 0 {
+		kept.signature.Unshareable = c.signature.Rowwise
+	}
 	kept.signature.Rowwise, kept.signature.Ranking.Whole, kept.whyWhole, kept.unsure = tensor.Rowwise{}, c.ranker != nil, cause, true
 	if err := kept.settle(); err != nil {
 		return nil, err
