@@ -56,6 +56,6 @@ It doesn't draw raised prices, since the simulated cloud enforces every price.
 ## What stays
 
 - **Old folders beside old disks.** If the controllers and enough registrars all go back to one moment, every node in reach is just as it was after a power cut at that moment. No rule can tell the two apart, and a power cut must need no word. One registrar or dispatcher that knows better halts the controllers when it turns up, and the cloud's marks do so before anything is rented.
-- **Disks from before any registrar ran** don't wait, since a cluster may do without registrars.
+- **Disks from before any registrar ran** don't wait, since a cluster may do without registrars. Nor do commands and restarts after a restore of a backup from then, until an informant or the registrars show that some have run.
 - **A word that was untrue** leaves no trace of what was lost. If a later backup of the lost history is then restored, the registrars confirm it, and a cut or a revocation that followed that backup stays lost. The schedule's operator throws earlier backups away at the word.
 - **An earlier release's last changes** had no W. A restart on disks from before them is confirmed by a majority that may lack them. A restore asks all.

@@ -125,7 +125,7 @@ func TestControllersThatMayBeOnOldDisksGiveNoVersionItsFirstConfiguration(t *tes
 	state, err := store.Open(r.leader().Snapshot())
 	r.must(err)
 	d := store.NewDraft(&state.Config)
-	state.Settings.Registrars, state.Settings.Members.Unidentified = []string{"r0"}, false
+	state.Settings.Registrars, state.Restoration.RegistrarsRan = []string{"r0"}, true
 	state.AwaitRegistrars(d, nil)
 	r.must(state.SaveDraft(d))
 	r.expect(historyOfConfigs(state, time.Hour) == configs.Awaited, "the next machine to report would decide")

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -194,8 +195,8 @@ func (r *rollCall) conclude(silent []string) {
 			s.AwaitRegistrars(d, r.keepsakes)
 		}
 	}
-	for _, hash := range sets.Sorted(r.informants) {
-		s.HearInformant(d, r.informants[hash])
+	for _, used := range r.latestFirst() {
+		s.HearInformant(d, used)
 	}
 	end, _ := r.followTrail()
 	s.HearRegistrars(d, end)
@@ -217,6 +218,18 @@ func (r *rollCall) conclude(silent []string) {
 			r.timer.Set(c.env.Now() + roundEvery)
 		}
 	})
+}
+
+// latestFirst returns the informants in the order in which to hear them. An earlier version of one history is then no news, so it
+// can't bring back what the operator has since undone.
+func (r *rollCall) latestFirst() (informants []*uplink.Used) {
+	for _, hash := range sets.Sorted(r.informants) {
+		informants = append(informants, r.informants[hash])
+	}
+	slices.SortStableFunc(informants, func(a, b *uplink.Used) int {
+		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Version, a.Version))
+	})
+	return informants
 }
 
 // beginEpoch also skips the numbers that lost versions may have. Even a dispatcher that answers may lack the last

@@ -45,6 +45,7 @@ var facts = map[string]string{
 	"Settings.Registrars": "Registrars", "State.Handover": "Registrars", "State.PastRegistrars": "Registrars", "State.Dismissed": "Registrars",
 	"restoration.Lineup": "Registrars", "restoration.Voters": "Registrars", "State.Succession": "Generation", "Model.TakenBack": "TakenBack", "Model.Ended": "Ended",
 	"Settings.Served": "Served", "Settings.DroppedPrices": "Prices", "Settings.UnlistedRollbacks": "TakenBack", "restoration.Unconfirmed": "Unconfirmed",
+	"restoration.Drains": "Drained", "restoration.RegistrarsRan": "RegistrarsRan",
 }
 
 func TestEverySavedFieldHasAClass(t *testing.T) {

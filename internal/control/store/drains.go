@@ -1,8 +1,12 @@
 package store
 
 import (
+	"maps"
 	"slices"
-	"strings"
+
+	"larkspur/internal/base/sets"
+	"larkspur/internal/control/limits"
+	"larkspur/internal/serve/uplink"
 )
 
 // maxDrained bounds those in a legacy, which goes out with every version.
@@ -20,14 +24,29 @@ func (c *Config) drained() []string {
 	return names[:min(len(names), maxDrained)]
 }
 
-// keepDrains has an informant's machines drained again, once they are found. A command since the restore is the later word.
-func (s *State) keepDrains(d *Draft, names []string) {
-	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		m, _ := d.Machine(name)
-		return m.Leaving() || slices.Contains(d.Settings().Vacating, name) || s.SetIn[WorkerSetting+name] > s.Restored
-	})
-	if len(names) > 0 {
-		d.EditSettings().Vacating = slices.Concat(d.Settings().Vacating, slices.Compact(names))
-		d.Note("the drain of %s stands", strings.Join(names, ", "))
+// keepDrains has an informant's machines drained again, once they are found. It also ends the drains that earlier versions of the
+// informant's history told of, and that it no longer has, so the order in which they are heard doesn't matter.
+// A command that the source has from after the informant's version, or that was given since the restore, is the later word.
+func (s *State) keepDrains(d *Draft, used *uplink.Used, left *legacy) {
+	told := map[string]limits.Stamp{}
+	maps.Copy(told, s.restorationIn(d).Drains)
+	isOverruled := func(name string) bool { return s.SetIn[WorkerSetting+name] > min(s.Restored, used.Version) }
+	for _, name := range sets.Sorted(told) {
+		if slices.Contains(left.Drained, name) || !left.Eras.has(told[name].Epoch, told[name].Version) || isOverruled(name) {
+			continue
+		}
+		delete(told, name)
+		if m, _ := d.Machine(name); !d.StopVacating(name) && m.Own && m.Leaving() {
+			d.Remove(m, "of the operator's taken back into service, as before the restore")
+		}
 	}
+	for _, name := range left.Drained {
+		if m, _ := d.Machine(name); m.Leaving() || slices.Contains(d.Settings().Vacating, name) || isOverruled(name) {
+			continue
+		}
+		told[name] = limits.Stamp{Epoch: used.Epoch, Version: used.Version}
+		d.EditSettings().Vacating = append(slices.Clip(d.Settings().Vacating), name)
+		d.Note("the drain of %s stands", name)
+	}
+	s.EditRestoration(d).Drains = told
 }

@@ -27,6 +27,8 @@ type legacy struct {
 	Later      []string        `json:"later,omitempty"`
 	Inherits   []string        `json:"inherits,omitempty"`
 	Registrars members.Keepers `json:"registrars,omitzero"`
+	// RegistrarsRan is State.HasRegistrars.
+	RegistrarsRan bool `json:"registrars_ran,omitempty"`
 	// Generation is that of the controllers which saved the version. See members.State.Generation.
 	Generation uint64 `json:"generation,omitempty"`
 	// DefaultModel is empty until the default model is real, and has a name.
@@ -75,6 +77,7 @@ func (s *State) legacy() legacy {
 	}
 	l.Aims, l.Features = s.Settings.aimsOf(l.TakenBack), s.Settings.differingFeatures()
 	l.Ended, l.Drained = s.Settings.ended(l.TakenBack), s.drained()
+	l.RegistrarsRan = s.HasRegistrars()
 	if r := &s.Restoration; r.Unheard { // its own epoch would pass for later than any that ran
 		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
 	}
@@ -157,6 +160,7 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 	s.keepLimits(d, *left.Limits)
 	s.keepRealModel(d, &left)
 	s.keepRegistrars(d, left.Registrars)
+	s.hearWhetherRegistrarsRan(d, &left)
 	d.keepTags(left.Tags)
 	s.keepWhatRan(d, used, &left)
 	s.hearHowFar(d, used, &left)
@@ -170,6 +174,11 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 			s.EditRestoration(d).Inherits = append(slices.Clone(known), cluster)
 			d.Note("the machines of cluster %s stay this one's", cluster)
 		}
+	}
+	// Unless that it was heard is saved, an earlier version of its history would pass for news. The first roll call is saved anyway.
+	isFirstHeard := !s.Restoration.Billed.has(used.Epoch, used.Version) && s.restorationIn(d).Billed.has(used.Epoch, used.Version)
+	if isFirstHeard && !s.Restoration.Unheard && d.Empty() {
+		d.Note("the restore has heard of version %d", used.Version)
 	}
 }
 
@@ -238,7 +247,7 @@ func (s *State) keepWhatRan(d *Draft, used *uplink.Used, left *legacy) {
 		rolledBack := d.Settings().laterRollbacks(left)
 		d.keepTakenBack(left.TakenBack)
 		s.repeatRollbacks(d, used, rolledBack, left.Aims, seen)
-		s.keepDrains(d, left.Drained)
+		s.keepDrains(d, used, left)
 	}
 	if isKeepsake { // which has no types, so another informant may yet tell more of this version
 		if isNews && isFinding && !left.Uninformed && !billed.passes(used.Epoch) {

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/limits"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -50,7 +51,11 @@ type restoration struct {
 	Commanded map[string]uint64 `json:"commanded,omitempty"`
 	// Doubted has the proven versions that are apart only because they may have become shadows since the source (served.go).
 	Doubted []catalog.ModelID `json:"doubted,omitempty"`
-	// Unnamed says that none of those had a name for the default model.
+	// Drains has, by machine, the version of the informant whose drain was taken over (drains.go).
+	Drains map[string]limits.Stamp `json:"drains,omitempty"`
+	// RegistrarsRan says that the source or an informant knew registrars to have run (witnessed.go).
+	RegistrarsRan bool `json:"registrars_ran,omitempty"`
+	// Unnamed says that neither the source nor an informant had a name for the default model.
 	Unnamed bool `json:"unnamed,omitempty"`
 	// Lineup and Voters are of the latest lineup of registrars that the source or an informant had. GivenRegistrars are those in the
 	// restored controller's flags.
@@ -141,7 +146,7 @@ func (s *State) Renumber(version, id uint64) error {
 		Voters: s.Settings.MemberLists().Keepers().Voters, Heard: s.Restoration.Heard.with(s.Eras.latest(legacyEras)),
 		SureUpTo: s.Restoration.SureUpTo, UnsureUpTo: s.Restoration.UnsureUpTo, Fallback: s.Restoration.Fallback,
 		Unnamed: len(s.Settings.Models) > 0 && s.Settings.Models[0].Name == "", Unconfirmed: s.newUnconfirmed(cmp.Or(s.Witnessed, s.Version.Number)),
-		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number), Commanded: s.commanded(), Doubted: doubted,
+		KnownUpTo: cmp.Or(s.Restoration.KnownUpTo, s.Version.Number), Commanded: s.commanded(), Doubted: doubted, RegistrarsRan: s.HasRegistrars(),
 	}
 	s.Debts = s.owed()
 	for i, r := range s.Requests {

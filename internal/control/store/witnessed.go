@@ -13,9 +13,18 @@ import (
 // takes effect like any other, whether or not a registrar runs. But its command succeeds only once most registrars have synced a keepsake
 // of it, or of a later version. That is what makes their keepsakes a proof for a state that may be behind (confirm.go).
 
-// HasRegistrars reports whether any registrar may ever have run. Queries with no ID need none, so a cluster can do without.
+// HasRegistrars reports whether registrars are known to have run, in this history or in one that a restore gave up. Queries with no ID
+// need none, so a cluster can do without.
 func (s *State) HasRegistrars() bool {
-	return len(s.Settings.Registrars) > 0 && (s.Witnessed > 0 || !s.Settings.Members.Unidentified)
+	return len(s.Settings.Registrars) > 0 && (s.Witnessed > 0 || len(s.Settings.Members.Handover.Identities) > 0 || s.Restoration.RegistrarsRan)
+}
+
+// hearWhetherRegistrarsRan is for a backup from before they first did.
+func (s *State) hearWhetherRegistrarsRan(d *Draft, left *legacy) {
+	if left.RegistrarsRan && !s.restorationIn(d).RegistrarsRan {
+		s.EditRestoration(d).RegistrarsRan = true
+		d.Note("registrars have run since the backup")
+	}
 }
 
 // noteWitnessed takes the latest change, before its settings replace the previous ones. A keepsake of an unconfirmed state may count
