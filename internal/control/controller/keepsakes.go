@@ -18,15 +18,17 @@ func (l *leader) leaveKeepsake() {
 }
 
 // askFormerRegistrars keeps asking those that could confirm a restore, and that it has replaced. The leader has no other contact with them.
+// It asks the newcomers too, since the usual contact shows nothing of a blank one.
 func (l *leader) askFormerRegistrars() {
 	former := slices.DeleteFunc(l.state.MissingWitnesses(), func(addr string) bool { return slices.Contains(l.state.Settings.Registrars, addr) })
-	if len(former) == 0 {
+	asked := slices.Concat(former, l.state.Newcomers())
+	if len(asked) == 0 {
 		return
 	}
 	if l.formerRegistrars == nil {
 		l.formerRegistrars = new(members.NewTrail(l.env, l.state.KeepsakeName(), func() {}))
 	}
-	kept := l.formerRegistrars.KeepsakesAt(former)
+	kept := l.formerRegistrars.KeepsakesAt(asked)
 	for _, addr := range sets.Sorted(kept) {
 		l.env.Post(func() {
 			if !l.resigned {
@@ -41,23 +43,24 @@ func (l *leader) askFormerRegistrars() {
 func (l *leader) vetKeepsake(addr string, data []byte) bool {
 	s := &l.state
 	used := s.ReadKeepsake(data)
-	if used == nil {
-		return true
-	}
 	news := store.NewDraft(&s.Config)
-	if !s.Has(used) {
+	s.HearNewcomers(news, []string{addr})
+	if used != nil && !s.Has(used) {
 		if !s.GivenUp(used) && !s.SavedByReplaced(used) {
 			l.halt(store.Loss{Registrar: addr, Used: *used})
 			return false
 		}
 		s.HearInformant(news, used)
 	}
-	if news.Empty() && !s.IsNewWitness(addr, used) {
+	if news.Empty() && (used == nil || !s.IsNewWitness(addr, used)) {
 		return true
 	}
 	l.leaveOffice()
 	l.rollCall = newRollCall(l.Controller)
-	l.rollCall.inEpoch, l.rollCall.informants[used.Hash+atARegistrar], l.rollCall.keepsakes[addr] = true, used, used
+	l.rollCall.inEpoch, l.rollCall.vetted = true, []string{addr}
+	if used != nil {
+		l.rollCall.informants[used.Hash+atARegistrar], l.rollCall.keepsakes[addr] = used, used
+	}
 	return false
 }
 

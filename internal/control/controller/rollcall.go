@@ -104,6 +104,7 @@ type rollCall struct {
 	// informants has the versions that a restore gave up, by hash.
 	informants map[string]*uplink.Used
 	keepsakes  map[string]*uplink.Used // the version in each registrar's, by address
+	vetted     []string                // the registrar whose answer began the roll call, if any
 	trail      members.Trail           // which only a restore follows
 	timer      node.Timer
 	began      time.Duration
@@ -200,6 +201,7 @@ func (r *rollCall) conclude(silent []string) {
 	}
 	end, _ := r.followTrail()
 	s.HearRegistrars(d, end)
+	s.HearNewcomers(d, r.vetted)
 	s.HearWitnesses(d, r.keepsakes)
 	s.EndFallback(d)
 	if d.Empty() {

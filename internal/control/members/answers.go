@@ -37,13 +37,17 @@ func (d *Driver) HurryWitnesses(version uint64) {
 	}
 }
 
-// KeepsakesAt asks some registrars about once a second, and returns the keepsakes that they have shown so far, by address.
+// KeepsakesAt asks some registrars about once a second, and returns the keepsakes that they have shown so far, by address. That of one
+// which has answered with none is nil.
 func (t Trail) KeepsakesAt(addrs []string) map[string][]byte {
 	t.registrars.ask(addrs)
 	kept := map[string][]byte{}
 	for _, addr := range addrs {
-		if k := t.registrars.replies[addr].Keepsake; k != nil {
-			kept[addr] = k.Data
+		switch reply, replied := t.registrars.replies[addr]; {
+		case reply.Keepsake != nil:
+			kept[addr] = reply.Keepsake.Data
+		case replied && reply.err == nil:
+			kept[addr] = nil
 		}
 	}
 	return kept

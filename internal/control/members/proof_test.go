@@ -231,3 +231,38 @@ func TestARaiseThatIsBelowALostBudgetWaitsForTheRegistrarsToo(t *testing.T) {
 		t.Errorf("the budget is $%v", got.USD())
 	}
 }
+
+// The first restore replaces the registrars while they are down, so they never hear of that, or of the revocation that follows.
+func TestRegistrarsThatWereReplacedUnawaresDoNotConfirmARestoreAlone(t *testing.T) {
+	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
+	c := newDisaster(t)
+	old := firstRegistrars
+	for _, name := range []string{"r3", "r4", "r5"} {
+		c.folders[name] = newFolders(1)["r0"]
+	}
+	firstRegistrars, c.confirms = []string{"r3", "r4", "r5"}, true
+	c.start(firstRegistrars...)
+	c.restoreAndStart(c.backup)
+	c.RunFor(10 * time.Second)
+	c.must(c.command(edits.Edit{Tenant: &edits.TenantEdit{Name: "kept", Revoke: true}}))
+	c.kill(slices.Concat(firstControllers, firstRegistrars, []string{"d0"})...)
+	c.confirms = false
+	c.start(old...)
+	for range 2 {
+		c.restoreAndStart(c.backup)
+		c.expectUnconfirmed()
+	}
+	c.start(firstRegistrars...)
+	c.expectTokens(config.DefaultTenant)
+}
+
+func TestBlankRegistrarsInARestoresFlagsNeedOnlyAnswer(t *testing.T) {
+	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
+	c := newDisaster(t)
+	c.start(firstRegistrars...)
+	firstRegistrars = []string{"r3", "r4", "r5"}
+	c.restoreAndStart(c.backup)
+	c.expectUnconfirmed()
+	c.start(firstRegistrars...)
+	c.expectConfirmed()
+}

@@ -39,6 +39,8 @@ type unconfirmed struct {
 	// Witnesses has the addresses of the registrars that have shown a keepsake so far, and Behind those of them whose was older than Since.
 	Witnesses []string `json:"witnesses,omitempty"`
 	Behind    []string `json:"behind,omitempty"`
+	// Newcomers are the registrars in a restored controller's flags that have yet to answer (newcomers.go).
+	Newcomers []string `json:"newcomers,omitempty"`
 	// Needs is a version that the cloud shows. The registrars' word counts only once some informant knows it (missed.go).
 	Needs uint64 `json:"needs,omitempty"`
 	// AfterRestart says that no restore began the wait, but a restart of most controllers.
@@ -49,7 +51,7 @@ type unconfirmed struct {
 func (s *State) newUnconfirmed(since uint64) *unconfirmed {
 	u := &unconfirmed{Since: since, Tokens: map[string]string{}}
 	if earlier := s.Restoration.Unconfirmed; earlier != nil {
-		u.Since, u.Needs = earlier.Since, earlier.Needs
+		u.Since, u.Needs, u.Newcomers = earlier.Since, earlier.Needs, earlier.Newcomers
 	}
 	for _, t := range s.Settings.Tenants {
 		u.Tokens[t.Name] = limits.Token(t.TokenHash)
@@ -78,7 +80,8 @@ func (s *State) AwaitedConfirmation() string {
 		return ""
 	}
 	r := &s.Restoration
-	lacking := "These are silent, blank or behind: " + strings.Join(slices.Concat(s.MissingWitnesses(), r.Unconfirmed.Behind), ", ")
+	awaited := slices.Concat(s.MissingWitnesses(), r.Unconfirmed.Behind, r.Unconfirmed.Newcomers)
+	lacking := "These are silent, blank or behind: " + strings.Join(slices.Compact(slices.Sorted(slices.Values(awaited))), ", ")
 	why := "every registrar confirms that the restore lacks no later cut or revocation. " + lacking
 	if r.lacksWhatCloudShows() {
 		why = fmt.Sprintf("the restore hears of version %d, which the cloud shows. It knows only those up to %d", r.Unconfirmed.Needs, r.KnownUpTo)
@@ -134,7 +137,7 @@ func (s *State) MissingWitnesses() []string {
 func (s *State) isProven(r *restoration) bool {
 	asked, missing := len(s.askedIn(r)), len(s.missingIn(r))
 	mostAreCurrent := 2*(missing+len(r.Unconfirmed.Behind)) < asked
-	return mostAreCurrent && (missing == 0 || r.Unconfirmed.AfterRestart) && !r.lacksWhatCloudShows()
+	return mostAreCurrent && (missing == 0 || r.Unconfirmed.AfterRestart) && len(r.Unconfirmed.Newcomers) == 0 && !r.lacksWhatCloudShows()
 }
 
 // admittedTenants returns the tenants as dispatchers get them. During the wait, only a token that was issued in it is good. The client

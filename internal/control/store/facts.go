@@ -244,6 +244,8 @@ func (s *State) HearRegistrars(d *Draft, end members.TrailEnd) {
 		return
 	}
 	s.keepRegistrars(d, end.Latest)
+	s.awaitNewcomers(d)
+	s.HearNewcomers(d, end.Running)
 	if lists, note := d.Settings().MemberLists().MovingTo(s.Restoration.GivenRegistrars, end); note != "" {
 		d.EditSettings().SetMemberLists(lists)
 		d.Note("%s", note)

@@ -61,10 +61,11 @@ type legacy struct {
 	Eras eras `json:"eras,omitempty"`
 	// Uninformed says that it is of a restore that never ran, and that had heard from nothing which did.
 	Uninformed bool `json:"uninformed,omitempty"`
-	// Unconfirmed says that it is of a state that waited to be confirmed. Witnesses and Behind are that wait's.
+	// Unconfirmed says that it is of a state that waited to be confirmed. Witnesses, Behind and Newcomers are that wait's.
 	Unconfirmed bool     `json:"unconfirmed,omitempty"`
 	Witnesses   []string `json:"witnesses,omitempty"`
 	Behind      []string `json:"behind,omitempty"`
+	Newcomers   []string `json:"newcomers,omitempty"`
 }
 
 func (s *State) legacy() legacy {
@@ -82,7 +83,7 @@ func (s *State) legacy() legacy {
 		l.Eras, l.Uninformed = r.Heard.latest(legacyEras), !r.Informed
 	}
 	if u := s.Restoration.Unconfirmed; u != nil {
-		l.Unconfirmed, l.Witnesses, l.Behind = true, u.Witnesses, u.Behind
+		l.Unconfirmed, l.Witnesses, l.Behind, l.Newcomers = true, u.Witnesses, u.Behind, u.Newcomers
 	}
 	maps.Copy(l.Prices, s.Settings.DroppedPrices)
 	if m := s.Settings.Model(""); m != nil && l.RealModel {
@@ -161,6 +162,7 @@ func (s *State) HearInformant(d *Draft, used *uplink.Used) {
 	s.keepRealModel(d, &left)
 	s.keepRegistrars(d, left.Registrars)
 	s.hearWhetherRegistrarsRan(d, &left)
+	s.keepNewcomers(d, left.Newcomers)
 	d.keepTags(left.Tags)
 	s.keepWhatRan(d, used, &left)
 	s.hearHowFar(d, used, &left)
