@@ -16,6 +16,7 @@ import (
 	"larkspur/internal/control/edits"
 	"larkspur/internal/control/store"
 	"larkspur/internal/serve/registrar"
+	"larkspur/lab/known"
 )
 
 // command returns what an operator is told of an edit.
@@ -232,15 +233,15 @@ func TestARaiseThatIsBelowALostBudgetWaitsForTheRegistrarsToo(t *testing.T) {
 	}
 }
 
-// The first restore replaces the registrars while they are down, so they never hear of that, or of the revocation that follows.
-func TestRegistrarsThatWereReplacedUnawaresDoNotConfirmARestoreAlone(t *testing.T) {
-	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
-	c := newDisaster(t)
-	old := firstRegistrars
-	for _, name := range []string{"r3", "r4", "r5"} {
+// replacedUnawares returns a disaster in which a restore has replaced r0 to r2 while they were down. So they have never heard of that,
+// or that "kept" was then revoked too. Only they run, and the flags name their successors.
+func replacedUnawares(t *testing.T) *disaster {
+	c, old := newDisaster(t), firstRegistrars
+	t.Cleanup(func() { firstRegistrars = old })
+	firstRegistrars, c.confirms = []string{"r3", "r4", "r5"}, true
+	for _, name := range firstRegistrars {
 		c.folders[name] = newFolders(1)["r0"]
 	}
-	firstRegistrars, c.confirms = []string{"r3", "r4", "r5"}, true
 	c.start(firstRegistrars...)
 	c.restoreAndStart(c.backup)
 	c.RunFor(10 * time.Second)
@@ -248,12 +249,25 @@ func TestRegistrarsThatWereReplacedUnawaresDoNotConfirmARestoreAlone(t *testing.
 	c.kill(slices.Concat(firstControllers, firstRegistrars, []string{"d0"})...)
 	c.confirms = false
 	c.start(old...)
+	return c
+}
+
+func TestRegistrarsThatWereReplacedUnawaresDoNotConfirmARestoreAlone(t *testing.T) {
+	c := replacedUnawares(t)
 	for range 2 {
 		c.restoreAndStart(c.backup)
 		c.expectUnconfirmed()
 	}
 	c.start(firstRegistrars...)
 	c.expectTokens(config.DefaultTenant)
+}
+
+func TestKnownIssueReplacedRegistrarsConfirmNoRestoreWhoseFlagsNameThem(t *testing.T) {
+	known.Issue(t, "nothing in reach knows that they were replaced")
+	c := replacedUnawares(t)
+	firstRegistrars = []string{"r0", "r1", "r2"}
+	c.restoreAndStart(c.backup)
+	c.expectShutOut("kept")
 }
 
 func TestBlankRegistrarsInARestoresFlagsNeedOnlyAnswer(t *testing.T) {
