@@ -53,17 +53,10 @@ func (t Trail) KeepsakesAt(addrs []string) map[string][]byte {
 	return kept
 }
 
-// KnowNoOtherCluster reports whether most voters have said that they have witnessed no other cluster, and none that it has.
+// KnowNoOtherCluster reports whether every voter has said that it has witnessed no other cluster. Most wouldn't do, since they may be blank.
 func (d *Driver) KnowNoOtherCluster() bool {
-	voters, agreeing := d.lineup.Voters(), 0
-	for _, addr := range voters {
-		switch c := d.contact(addr); {
-		case c == nil || c.knowsOthers == nil:
-		case *c.knowsOthers:
-			return false
-		default:
-			agreeing++
-		}
-	}
-	return len(voters) == 0 || 2*agreeing > len(voters)
+	return !slices.ContainsFunc(d.lineup.Voters(), func(addr string) bool {
+		c := d.contact(addr)
+		return c == nil || c.knowsOthers == nil || *c.knowsOthers
+	})
 }
