@@ -23,7 +23,7 @@ import (
 
 // partition relays connections to an address from a virtual host of its own, and holds their bytes and closes up while it is locked.
 type partition struct {
-	delay time.Duration // of each write
+	delay time.Duration // of each byte, each way
 	from  netip.Addr    // the host's, if not the usual one
 	host  *bubble.Host
 	// healed is nil unless it is locked. Waiting for a mutex would stop a bubble's clock.
@@ -45,9 +45,52 @@ type heldWriter struct {
 }
 
 func (w heldWriter) Write(b []byte) (int, error) {
-	time.Sleep(w.delay)
 	w.await()
 	return w.Writer.Write(b)
+}
+
+// delayed gives each read of r a delay after it came. None waits behind an earlier one's delay, as on a long link.
+func delayed(r io.Reader, delay time.Duration) io.Reader {
+	if delay == 0 {
+		return r
+	}
+	link := &longLink{reads: make(chan timedRead, 1024)}
+	go func() {
+		defer close(link.reads)
+		for {
+			b := make([]byte, 32<<10)
+			n, err := r.Read(b)
+			link.reads <- timedRead{b[:n], time.Now().Add(delay)}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	return link
+}
+
+type timedRead struct {
+	data []byte
+	due  time.Time
+}
+
+type longLink struct {
+	reads chan timedRead
+	left  []byte
+}
+
+func (l *longLink) Read(b []byte) (int, error) {
+	if len(l.left) == 0 {
+		next, isOpen := <-l.reads
+		if !isOpen {
+			return 0, io.EOF
+		}
+		time.Sleep(time.Until(next.due))
+		l.left = next.data
+	}
+	n := copy(b, l.left)
+	l.left = l.left[n:]
+	return n, nil
 }
 
 func (p *partition) before(t *testing.T, addr string) string {
@@ -58,7 +101,7 @@ func (p *partition) before(t *testing.T, addr string) string {
 	l := orPanic(p.host.Listen())
 	t.Cleanup(func() { _ = l.Close() })
 	relay := func(to, from net.Conn) {
-		_, _ = io.Copy(heldWriter{to, p}, from)
+		_, _ = io.Copy(heldWriter{to, p}, delayed(from, p.delay))
 		p.await()
 		_ = to.Close()
 	}
