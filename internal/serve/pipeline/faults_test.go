@@ -120,6 +120,18 @@ func TestAVersionThatIsPassedOverAsUnfitIsReported(t *testing.T) {
 	})
 }
 
+func TestAVersionThatIsPassedOverForOneCallersShapesIsNoMisfit(t *testing.T) {
+	withModelServers(t, func(t *testing.T) {
+		sound, wider := newModels()["light"], newModels()["light"]
+		wider.inputs = append(wider.inputs, spec("history", tensor.Int64, -1))
+		p := config.Pipeline{Name: "p", Stages: []config.Stage{{Model: "light"}}}
+		got := faultsAfter(t, p, "light", map[string]*model{"light/1": sound, "light/2": wider})
+		if got["light/1"].InTime != 20 || got["light/2"].Misfit > 0 {
+			t.Errorf("got %#v", got)
+		}
+	})
+}
+
 // expectIDUnspent sends a pipeline a mistake, and then the corrected query under its ID.
 func expectIDUnspent(t *testing.T, mistaken oip.Request) {
 	withModelServers(t, func(t *testing.T) {

@@ -22,6 +22,9 @@ func (e unfitError) Unwrap() error { return e.error }
 // errOtherScores is wrapped where the stage before may be at fault instead.
 var errOtherScores = errors.New("the scores before it")
 
+// errWouldSplit depends on a query's shapes, and so says nothing certain of the version.
+var errWouldSplit = errors.New("which is in the pipeline's per_query; give the version that per_query too")
+
 func isUnfit(err error) bool { return errors.As(err, new(unfitError)) }
 
 // pack returns the open call's Rows and ModelVersion, and sets goesWhole. The rows are lent until the next pack of any run.
@@ -89,7 +92,7 @@ func (q *run) packTensors(choice *route.Choice) (route.Query, error) {
 		if err == nil {
 			call, _, err = route.PackTensors(&t, served)
 		}
-		if isUnfit(err) {
+		if isUnfit(err) && !errors.Is(err, errWouldSplit) {
 			misfits = append(misfits, served[0])
 		}
 		q.packedFor = served[0].Version
@@ -207,7 +210,7 @@ func (q *run) inputsFor(s *tensor.Signature, sent []tensor.Tensor) (inputs []ten
 				t = t.Take(nil, q.givenPositions())
 			}
 		case t.Rows() != 1 && s.UseOf(&t) == tensor.PerRow: // so its workers would split it, at the length of the list
-			return nil, unfit("its per_row covers %.64q, which is in the pipeline's per_query; give the version that per_query too", t.Name)
+			return nil, unfit("its per_row covers %.64q, %w", t.Name, errWouldSplit)
 		}
 		inputs = append(inputs, t)
 	}

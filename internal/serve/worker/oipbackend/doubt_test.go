@@ -79,6 +79,26 @@ func TestADisputeEndsWithItsCause(t *testing.T) {
 	}
 }
 
+func TestAnswersThatChangeDuringADisputeKeepNoMachineOutOfThePool(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		p := newPeers(t, "?per_row=*", refreshed(1), refreshed(2))
+		for range 4 {
+			p.askReal()
+			time.Sleep(time.Second)
+		}
+		for _, s := range p.servers {
+			s.Store(new(unnamed(3)))
+		}
+		for range 4 * excused / time.Second {
+			p.askReal()
+			time.Sleep(time.Second)
+		}
+		if version, scores := p.askReal(); version != wire.UnknownVersion || !slices.Equal(scores, []float32{3 * realValue}) {
+			t.Errorf("got version %q and the scores %v", version, scores)
+		}
+	})
+}
+
 // askOnce returns how many servers got more than an example's rows of one query.
 func (p peers) askOnce() (servers int) {
 	got := make([]atomic.Bool, len(p.servers))
@@ -271,4 +291,21 @@ func TestARollingReloadNeverGetsTheOldNameBack(t *testing.T) {
 func TestKnownIssueARollingReloadBeforeAnyAgreementNeverGetsTheOldNameBack(t *testing.T) {
 	known.Issue(t, "a dispute ends once the machines agree, and nothing shows on which side's weights")
 	inVirtualTime(t, func(t *testing.T) { newPeers(t, "", refreshed(1), refreshed(1)).reloadOneByOne() })
+}
+
+func TestKnownIssueLiveDataThatFirstChangesDuringADisputeCostsNoName(t *testing.T) {
+	known.Issue(t, "until data has changed once outside a dispute, a change looks like the end of a rolling reload")
+	inVirtualTime(t, func(t *testing.T) {
+		p := newPeers(t, "?per_row=*", refreshed(1), refreshed(1))
+		for _, weights := range [][2]float32{{1, 1}, {1, 2}, {3, 3}} {
+			for i, s := range p.servers {
+				s.Store(new(refreshed(weights[i])))
+			}
+			for range 3 * excused / time.Second {
+				p.askReal()
+				time.Sleep(time.Second)
+			}
+		}
+		p.keepsName(1)
+	})
 }

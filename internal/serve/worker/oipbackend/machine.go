@@ -126,6 +126,7 @@ func (m *Machine) join() {
 					if errors.Is(cause, errReweighed) {
 						m.lineage.noteChange(m.env.Now())
 					}
+					m.lineage.stayedUp = errors.Is(cause, errDisputed) || errors.Is(cause, errLapsed)
 					m.complain("leaving the pool until the model answers", cause)
 					m.worker.SetUnwell()
 					m.leave()

@@ -34,7 +34,9 @@ type lineage struct {
 	changedAt time.Duration // when the answer last changed while the server ran, or 0
 	drifts    bool
 	weighedAt time.Duration
-	glances   int // checks of the weights so far
+	// stayedUp says that the machine last left only to join again, as a dispute began or ended. Its server didn't come back.
+	stayedUp bool
+	glances  int // checks of the weights so far
 	// last is the backend of the latest stay, or nil. Only its specimens and what it found out as it joined may be used.
 	last *backend
 }
@@ -50,7 +52,7 @@ func (l *lineage) noteChange(now time.Duration) {
 func (l *lineage) admit(m *Model) error {
 	switch {
 	case l.changedAt != 0 || !l.latest.Differ(m.weights):
-	case m.unnamed && l.latest.SharesARow(m.weights):
+	case m.unnamed && (l.stayedUp || l.latest.SharesARow(m.weights)):
 		m.namesake.replaced.Store(true)
 	default:
 		return errRenamed
