@@ -203,7 +203,7 @@ func TestACanaryThatDoesNotFitItsPipelineIsRolledBackUnseenByCallers(t *testing.
 		stop := c.load("best", c.callers, "price")
 		c.apply("{name: search, version: '2', canary: 0.5, bake: 3s}" + pipelines)
 		c.run(&model{version: "2", inputs: []string{"price", "stock"}}, 2)
-		if r := c.awaitEnd(); !strings.Contains(r.Cause, "doesn't take their inputs") {
+		if r := c.awaitEnd(); !strings.Contains(r.Cause, "doesn't fit a pipeline that another version fits") {
 			c.t.Errorf("the rollout is %+v", r)
 		}
 		c.expectAnswers(stop(), "search/1")
