@@ -34,3 +34,23 @@ The runs by gRPC and those past the peak were invalid, for their hosts' stalls. 
 - **The Go client beats the control. gRPC is 11 to 13 points behind it.** Most of gRPC's misses are refusals, made while a quarter of the machines' time is unused and the loops are half idle.
 - **The lost host cost about 4 points for one second,** which is the size of these hosts' own swings. No query went unanswered.
 - **What ends first is the cells' view of their machines, and not any role's CPU.** At 600,000 a second, 4,770 of 7,500 machines counted as healthy after 6 s, with the loops 60% busy. At a million, 4,587 of 12,537 did after 3 s. The registrars are next: at a million their loops were 83% busy, and a tenth of the queries got no ID in time.
+
+## At `db7215f5`
+
+These are other hosts, and calmer ones, so the two tables don't show a gain by themselves. Two changes came from the first: [parking no longer outlasts a shortage](bugs/stalls-kept-machines-parked.md), and [a long turn passes no queries on](bugs/long-turns-passed-queries-on.md). The three stacks took turns.
+
+| run | in time | cores withheld | dispatchers' cores | machines computing: steady; burstable |
+| --- | --- | --- | --- | --- |
+| control | 99.1, 94.8, 99.3% | 29, 25, 26 | 19 | |
+| gRPC | 94.7, 96.0, 96.8% | 25, 14, 23 | 14 to 15 | 88 to 96%; 78% |
+| Go client | 98.8, 99.5, 98.5% | 15, 8, 17 | 6 to 7 | 97 to 98%; 76% |
+| Go client, 600,000 a second | 86.7% | 30 | 14 | 84%; 71% |
+| Go client, a million, 32 dispatchers | 65.4% | 38 | 17 | 77%; 34% |
+
+The last run by gRPC and the million were invalid, for their hosts' stalls. No score was wrong, and no ID had two responses. The Go client's best run kept promise 2, and broke only `1.local-outcome`, for 6 queries of 6 million. The others broke promises 1 and 2. The lost host wasn't played again.
+
+## What stands in the way
+
+- **Every promise:** the hosts. The slowest trips take 76 to 192 ms, and a client must end a query at twice its deadline.
+- **gRPC within 2 points:** its median is 3.1 behind, and the Go client's 0.3. Half of gRPC's misses are now late answers, and refusals are a tenth to nearly half. It spends 48 ms of the deadline at the median, where the control's servers take a fixed 30, so it has less left for a stall.
+- **A million:** about 690,000 a second are in time. Half of the machines still ceased to count as healthy, with the loops 52% busy, and why wasn't found. The three registrars' loops were 80% busy, and 8% of the queries got no ID in time.

@@ -124,3 +124,20 @@ Four runs were stopped after 9 minutes, side by side on the 32 cores, and gave n
 | `21d73ed4` beside it | 0 | 58.2, 71.3, 69.0 | 972, 740, 821 | 67 to 118 |
 
 Only the first machine was quiet. The host's CPU for a run was the same for both builds there, at about 570 s. The later commit adds fixes to the registrars' handling of renewals and failing disks, to restores, and to pipelines.
+
+## At `70cc1067`
+
+Three runs in turn with `21d73ed4`, on a 32-core AMD EPYC virtual machine. *Workers* are the bench's own cores, which [a pack on one loop](floods.md#the-bench) lowers in `overload` and `market`. "1 and 2" are the promises that broke.
+
+| `bench` | build | in time, % | $ a billion | dispatchers' µs | workers; all busy cores | withheld | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak --duration 20s` | `70cc1067` | 99.973, 99.995, 99.995 | 499.8, 499.7, 499.7 | 15.4, 13.8, 13.7 | 7.7; 14.5 | 0.12, 0.01, 0.01 | |
+| | `21d73ed4` | 99.977, 99.913, 99.964 | 500.4, 500.7, 500.6 | 15.3, 15.1, 15.3 | 8.2; 16.0 | 0.03, 0.04, 0.03 | |
+| `overload`; the flood's goodput over the rating | `70cc1067` | 104, 104, 104 | 489.6, 489.8, 489.7 | 10.9, 10.7, 10.5 | 3.1; 11.0 | 0.01 in each | |
+| | `21d73ed4` | 60, 69, 66 | 530.6, 520.9, 531.5 | 14.6, 13.7, 14.7 | 8.9; 20.6 | 0.14, 0.02, 0.03 | 1 and 2 in each |
+| `market --scale 0.2 --duration 20s` | `70cc1067` | 99.589, 99.962, 99.954 | 459.6, 458.1, 457.9 | 151, 147, 152 | 4.2; 21.9 | 0.22, 0.03, 0.05 | |
+| | `21d73ed4` | 66.8, 91.8, 90.6 | 712.2, 552.8, 522.6 | 200, 199, 196 | 5.6; 28.7 | 0.53, 0.07, 0.02 | 1 and 2 in each |
+| `peak --scale 0.5 --protocol grpc --duration 20s` | `70cc1067` | 95.6, 99.973, 99.859 | 548.0, 503.9, 505.4 | 41.1, 34.1, 37.2 | 4.7; 21.8 | 0.60, 0.01, 0.02 | 1 and 2 in the first |
+| | `21d73ed4` | 69.4, 99.914, 99.814 | 750.3, 502.7, 503.6 | 52.3, 42.9, 45.8 | 4.8; 23.4 | 0.97, 0.01, 0.02 | 1 and 2 in the first |
+
+Most of `market`'s and gRPC's gain in CPU is older than [the last changes](stock-cpu.md), which saved less than runs differ.

@@ -68,3 +68,15 @@ More of the flood is admitted, so the machines are fuller, and its queries have 
   A call with a `sent_at` parameter, typed contents, or strings after its first 16 KB is still read whole before it is refused.
 
 Nothing here was measured with TLS.
+
+## The quiet tenant, with only that change taken out
+
+Seven pairs on a quiet 32-core host, at `198e8c80`, with and without `b6f2f1a8`. The flood lasts 4 s of 8.
+
+| | without | with |
+| --- | --- | --- |
+| the quiet tenant's share in time: median; range | 99.42%; 98.89 to 99.95 | 99.49%; 98.53 to 99.90 |
+| all answers in time | 4,700 to 10,300 | 23,200 to 43,800 |
+| queries that their callers ended | 77,000 to 108,000 | none |
+
+So the change isn't what cost that tenant, beyond the spread, and it keeps promise 1. It stays. On a quiet host `market` [does hold at 0.2](last-runs.md#at-70cc1067).

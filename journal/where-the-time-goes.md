@@ -158,3 +158,34 @@ Each ran three times. The flood's column has the second run, and the first and t
 | **why the slowest were slowest** | | 13 ms more on the trip than the mean, and 8 more on the way back | 21 ms more on the trip. Beside 5.7 million refusals, 298,000 missed on the trip, 278,000 for their ID, and 274,000 were ended by their clients |
 
 The flood's limit is the rating, since the machines are the same. **No role is full on average, and yet all three wait for cores,** 9.4 between them, while 8 are idle. So the work comes in bursts, which a host that is three quarters full can't absorb. The flood adds 4.7 cores to the dispatchers, 3.8 to the generators and 1 to the registrars, for 600,000 refusals a second: 16 µs each, where an answer takes 48.
+
+## The same after the changes for floods, at `70cc1067`
+
+The commands and the kind of host are the same. `peak` has its last run, with its first in brackets. The flood has the last of two runs, with the other in brackets. The hypervisor withheld 0.12 cores in `peak`'s first run, and 0.01 in the rest.
+
+| | `peak` | the flood |
+| --- | --- | --- |
+| in time | 99.995% (99.973) | **112% of the rating** (112) |
+| $ a billion, all-in; its limit | 500.2 (500.4); 469 | 446.9 (447.8); none, since it is above the rating |
+| latency in ms: median, p99, last | 50.2, 54.6, 69 | 52.4, 56.9, 81 |
+| **each hop in ms: median, p90, p99, last** | | |
+| to the dispatcher | 2.4, 3.5, 4.5, 12 | 1.7, 2.5, 3.8, 25 |
+| queue | 0.5, 1.1, 3.1, 8 | 3.1, 6, 11, 62 |
+| ID | 0, 0, 0, 2 | 0, 2.8, 4.2, 14 |
+| trip to the machine and back | 1.8, 2.6, 3.1, 14 | 1.8, 2.4, 3.9, 20 |
+| model | 44, 46, 48, 54 | 44, 46, 48, 54 |
+| way back | 3, 4, 5, 10 | 2, 3.4, 4, 21 |
+| machines computing: steady; burstable | 99.8%; 74% | 100%; 80% |
+| **cores: computing; in the kernel; awaiting a core** | | |
+| nine dispatchers | 2.2; 1.9; 0.1 | 3.3; 2.5; **0.1** |
+| three registrars | 0.6; 0.3; 0.2 | 1.1; 0.5; 0.5 |
+| the bench's generators | 1.6; 0.7; 0.1 | 2.9; 1.4; 0.3 |
+| the bench's workers | 3.8; 3.8; not read | 1.6; 1.6; not read |
+| the host's busy cores | 14.4 | 14.3 |
+| loops at work: dispatchers'; registrars' | 43%; 20% | 60%; 43% |
+| the registrars' disk | 16 MB/s | 49 MB/s |
+| **why the slowest were slowest** | 4.7 ms more in the model than the mean. 305 of 6 million missed | 4.4 ms more on the trip, and 2.5 more in the queue. Beside 5.6 million refusals, 15,000 missed on the trip |
+
+The flood now takes no more of the host than the peak does. Of the 9.5 cores saved, the product's are 3.2, and the bench's 6. Played by itself from a cold start, it still breaks `2.shedding` in both runs. After 30 s of load, as `overload` has it, it keeps every promise.
+
+**What stands in the way in `peak`** is unchanged. The machines are always at work, so its 6.5% over the floor are the reserve and the length of the batches. Nothing was tried for $490, which would take a third of that. `overload` has $489.7, since it runs the pool past its rating.
