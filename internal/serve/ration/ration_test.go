@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/ration"
+	"larkspur/lab/known"
 )
 
 const ms = time.Millisecond
@@ -201,5 +202,33 @@ func TestManySmallQueriesAreNotKeptBackForAFloodOfLargeOnes(t *testing.T) {
 		if heavy := f.clients[1]; light.kept > 0 || heavy.kept < heavy.refused {
 			t.Errorf("seed %d: the light client had %+v, and the heavy one %+v", seed, light.counts, heavy.counts)
 		}
+	}
+}
+
+// playBursts has the first client send 200 queries at once, every 50 ms.
+func (f *flood) playBursts(span time.Duration) counts {
+	c := f.clients[0]
+	c.counts = counts{}
+	for end := f.now + span; f.now < end; {
+		for range 200 {
+			c.send(1)
+		}
+		for range 50 {
+			f.now, f.owed = f.now+ms, max(0, f.owed-ms.Seconds()*f.capacity)
+			f.issuer.Review(f.now)
+		}
+	}
+	return c.counts
+}
+
+func TestKnownIssueABurstyClientsRationEndsWithAStall(t *testing.T) {
+	known.Issue(t, "a card allows only small bursts, and a ration rises slowly while few queries come with their rows")
+	f := newFlood(t, 0, 1)
+	f.capacity = 500
+	f.playBursts(800 * ms)
+	f.capacity = 50_000
+	f.playBursts(300 * ms)
+	if got := f.playBursts(500 * ms); got.kept > 0 {
+		t.Errorf("at 8%% of the capacity, 0.3 s after the stalls: %+v", got)
 	}
 }
